@@ -1,0 +1,31 @@
+//! The `custody` command: parses, wires, prints. Each subcommand has a module of its own.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A federation that holds a bridge's coins under a threshold key, and changes signers without stopping.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {}
+}
+
+fn main() -> ExitCode {
+    match Cli::try_parse().map(|cli| run(cli.command)) {
+        Ok(Ok(())) => ExitCode::SUCCESS,
+        Ok(Err(error)) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+        Err(usage) => usage.exit(),
+    }
+}
