@@ -1,0 +1,93 @@
+//! A node's folder, and writes that survive a power cut.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::explain;
+
+/// A killed predecessor may hold its lock for a moment longer, while the kernel tears it down.
+const LOCK_ATTEMPTS: u32 = 20;
+const LOCK_PAUSE: Duration = Duration::from_millis(50);
+
+/// A data folder that no other node uses while this value lives. The lock dies with the process.
+#[derive(Debug)]
+pub struct DataDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDir {
+    /// Creates the folder if need be, and locks it.
+    pub fn lock(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref();
+        Self::try_lock(path)
+            .map_err(|error| explain(format!("cannot use data folder {}", path.display()), error))
+    }
+
+    fn try_lock(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        sync_folder(folder_of(path))?;
+        let lock = File::create(path.join("lock"))?;
+        for _ in 0..LOCK_ATTEMPTS {
+            match lock.try_lock() {
+                Ok(()) => return Ok(Self { path: path.into(), _lock: lock }),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+        }
+        Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is in use by another running node"))
+    }
+
+    /// The folder.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// A path inside the folder.
+    pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.path.join(name)
+    }
+}
+
+/// Replaces the file durably: after a crash it holds the old bytes or the new, and the new once this returns.
+/// One writer at a time for each path.
+pub fn write_atomically(path: impl AsRef<Path>, bytes: impl AsRef<[u8]>) -> io::Result<()> {
+    let path = path.as_ref();
+    let write = || {
+        let draft = path.with_added_extension("tmp");
+        let mut file = File::create(&draft)?;
+        file.write_all(bytes.as_ref())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        sync_folder(folder_of(path))
+    };
+    write().map_err(|error| explain(format!("cannot write {}", path.display()), error))
+}
+
+/// Makes the names in a folder durable. A new file needs this as well as its own sync.
+pub fn sync_folder(folder: impl AsRef<Path>) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_serves_one_node_at_a_time() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("node/data");
+        let first = DataDir::lock(&path).unwrap();
+        assert!(DataDir::lock(&path).unwrap_err().to_string().contains("another running node"));
+        write_atomically(first.join("state"), "old").unwrap();
+        write_atomically(first.join("state"), "new").unwrap();
+        drop(first);
+        assert_eq!(fs::read(DataDir::lock(&path).unwrap().join("state")).unwrap(), b"new");
+    }
+}

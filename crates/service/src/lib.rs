@@ -1,0 +1,35 @@
+//! What every node process shares. A node starts like this:
+//!
+//! ```no_run
+//! # #[derive(serde::Deserialize)]
+//! # struct Config { data_dir: std::path::PathBuf, metrics: std::net::SocketAddr }
+//! # async fn run(file: &std::path::Path) -> Result<(), Box<dyn std::error::Error>> {
+//! service::harden();
+//! service::logging::init();
+//! let config: Config = service::config::load(file)?;
+//! let _data = service::DataDir::lock(service::config::resolve(file, &config.data_dir))?;
+//! let probes = service::Probes::install();
+//! tokio::spawn(probes.clone().serve(service::bind(config.metrics)?));
+//! probes.set_ready(true);
+//! service::shutdown().await;
+//! # Ok(()) }
+//! ```
+//!
+//! Every error here reads as one line that an operator can act on.
+
+pub mod config;
+mod disk;
+pub mod logging;
+mod ports;
+mod probes;
+mod process;
+
+pub use disk::{DataDir, sync_folder, write_atomically};
+pub use ports::{Ports, bind, free_ports};
+pub use probes::Probes;
+pub use process::{harden, lower_thread_priority, now_ms, now_us, shutdown};
+
+/// Puts what was being done in front of the system's own words, and keeps the error's kind.
+fn explain(doing: impl std::fmt::Display, error: std::io::Error) -> std::io::Error {
+    std::io::Error::new(error.kind(), format!("{doing}: {error}"))
+}

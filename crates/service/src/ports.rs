@@ -1,0 +1,120 @@
+//! Listening, and finding ports to listen on.
+
+use std::fs::{self, File};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+
+use rand::Rng;
+use socket2::{Domain, Socket, Type};
+use tokio::net::TcpListener;
+
+use crate::explain;
+
+/// Above the ports that people pick by hand, and below those that the kernel gives to outgoing connections.
+const RESERVABLE: Range<u16> = 10_240..32_768;
+/// One lock file guards this many ports.
+const SLOT: u16 = 16;
+const ATTEMPTS: u32 = 1_000;
+
+/// Listens on `address`, also straight after a predecessor was killed there. Accepted connections inherit
+/// `TCP_NODELAY`. Must be called inside a Tokio runtime.
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = listen(address).map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => io::Error::new(
+            error.kind(),
+            format!("cannot listen on {address}: the port is in use by another process"),
+        ),
+        _ => explain(format!("cannot listen on {address}"), error),
+    })?;
+    TcpListener::from_std(socket.into())
+}
+
+fn listen(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(4096)?;
+    Ok(socket)
+}
+
+/// Consecutive ports that were free, and that [`free_ports`] gives to no one else while this value lives.
+#[derive(Debug)]
+pub struct Ports {
+    range: Range<u16>,
+    _locks: Vec<File>,
+}
+
+impl Ports {
+    /// The first port.
+    pub fn base(&self) -> u16 {
+        self.range.start
+    }
+
+    /// All the ports.
+    pub fn range(&self) -> Range<u16> {
+        self.range.clone()
+    }
+
+    /// The loopback address with the port at `index`, which must be below the count that was reserved.
+    pub fn address(&self, index: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.range().nth(index).expect("no such port was reserved")).into()
+    }
+}
+
+/// Reserves `count` consecutive ports, for a test or a devnet. Keep the value for as long as nodes may be
+/// started or restarted on them: it is what keeps other processes' reservations away.
+pub fn free_ports(count: usize) -> io::Result<Ports> {
+    let exhausted = || io::Error::other(format!("found no {count} consecutive free ports in {RESERVABLE:?}"));
+    let count = u16::try_from(count).ok().filter(|_| count <= RESERVABLE.len()).ok_or_else(exhausted)?;
+    let folder = std::env::temp_dir().join(format!("custody-ports-{}", rustix::process::getuid().as_raw()));
+    fs::create_dir_all(&folder)?;
+    for _ in 0..ATTEMPTS {
+        let base = rand::thread_rng().gen_range(RESERVABLE.start..=RESERVABLE.end - count) / SLOT * SLOT;
+        let range = base..base + count;
+        let lock = |slot: u16| {
+            let file = File::create(folder.join(slot.to_string())).ok()?;
+            file.try_lock().ok().map(|()| file)
+        };
+        // A devnet outlives the command that reserved its ports, so the locks alone do not tell.
+        if let Some(locks) = range.clone().step_by(SLOT.into()).map(lock).collect()
+            && range.clone().all(is_free)
+        {
+            return Ok(Ports { range, _locks: locks });
+        }
+    }
+    Err(exhausted())
+}
+
+/// Binds without listening: a child that another thread is just forking would inherit a listener for a moment.
+fn is_free(port: u16) -> bool {
+    Socket::new(Domain::IPV4, Type::STREAM, None)
+        .and_then(|socket| {
+            socket.set_reuse_address(true)?;
+            socket.bind(&SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)).into())
+        })
+        .is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reservations_never_overlap() {
+        let mut all: Vec<_> = (0..40).map(|_| free_ports(50).unwrap()).collect();
+        all.sort_by_key(Ports::base);
+        assert!(all.windows(2).all(|pair| pair[0].range().end <= pair[1].base()));
+    }
+
+    #[tokio::test]
+    async fn a_port_in_use_is_named() {
+        let ports = free_ports(1).unwrap();
+        let _first = bind(ports.address(0)).unwrap();
+        assert!(!is_free(ports.base()));
+        let error = bind(ports.address(0)).unwrap_err().to_string();
+        assert!(error.contains("in use") && error.contains(&ports.base().to_string()), "{error}");
+    }
+}

@@ -1,0 +1,106 @@
+//! `/metrics`, `/healthz` and `/readyz`.
+//!
+//! Code anywhere in the process records through the `metrics` macros. For `promtool check metrics` to pass,
+//! describe each metric after [`Probes::install`], end a counter's name in `_total`, and use base units
+//! (`_seconds`, `_bytes`).
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use metrics_process::Collector;
+use tokio::net::TcpListener;
+
+const SECONDS_BUCKETS: &[f64] =
+    &[0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 120.0];
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
+    let handle = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), SECONDS_BUCKETS)
+        .and_then(PrometheusBuilder::install_recorder)
+        .expect("nothing else installs a metrics recorder");
+    Collector::default().describe();
+    // Histograms keep every sample until they are drained, even if nobody ever scrapes them.
+    let upkeep = handle.clone();
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(UPKEEP_INTERVAL);
+            upkeep.run_upkeep();
+        }
+    });
+    handle
+});
+
+/// A node's probes. Clones share their readiness; the metrics belong to the whole process.
+#[derive(Clone, Debug)]
+pub struct Probes {
+    ready: Arc<AtomicBool>,
+}
+
+impl Probes {
+    /// Starts recording metrics, if this process does not yet. The node starts as not ready.
+    pub fn install() -> Self {
+        LazyLock::force(&RECORDER);
+        Self { ready: Arc::default() }
+    }
+
+    /// Sets whether `/readyz` answers 200 or 503.
+    pub fn set_ready(&self, ready: bool) {
+        self.ready.store(ready, Ordering::Relaxed);
+    }
+
+    /// What was last set.
+    pub fn is_ready(&self) -> bool {
+        self.ready.load(Ordering::Relaxed)
+    }
+
+    /// The three routes, to be merged into a node's own.
+    pub fn router<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
+        let probes = self.clone();
+        let readiness = move || async move {
+            match probes.is_ready() {
+                true => (StatusCode::OK, "ready\n"),
+                false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+            }
+        };
+        let metrics = || async {
+            Collector::default().collect();
+            ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], RECORDER.render())
+        };
+        Router::new()
+            .route("/metrics", get(metrics))
+            .route("/healthz", get(|| async { "ok\n" }))
+            .route("/readyz", get(readiness))
+    }
+
+    /// Serves the three routes alone, for ever.
+    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+        axum::serve(listener, self.router()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn probes_follow_readiness_and_report_the_process() {
+        let ports = crate::free_ports(1).unwrap();
+        let probes = Probes::install();
+        tokio::spawn(probes.clone().serve(crate::bind(ports.address(0)).unwrap()));
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let get =
+            async |path| client.get(format!("http://{}/{path}", ports.address(0))).send().await.unwrap();
+
+        assert_eq!(get("healthz").await.status(), 200);
+        assert_eq!(get("readyz").await.status(), 503);
+        probes.set_ready(true);
+        assert_eq!(get("readyz").await.status(), 200);
+        assert!(get("metrics").await.text().await.unwrap().contains("# HELP process_resident_memory_bytes"));
+    }
+}

@@ -1,0 +1,69 @@
+//! The process itself: its limits, its threads' priority, its clock and its end.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Call first in a node. Forbids core dumps, which would put secrets on disk, and makes a panic on any thread
+/// end the process: a node with a broken invariant must not limp on. Also takes all the file descriptors
+/// that the system allows, since the usual 1,024 are too few for a large committee.
+pub fn harden() {
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })
+        .expect("a process may always lower its limits");
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _best_effort = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        // Not an abort: a system that pipes core dumps to a collector ignores the limit above.
+        std::process::exit(101);
+    }));
+}
+
+/// Gives the calling thread, and the threads that it starts from now on, the lowest priority (nice 19).
+/// This cannot be undone. Such a thread should hold no lock that an urgent one waits for.
+pub fn lower_thread_priority() {
+    // Only Linux keeps a nice value for each thread.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19) {
+        tracing::warn!(%error, "a background thread keeps its normal priority");
+    }
+}
+
+/// Completes at the first SIGINT or SIGTERM after this call, which must be made inside a Tokio runtime.
+pub fn shutdown() -> impl Future<Output = ()> + Send {
+    let listen = |kind| signal(kind).expect("SIGINT and SIGTERM can be handled");
+    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt()), listen(SignalKind::terminate()));
+    async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+}
+
+/// Milliseconds since the Unix epoch.
+pub fn now_ms() -> u64 {
+    now_us() / 1_000
+}
+
+/// Microseconds since the Unix epoch.
+pub fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_micros() as u64)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    #[test]
+    fn lowering_one_threads_priority_leaves_the_others() {
+        let nice = || rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap();
+        let before = nice();
+        let background = std::thread::spawn(move || {
+            super::lower_thread_priority();
+            nice()
+        });
+        assert_eq!((background.join().unwrap(), nice()), (19, before));
+    }
+}
