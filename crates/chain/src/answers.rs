@@ -1,0 +1,207 @@
+//! The parts of Core's answers that we read. Core gives amounts in bitcoin, as decimals; here they are exact.
+
+use std::collections::BTreeMap;
+
+use bitcoin::amount::serde::as_btc;
+use bitcoin::{Amount, BlockHash, FeeRate, ScriptBuf, Txid, Wtxid};
+use serde::{Deserialize, Deserializer};
+
+/// The last block of the best chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Tip {
+    /// Its hash.
+    pub hash: BlockHash,
+    /// Its height.
+    pub height: u32,
+}
+
+/// From `getblockchaininfo`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct BlockchainInfo {
+    /// `main`, `test`, `testnet4`, `signet` or `regtest`.
+    pub chain: String,
+    /// The tip's height.
+    pub blocks: u32,
+    /// The height of the best known header, which is greater while the node catches up.
+    pub headers: u32,
+    /// The tip's hash.
+    #[serde(rename = "bestblockhash")]
+    pub best_block_hash: BlockHash,
+    /// Whether the node believes that it is far behind.
+    #[serde(rename = "initialblockdownload")]
+    pub initial_block_download: bool,
+}
+
+impl BlockchainInfo {
+    /// The tip.
+    pub fn tip(&self) -> Tip {
+        Tip { hash: self.best_block_hash, height: self.blocks }
+    }
+}
+
+/// From `getblockheader`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct HeaderInfo {
+    /// The block's hash.
+    pub hash: BlockHash,
+    /// 1 for the tip, and -1 for a block that is not on the best chain.
+    pub confirmations: i64,
+    /// Its height.
+    pub height: u32,
+    /// Its timestamp, in seconds.
+    pub time: u32,
+    /// How many transactions it holds.
+    #[serde(rename = "nTx")]
+    pub transactions: u32,
+    /// Its parent, unless it is the genesis block.
+    #[serde(rename = "previousblockhash")]
+    pub previous: Option<BlockHash>,
+    /// Its child on the best chain.
+    #[serde(rename = "nextblockhash")]
+    pub next: Option<BlockHash>,
+}
+
+/// From `testmempoolaccept`, for one transaction.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Acceptance {
+    /// The transaction.
+    pub txid: Txid,
+    /// False also if it was not judged, because another of its package failed.
+    #[serde(default)]
+    pub allowed: bool,
+    /// Its size, if it is allowed.
+    pub vsize: Option<u64>,
+    /// Why it is not allowed.
+    #[serde(rename = "reject-reason")]
+    pub reject_reason: Option<String>,
+}
+
+/// From `submitpackage`. Some transactions may have been taken although the package failed.
+#[derive(Clone, Debug, Deserialize)]
+pub struct PackageResult {
+    /// `success`, or what failed.
+    #[serde(rename = "package_msg")]
+    pub message: String,
+    /// Each transaction's fate.
+    #[serde(rename = "tx-results")]
+    pub results: BTreeMap<Wtxid, PackageMember>,
+    /// What the package pushed out of the mempool.
+    #[serde(rename = "replaced-transactions", default)]
+    pub replaced: Vec<Txid>,
+}
+
+impl PackageResult {
+    /// Whether every transaction is in the mempool now.
+    pub fn is_success(&self) -> bool {
+        self.message == "success"
+    }
+}
+
+/// One transaction's fate in a [`PackageResult`].
+#[derive(Clone, Debug, Deserialize)]
+pub struct PackageMember {
+    /// The transaction.
+    pub txid: Txid,
+    /// Why it is not in the mempool.
+    pub error: Option<String>,
+}
+
+/// From `getmempoolentry`. Counts, sizes and fees of ancestors and descendants include the transaction itself.
+#[derive(Clone, Debug, Deserialize)]
+pub struct MempoolEntry {
+    /// Its size in vbytes.
+    pub vsize: u64,
+    /// When it came, in Unix seconds.
+    pub time: u64,
+    /// The tip's height when it came.
+    pub height: u32,
+    /// Its id with the witness that the node holds.
+    pub wtxid: Wtxid,
+    /// Its own fee, and its relatives'.
+    pub fees: EntryFees,
+    /// How many unconfirmed ancestors it has.
+    #[serde(rename = "ancestorcount")]
+    pub ancestor_count: u64,
+    /// Their vbytes.
+    #[serde(rename = "ancestorsize")]
+    pub ancestor_size: u64,
+    /// How many descendants it has.
+    #[serde(rename = "descendantcount")]
+    pub descendant_count: u64,
+    /// Their vbytes.
+    #[serde(rename = "descendantsize")]
+    pub descendant_size: u64,
+    /// Its unconfirmed parents.
+    pub depends: Vec<Txid>,
+    /// Its children.
+    #[serde(rename = "spentby")]
+    pub spent_by: Vec<Txid>,
+}
+
+/// The fees of a [`MempoolEntry`].
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct EntryFees {
+    /// Its own.
+    #[serde(with = "as_btc")]
+    pub base: Amount,
+    /// With its ancestors'.
+    #[serde(with = "as_btc")]
+    pub ancestor: Amount,
+    /// With its descendants'.
+    #[serde(with = "as_btc")]
+    pub descendant: Amount,
+}
+
+/// From `getmempoolinfo`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct MempoolInfo {
+    /// How many transactions wait.
+    pub size: u64,
+    /// Their vbytes.
+    pub bytes: u64,
+    /// The least that a transaction must pay now. It rises when the mempool is full.
+    #[serde(rename = "mempoolminfee", deserialize_with = "fee_rate")]
+    pub min_fee: FeeRate,
+    /// The least that a transaction must ever pay.
+    #[serde(rename = "minrelaytxfee", deserialize_with = "fee_rate")]
+    pub min_relay_fee: FeeRate,
+}
+
+/// From `gettxout`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct UnspentOutput {
+    /// 0 while its transaction is in the mempool.
+    pub confirmations: u32,
+    /// Its amount.
+    #[serde(with = "as_btc")]
+    pub value: Amount,
+    /// Its script.
+    #[serde(rename = "scriptPubKey", deserialize_with = "script")]
+    pub script_pubkey: ScriptBuf,
+    /// Whether a miner made it.
+    pub coinbase: bool,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct FeeEstimate {
+    #[serde(default, deserialize_with = "some_fee_rate")]
+    pub feerate: Option<FeeRate>,
+}
+
+/// Core's rates are per 1,000 vbytes, which are 4,000 weight units. Rounds up, so that a minimum is met.
+fn fee_rate<'de, D: Deserializer<'de>>(input: D) -> Result<FeeRate, D::Error> {
+    let per_kvb: Amount = as_btc::deserialize(input)?;
+    Ok(FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)))
+}
+
+fn some_fee_rate<'de, D: Deserializer<'de>>(input: D) -> Result<Option<FeeRate>, D::Error> {
+    fee_rate(input).map(Some)
+}
+
+fn script<'de, D: Deserializer<'de>>(input: D) -> Result<ScriptBuf, D::Error> {
+    #[derive(Deserialize)]
+    struct Described {
+        hex: ScriptBuf,
+    }
+    Described::deserialize(input).map(|script| script.hex)
+}

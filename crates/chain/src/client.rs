@@ -1,0 +1,171 @@
+//! JSON-RPC over HTTP.
+
+use std::fmt;
+use std::time::Duration;
+
+use percent_encoding::percent_decode_str;
+use reqwest::{StatusCode, Url};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::{Error, RpcError};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Core closes a connection after 30 idle seconds, and a call that races with that is lost.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_ANSWER_BYTES: usize = 256 << 20;
+
+/// A handle on one Bitcoin node. Clones share a pool of kept-alive connections, and concurrent calls each take
+/// their own, so a long poll or a large transaction delays no other call. Nothing is retried.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    /// Without the credentials, so that it can be printed.
+    url: Url,
+    user: String,
+    password: String,
+    pub(crate) timeout: Duration,
+}
+
+#[derive(Serialize)]
+struct Request<'a> {
+    jsonrpc: &'static str,
+    id: usize,
+    method: &'a str,
+    params: &'a Value,
+}
+
+#[derive(Deserialize)]
+struct Answer<'a> {
+    id: Option<usize>,
+    #[serde(borrow)]
+    result: Option<&'a RawValue>,
+    error: Option<RpcError>,
+}
+
+impl Client {
+    /// Takes `http://user:password@host:port`. Connects at the first call.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        let mut url = Url::parse(url).map_err(|error| Error::Url(error.to_string()))?;
+        let decode = |part| percent_decode_str(part).decode_utf8_lossy().into_owned();
+        let (user, password) = (decode(url.username()), decode(url.password().unwrap_or_default()));
+        if url.scheme() != "http" || url.set_username("").and(url.set_password(None)).is_err() {
+            return Err(Error::Url("its scheme is not http".into()));
+        }
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .tcp_nodelay(true)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build()?;
+        Ok(Self { http, url, user, password, timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// The same node and connections, with another limit on each call than 10 seconds.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// The same node, connections and password, under another user name.
+    pub fn with_user(&self, user: &str) -> Self {
+        Self { user: user.into(), ..self.clone() }
+    }
+
+    /// Calls any method.
+    pub async fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T, Error> {
+        parse(&self.post(method, &params).await?)
+    }
+
+    /// Makes several calls in one round trip. The node runs them in order, and goes on after one fails.
+    pub async fn batch<T: DeserializeOwned>(
+        &self,
+        calls: &[(&str, Value)],
+    ) -> Result<Vec<Result<T, Error>>, Error> {
+        let requests: Vec<_> = calls
+            .iter()
+            .enumerate()
+            .map(|(id, (method, params))| Request { jsonrpc: "2.0", id, method, params })
+            .collect();
+        let body = self.exchange(&requests).await?;
+        let mut answers: Vec<Answer> = serde_json::from_slice(&body)
+            .map_err(|error| parse::<()>(&body).err().unwrap_or(Error::malformed(error)))?;
+        answers.sort_by_key(|answer| answer.id);
+        if !answers.iter().map(|answer| answer.id).eq((0..calls.len()).map(Some)) {
+            return Err(Error::malformed("a batch's answers do not match its calls"));
+        }
+        Ok(answers.into_iter().map(Answer::into_result).collect())
+    }
+
+    /// Returns the body of the answer, for [`parse`].
+    pub(crate) async fn post(&self, method: &str, params: &Value) -> Result<Vec<u8>, Error> {
+        self.exchange(&Request { jsonrpc: "2.0", id: 0, method, params }).await
+    }
+
+    async fn exchange(&self, request: &impl Serialize) -> Result<Vec<u8>, Error> {
+        let post = self.http.post(self.url.clone()).basic_auth(&self.user, Some(&self.password));
+        let mut response = post.timeout(self.timeout).json(request).send().await?;
+        let status = response.status();
+        let expected = response.content_length().unwrap_or(0).min(MAX_ANSWER_BYTES as u64);
+        let mut body = Vec::with_capacity(expected as usize);
+        while let Some(chunk) = response.chunk().await? {
+            if body.len() + chunk.len() > MAX_ANSWER_BYTES {
+                return Err(Error::malformed("it is too long"));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        match status {
+            StatusCode::OK => Ok(body),
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(Error::Unauthorized),
+            // Before version 28, Core sends its refusals with an error status.
+            _ => match parse::<()>(&body) {
+                Err(refusal @ Error::Rpc(_)) => Err(refusal),
+                _ => Err(Error::Status(status.as_u16())),
+            },
+        }
+    }
+}
+
+/// The result in an answer's body, or the node's refusal.
+pub(crate) fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Error> {
+    serde_json::from_slice::<Answer>(body).map_err(Error::malformed)?.into_result()
+}
+
+impl<'a> Answer<'a> {
+    fn into_result<T: Deserialize<'a>>(self) -> Result<T, Error> {
+        match self.error {
+            Some(error) => Err(error.into()),
+            None => serde_json::from_str(self.result.map_or("null", RawValue::get)).map_err(Error::malformed),
+        }
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Client({} at {})", self.user, self.url)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_are_decoded_and_the_password_is_never_printed() {
+        let client = Client::new("http://s1:se%40cret@127.0.0.1:7000").unwrap();
+        assert_eq!(client.password, "se@cret");
+        assert_eq!(format!("{client:?}"), "Client(s1 at http://127.0.0.1:7000/)");
+        assert!(!Client::new("ftp://s1:secret@host").unwrap_err().to_string().contains("secret"));
+    }
+
+    #[test]
+    fn a_refusal_keeps_its_code_and_a_null_result_is_a_result() {
+        let refusal = br#"{"result":null,"error":{"code":-26,"message":"dust"},"id":0}"#;
+        assert_eq!(parse::<String>(refusal), Err(RpcError { code: -26, message: "dust".into() }.into()));
+        assert_eq!(parse::<Option<u8>>(br#"{"jsonrpc":"2.0","result":null,"id":0}"#), Ok(None));
+        assert!(matches!(parse::<u8>(b"<html>"), Err(Error::Malformed(_))));
+    }
+}

@@ -1,0 +1,23 @@
+//! A client for Bitcoin Core's JSON-RPC.
+//!
+//! [`Client`] has only methods that Core has, under Core's names, so a federation node cannot tell the stand-in
+//! ledger from a real one. The stand-in's test methods are in [`sim`], which no federation node uses.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), chain::Error> {
+//! let ledger = chain::Client::new("http://s1:password@127.0.0.1:7000")?;
+//! let tip = ledger.get_blockchain_info().await?.tip();
+//! let next = ledger.wait_for_new_block(std::time::Duration::from_secs(1), Some(tip.hash)).await?;
+//! let block = ledger.get_block(next.hash).await?;
+//! # Ok(()) }
+//! ```
+
+mod answers;
+mod client;
+mod error;
+mod methods;
+pub mod sim;
+
+pub use answers::*;
+pub use client::Client;
+pub use error::{Error, RpcError, code};

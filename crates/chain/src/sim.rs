@@ -1,0 +1,108 @@
+//! The stand-in ledger's methods for tests. Core has none of them, and no federation node may call them.
+
+use bitcoin::{Address, BlockHash, Network, ScriptBuf, Transaction, TxOut, Txid};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::methods::decode;
+use crate::{Client, Error};
+
+/// One verdict of the ledger on one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Its place in the record, from 0.
+    pub index: u64,
+    /// The time of the verdict.
+    pub unix_us: u64,
+    /// Who submitted it.
+    pub user: String,
+    /// The transaction's id. All zeros if the bytes are not a transaction.
+    pub txid: Txid,
+    /// The bytes that were submitted.
+    pub hex: String,
+    /// Whether the mempool held it afterwards, so a repeat of a waiting transaction is accepted too.
+    pub accepted: bool,
+    /// Why it was rejected.
+    pub reason: Option<String>,
+}
+
+impl Submission {
+    /// Decodes [`Self::hex`].
+    pub fn transaction(&self) -> Result<Transaction, Error> {
+        decode(&self.hex)
+    }
+}
+
+/// A handle on the stand-in's test methods.
+#[derive(Clone, Debug)]
+pub struct Sim {
+    client: Client,
+}
+
+impl Sim {
+    /// Calls through `client`.
+    pub fn new(client: Client) -> Self {
+        Self { client }
+    }
+
+    /// The client, for Core's methods.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Has the faucet pay `outputs`, which come first in the transaction and in this order. To be broadcast
+    /// it must be standard: up to 2,300 taproot outputs, and no dust. If it is not broadcast, it can be
+    /// submitted or mined at any later time.
+    pub async fn pay(&self, outputs: &[TxOut], broadcast: bool) -> Result<Transaction, Error> {
+        #[derive(Deserialize)]
+        struct Paid {
+            hex: String,
+        }
+        let describe =
+            |output: &TxOut| json!({ "script": output.script_pubkey, "amount": output.value.to_sat() });
+        let outputs: Vec<_> = outputs.iter().map(describe).collect();
+        decode(&self.client.call::<Paid>("sim_pay", json!([outputs, broadcast])).await?.hex)
+    }
+
+    /// Sets the block interval; 0 stops the miner. No block of the old schedule comes after this returns.
+    pub async fn mining(&self, interval_ms: u64) -> Result<(), Error> {
+        self.client.call("sim_mining", json!([interval_ms])).await
+    }
+
+    /// Mines blocks from the mempool, with their rewards to [`nobody`].
+    pub async fn mine(&self, blocks: u32) -> Result<Vec<BlockHash>, Error> {
+        self.client.generate_to_address(blocks, &nobody()).await
+    }
+
+    /// Drops these transactions (or all) and their descendants from the mempool, and returns what was dropped.
+    pub async fn evict(&self, txids: Option<&[Txid]>) -> Result<Vec<Txid>, Error> {
+        self.client.call("sim_evict", json!([txids])).await
+    }
+
+    /// Has other people bid `sat_per_vbyte` for `share` (0 to 1) of each block, and moves the fee estimate.
+    pub async fn fee_market(&self, sat_per_vbyte: f64, share: f64) -> Result<(), Error> {
+        self.client.call("sim_fee_market", json!([sat_per_vbyte, share])).await
+    }
+
+    /// One page of the record. It may be shorter than `limit`; only an empty page means the end.
+    pub async fn submissions(&self, from: u64, limit: u64) -> Result<Vec<Submission>, Error> {
+        self.client.call("sim_submissions", json!([from, limit])).await
+    }
+
+    /// The record from index `from` to its end.
+    pub async fn all_submissions(&self, from: u64) -> Result<Vec<Submission>, Error> {
+        let mut all = Vec::new();
+        loop {
+            let page = self.submissions(from + all.len() as u64, 1_000).await?;
+            if page.is_empty() {
+                return Ok(all);
+            }
+            all.extend(page);
+        }
+    }
+}
+
+/// A regtest address that no one can spend from, for block rewards.
+pub fn nobody() -> Address {
+    Address::p2wsh(&ScriptBuf::new_op_return([]), Network::Regtest)
+}
