@@ -1,0 +1,179 @@
+//! The seam between our two curve libraries.
+//!
+//! A secret meets a point only in [`SecretScalar`], through libsecp256k1's constant-time routines. Scalars
+//! are `k256`'s, also constant-time. Everything on [`Point`] and on `k256`'s points is for public values only.
+
+use k256::elliptic_curve::PrimeField;
+use k256::elliptic_curve::point::AffineCoordinates;
+use k256::elliptic_curve::subtle::{Choice, ConditionallySelectable};
+use k256::{AffinePoint, ProjectivePoint, Scalar};
+use rand::{CryptoRng, RngCore};
+use secp256k1::{Keypair, Message, PublicKey, SECP256K1, SecretKey, XOnlyPublicKey, schnorr};
+use zeroize::Zeroizing;
+
+use crate::wire::encoded_as_bytes;
+
+/// A point on the curve, and never the point at infinity: that is `None`, wherever it can occur.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Point(pub PublicKey);
+
+encoded_as_bytes!(Point, "a point on the curve");
+
+impl Point {
+    /// `x ‖ y`. Twice the compressed size, but reading it needs no square root.
+    pub fn to_bytes(self) -> [u8; 64] {
+        let [_, bytes @ ..] = self.0.serialize_uncompressed();
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8; 64]) -> Option<Self> {
+        let mut tagged = [4; 65];
+        tagged[1..].copy_from_slice(bytes);
+        PublicKey::from_slice(&tagged).ok().map(Self)
+    }
+
+    pub fn generator() -> Self {
+        Self::from_affine(&AffinePoint::GENERATOR).expect("the generator is finite")
+    }
+
+    pub fn compressed(self) -> [u8; 33] {
+        self.0.serialize()
+    }
+
+    pub fn x(self) -> [u8; 32] {
+        let [_, x @ ..] = self.compressed();
+        x
+    }
+
+    pub fn x_only(self) -> XOnlyPublicKey {
+        self.0.x_only_public_key().0
+    }
+
+    pub fn has_odd_y(self) -> bool {
+        self.compressed()[0] == 3
+    }
+
+    pub fn sum<'a>(points: impl IntoIterator<Item = &'a Point>) -> Option<Self> {
+        let points: Vec<_> = points.into_iter().map(|point| &point.0).collect();
+        PublicKey::combine_keys(&points).ok().map(Self)
+    }
+
+    /// Multiplies by a public scalar, in variable time.
+    pub fn times(self, scalar: &Scalar) -> Option<Self> {
+        let scalar = secp256k1::Scalar::from_be_bytes(scalar.to_bytes().into()).ok()?;
+        self.0.mul_tweak(SECP256K1, &scalar).ok().map(Self)
+    }
+
+    pub fn to_affine(self) -> AffinePoint {
+        let bytes = self.to_bytes();
+        let coordinate = |start: usize| std::array::from_fn::<u8, 32, _>(|i| bytes[start + i]).into();
+        AffinePoint::from_coordinates(&coordinate(0), &coordinate(32)).expect("both libraries have one curve")
+    }
+
+    pub fn to_projective(self) -> ProjectivePoint {
+        self.to_affine().into()
+    }
+
+    pub fn from_affine(point: &AffinePoint) -> Option<Self> {
+        // `k256` gives infinity the coordinates (0, 0), which are not on the curve.
+        let mut bytes = [0; 64];
+        bytes[..32].copy_from_slice(&point.x());
+        bytes[32..].copy_from_slice(&point.y());
+        Self::from_bytes(&bytes)
+    }
+}
+
+/// A scalar that may be published.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct PublicScalar(pub Scalar);
+
+encoded_as_bytes!(PublicScalar, "a number below the group's order");
+
+impl PublicScalar {
+    pub fn to_bytes(self) -> [u8; 32] {
+        self.0.to_bytes().into()
+    }
+
+    pub fn from_bytes(bytes: &[u8; 32]) -> Option<Self> {
+        Scalar::from_repr((*bytes).into()).into_option().map(Self)
+    }
+}
+
+/// A scalar that must stay secret. It is boxed, so that moving it leaves no copy behind, and wiped on drop.
+pub(crate) struct SecretScalar(Box<Zeroizing<Scalar>>);
+
+impl SecretScalar {
+    pub fn new(scalar: Scalar) -> Self {
+        Self(Box::new(Zeroizing::new(scalar)))
+    }
+
+    /// Uniform, and never zero.
+    pub fn random(rng: &mut (impl RngCore + CryptoRng)) -> Self {
+        loop {
+            if let Some(scalar) = Self::from_bytes(&random_bytes(rng)) {
+                return scalar;
+            }
+        }
+    }
+
+    /// `None` for zero, and from the group's order on.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Option<Self> {
+        let scalar = Scalar::from_repr((*bytes).into()).into_option()?;
+        (!bool::from(scalar.is_zero())).then(|| Self::new(scalar))
+    }
+
+    pub fn to_bytes(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(self.0.to_bytes().into())
+    }
+
+    pub fn expose(&self) -> &Scalar {
+        &self.0
+    }
+
+    /// This scalar times the generator; `None` for zero.
+    pub fn public(&self) -> Option<Point> {
+        self.with_key(|key| Point(PublicKey::from_secret_key(SECP256K1, key)))
+    }
+
+    /// This scalar times `point`; `None` for zero.
+    pub fn times(&self, point: Point) -> Option<Point> {
+        let product = self.with_key(|key| secp256k1::ecdh::shared_secret_point(&point.0, key))?;
+        Point::from_bytes(&Zeroizing::new(product))
+    }
+
+    /// A BIP 340 signature; `None` for zero.
+    pub fn sign(
+        &self,
+        message: [u8; 32],
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Option<schnorr::Signature> {
+        self.with_key(|key| {
+            let mut pair = Keypair::from_secret_key(SECP256K1, key);
+            let signature = SECP256K1.sign_schnorr_with_aux_rand(
+                &Message::from_digest(message),
+                &pair,
+                &random_bytes(rng),
+            );
+            pair.non_secure_erase();
+            signature
+        })
+    }
+
+    fn with_key<T>(&self, operation: impl FnOnce(&SecretKey) -> T) -> Option<T> {
+        let mut key = SecretKey::from_slice(&*self.to_bytes()).ok()?;
+        let result = operation(&key);
+        key.non_secure_erase();
+        Some(result)
+    }
+}
+
+pub(crate) fn random_bytes(rng: &mut (impl RngCore + CryptoRng)) -> Zeroizing<[u8; 32]> {
+    let mut bytes = Zeroizing::new([0; 32]);
+    rng.fill_bytes(&mut *bytes);
+    bytes
+}
+
+/// `-scalar` if `negate`, and otherwise `scalar`.
+pub(crate) fn negate_if(negate: bool, scalar: Scalar) -> Scalar {
+    Scalar::conditional_select(&scalar, &-scalar, Choice::from(u8::from(negate)))
+}

@@ -1,0 +1,247 @@
+//! One member's contribution to the key: commitments to a polynomial, and a share of it for every member.
+
+use k256::Scalar;
+use rand::{CryptoRng, RngCore};
+use secp256k1::schnorr;
+use serde::{Deserialize, Serialize};
+
+use super::polynomial::{Polynomial, PublicPolynomial};
+use super::{Complaint, Context};
+use crate::curve::{Point, PublicScalar, SecretScalar};
+use crate::hash::{Hasher, tagged_hash};
+use crate::{MemberIndex, Secret, verify};
+
+const CONSTANT_TERM_TAG: &str = "ledgerline/keygen/constant-term/v1";
+const EPHEMERAL_KEY_TAG: &str = "ledgerline/keygen/ephemeral-key/v1";
+
+/// A dealing that has passed every check that needs no secret.
+///
+/// Its serde form is for trusted snapshots. One from the log must go through [`Dealing::check`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dealing {
+    pub(super) body: Body,
+    /// Without this, the last dealer could cancel the others' commitments and own the key.
+    pub(super) constant_term_proof: schnorr::Signature,
+    /// Without this, a dealer could copy another's ephemeral key, and a complaint would open that one's share.
+    pub(super) ephemeral_key_proof: schnorr::Signature,
+}
+
+/// What both proofs of possession sign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Body {
+    pub context_hash: [u8; 32],
+    pub dealer: MemberIndex,
+    pub commitments: Vec<Point>,
+    pub ephemeral_key: Point,
+    pub encrypted_shares: Vec<PublicScalar>,
+}
+
+/// A dealing that anyone can see is bad.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the dealing of member {dealer} {flaw}")]
+pub struct DealingError {
+    /// The culprit.
+    pub dealer: MemberIndex,
+    /// What is wrong.
+    pub flaw: Flaw,
+}
+
+/// What can be wrong with a dealing's public part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Flaw {
+    /// The dealer is not a member, or the context is not valid.
+    #[error("has no place in this ceremony")]
+    Stranger,
+    /// More commitments would raise the threshold, and fewer would lower it.
+    #[error("does not hold exactly t commitments and n shares")]
+    Length,
+    /// The point at infinity has no encoding, so it ends here too.
+    #[error("holds a point that is not on the curve")]
+    Point,
+    /// An encrypted share is not below the group's order.
+    #[error("holds a share that is out of range")]
+    Scalar,
+    /// A rogue key, or a dealing made for another ceremony or by another dealer.
+    #[error("does not prove possession of its constant term")]
+    ConstantTermProof,
+    /// A copied ephemeral key.
+    #[error("does not prove possession of its ephemeral key")]
+    EphemeralKeyProof,
+}
+
+impl Dealing {
+    /// Deals a fresh random polynomial, and forgets it.
+    ///
+    /// # Panics
+    /// If the context is not [valid](Context::is_valid).
+    pub fn deal(context: &Context, dealer: MemberIndex, rng: &mut (impl RngCore + CryptoRng)) -> Self {
+        assert!(context.is_valid(), "a ceremony needs 1 <= t <= n <= 128");
+        let polynomial = Polynomial::random(context.threshold.into(), rng);
+        let ephemeral = SecretScalar::random(rng);
+        Body::new(context, dealer, &polynomial, &ephemeral).prove(&polynomial.0[0], &ephemeral, rng)
+    }
+
+    /// The form that goes on the log. It names neither ceremony nor dealer, but its proofs bind both.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = self.body.to_bytes();
+        bytes.extend(self.constant_term_proof.serialize());
+        bytes.extend(self.ephemeral_key_proof.serialize());
+        bytes
+    }
+
+    /// Reads what `dealer` posted, and checks all that can be checked without a secret.
+    pub fn check(bytes: &[u8], context: &Context, dealer: MemberIndex) -> Result<Self, DealingError> {
+        Self::parse(bytes, context, dealer)
+            .and_then(Self::check_proofs)
+            .map_err(|flaw| DealingError { dealer, flaw })
+    }
+
+    /// Who dealt it.
+    pub fn dealer(&self) -> MemberIndex {
+        self.body.dealer
+    }
+
+    /// Checks `me`'s share against the commitments, and complains if it is bad.
+    ///
+    /// # Panics
+    /// If `secret` is not `me`'s encryption key in this context.
+    #[allow(clippy::result_large_err)]
+    pub fn inspect(
+        &self,
+        context: &Context,
+        me: MemberIndex,
+        secret: &Secret,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Result<(), Complaint> {
+        let key = context.encryption_keys.get(usize::from(me));
+        assert_eq!(key, Some(&secret.public()), "a member inspects with its own encryption key");
+        let shared_point = self.shared_point(secret);
+        if self.has_good_share(me, shared_point) {
+            return Ok(());
+        }
+        Err(Complaint::new(self, me, secret, rng))
+    }
+
+    /// The Diffie-Hellman point of the dealer's ephemeral key and this encryption key.
+    pub(super) fn shared_point(&self, secret: &Secret) -> Point {
+        secret.scalar().times(self.body.ephemeral_key).expect("a key is not zero")
+    }
+
+    pub(super) fn decrypt(&self, member: MemberIndex, shared_point: Point) -> Option<SecretScalar> {
+        let encrypted = self.body.encrypted_shares.get(usize::from(member))?;
+        Some(SecretScalar::new(encrypted.0 - self.body.pad(member, shared_point)))
+    }
+
+    /// The one test of a share, for its owner and for the judges of a complaint alike.
+    pub(super) fn has_good_share(&self, member: MemberIndex, shared_point: Point) -> bool {
+        let committed = PublicPolynomial::new(self.body.commitments.iter().copied().map(Some));
+        self.decrypt(member, shared_point).is_some_and(|share| committed.commits_to(member, &share))
+    }
+
+    fn parse(mut bytes: &[u8], context: &Context, dealer: MemberIndex) -> Result<Self, Flaw> {
+        let (t, n) = (usize::from(context.threshold), context.encryption_keys.len());
+        if !context.is_valid() || usize::from(dealer) >= n {
+            return Err(Flaw::Stranger);
+        }
+        if bytes.len() != 64 * t + 64 + 32 * n + 128 {
+            return Err(Flaw::Length);
+        }
+        let point = |bytes: &mut &[u8]| Point::from_bytes(take(bytes)?).ok_or(Flaw::Point);
+        let scalar = |bytes: &mut &[u8]| PublicScalar::from_bytes(take(bytes)?).ok_or(Flaw::Scalar);
+        let proof =
+            |bytes: &mut &[u8]| schnorr::Signature::from_slice(take::<64>(bytes)?).map_err(|_| Flaw::Length);
+        Ok(Self {
+            body: Body {
+                context_hash: context.hash(),
+                dealer,
+                commitments: (0..t).map(|_| point(&mut bytes)).collect::<Result<_, _>>()?,
+                ephemeral_key: point(&mut bytes)?,
+                encrypted_shares: (0..n).map(|_| scalar(&mut bytes)).collect::<Result<_, _>>()?,
+            },
+            constant_term_proof: proof(&mut bytes)?,
+            ephemeral_key_proof: proof(&mut bytes)?,
+        })
+    }
+
+    fn check_proofs(self) -> Result<Self, Flaw> {
+        let proves = |tag, key: Point, proof| verify(&key.x_only(), &self.body.hash(tag), proof);
+        if !proves(CONSTANT_TERM_TAG, self.body.commitments[0], &self.constant_term_proof) {
+            return Err(Flaw::ConstantTermProof);
+        }
+        if !proves(EPHEMERAL_KEY_TAG, self.body.ephemeral_key, &self.ephemeral_key_proof) {
+            return Err(Flaw::EphemeralKeyProof);
+        }
+        Ok(self)
+    }
+}
+
+impl Body {
+    pub fn new(
+        context: &Context,
+        dealer: MemberIndex,
+        polynomial: &Polynomial,
+        ephemeral: &SecretScalar,
+    ) -> Self {
+        let mut body = Self {
+            context_hash: context.hash(),
+            dealer,
+            commitments: polynomial.commitments(),
+            ephemeral_key: ephemeral.public().expect("random scalars are not zero"),
+            encrypted_shares: Vec::new(),
+        };
+        for member in context.members() {
+            let shared_point = context.encryption_key(member).and_then(|key| ephemeral.times(key));
+            let pad = body.pad(member, shared_point.expect("every member has a key"));
+            body.encrypted_shares.push(PublicScalar(pad + polynomial.share_of(member).expose()));
+        }
+        body
+    }
+
+    pub fn prove(
+        self,
+        constant_term: &SecretScalar,
+        ephemeral: &SecretScalar,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Dealing {
+        let mut prove = |tag, secret: &SecretScalar| {
+            secret.sign(self.hash(tag), rng).expect("random scalars are not zero")
+        };
+        Dealing {
+            constant_term_proof: prove(CONSTANT_TERM_TAG, constant_term),
+            ephemeral_key_proof: prove(EPHEMERAL_KEY_TAG, ephemeral),
+            body: self,
+        }
+    }
+
+    /// The one-time pad that hides `member`'s share.
+    fn pad(&self, member: MemberIndex, shared_point: Point) -> Scalar {
+        Hasher::new("ledgerline/keygen/pad/v1")
+            .with(self.context_hash)
+            .with(self.dealer.to_bytes())
+            .with(member.to_bytes())
+            .with(self.ephemeral_key.to_bytes())
+            .with(shared_point.to_bytes())
+            .scalar()
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for point in self.commitments.iter().chain([&self.ephemeral_key]) {
+            bytes.extend(point.to_bytes());
+        }
+        for share in &self.encrypted_shares {
+            bytes.extend(share.to_bytes());
+        }
+        bytes
+    }
+
+    fn hash(&self, tag: &str) -> [u8; 32] {
+        tagged_hash(tag, &[&self.context_hash, &self.dealer.to_bytes(), &self.to_bytes()])
+    }
+}
+
+fn take<'a, const N: usize>(bytes: &mut &'a [u8]) -> Result<&'a [u8; N], Flaw> {
+    let (head, rest) = bytes.split_first_chunk().ok_or(Flaw::Length)?;
+    *bytes = rest;
+    Ok(head)
+}

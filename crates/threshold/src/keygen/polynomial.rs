@@ -1,0 +1,56 @@
+//! A dealer's secret polynomial, and Feldman's commitments to it. Coefficients run from the constant term up.
+
+use k256::{AffinePoint, ProjectivePoint, Scalar};
+use rand::{CryptoRng, RngCore};
+
+use crate::MemberIndex;
+use crate::curve::{Point, SecretScalar};
+
+pub(super) struct Polynomial(pub Vec<SecretScalar>);
+
+impl Polynomial {
+    pub fn random(coefficients: usize, rng: &mut (impl RngCore + CryptoRng)) -> Self {
+        Self((0..coefficients).map(|_| SecretScalar::random(rng)).collect())
+    }
+
+    pub fn share_of(&self, member: MemberIndex) -> SecretScalar {
+        let x = Scalar::from(member.abscissa());
+        SecretScalar::new(self.0.iter().rev().fold(Scalar::ZERO, |sum, next| sum * x + next.expose()))
+    }
+
+    pub fn commitments(&self) -> Vec<Point> {
+        self.0.iter().map(|coefficient| coefficient.public().expect("random scalars are not zero")).collect()
+    }
+}
+
+/// A polynomial "in the exponent". A sum of commitments may hold the point at infinity, and so may this.
+pub(super) struct PublicPolynomial(Vec<AffinePoint>);
+
+impl PublicPolynomial {
+    pub fn new(commitments: impl IntoIterator<Item = Option<Point>>) -> Self {
+        let affine = |point: Option<Point>| point.map_or(AffinePoint::IDENTITY, Point::to_affine);
+        Self(commitments.into_iter().map(affine).collect())
+    }
+
+    pub fn constant_term(&self) -> ProjectivePoint {
+        self.0.first().map_or(ProjectivePoint::IDENTITY, ProjectivePoint::from)
+    }
+
+    /// The member's share times the generator. With Horner's rule, every multiplier is at most 128.
+    pub fn image_of(&self, member: MemberIndex) -> ProjectivePoint {
+        let x = member.abscissa();
+        self.0.iter().rev().fold(ProjectivePoint::IDENTITY, |sum, next| times_small(sum, x) + next)
+    }
+
+    pub fn commits_to(&self, member: MemberIndex, share: &SecretScalar) -> bool {
+        self.image_of(member) == share.public().map_or(ProjectivePoint::IDENTITY, Point::to_projective)
+    }
+}
+
+/// Double and add, for a public `factor` other than zero.
+fn times_small(point: ProjectivePoint, factor: u32) -> ProjectivePoint {
+    (0..factor.ilog2()).rev().fold(point, |product, bit| {
+        let doubled = product.double();
+        if factor >> bit & 1 == 1 { doubled + point } else { doubled }
+    })
+}

@@ -1,0 +1,72 @@
+//! A member's share of the key. It is derived afresh from the log, and has no form that could be stored.
+
+use std::fmt;
+
+use rand::{CryptoRng, RngCore};
+use secp256k1::schnorr;
+
+use super::group_key::Transcript;
+use super::{Context, Dealing, DeriveError, GroupKey};
+use crate::curve::SecretScalar;
+use crate::{MemberIndex, Secret};
+
+/// One member's share of one key. It wipes itself, prints as nothing, and cannot be cloned or serialised.
+pub struct Share {
+    pub(crate) member: MemberIndex,
+    pub(crate) transcript_hash: [u8; 32],
+    pub(crate) scalar: SecretScalar,
+}
+
+impl Share {
+    /// Decrypts and adds up `me`'s shares of the counted dealings, as given to [`GroupKey::derive`].
+    ///
+    /// A share that comes back matches its verification share. This does not replace [`Dealing::inspect`]:
+    /// two errors can cancel here, and stop cancelling when one of their dealers is excluded.
+    pub fn derive(
+        context: &Context,
+        dealings: &[&Dealing],
+        me: MemberIndex,
+        secret: &Secret,
+    ) -> Result<Self, DeriveError> {
+        if context.encryption_keys.get(usize::from(me)) != Some(&secret.public()) {
+            return Err(DeriveError::WrongKey(me));
+        }
+        let transcript = Transcript::new(context, dealings)?;
+        let parts = dealings.iter().filter_map(|dealing| dealing.decrypt(me, dealing.shared_point(secret)));
+        let sum = SecretScalar::new(parts.map(|part| *part.expose()).sum());
+        if !transcript.sum.commits_to(me, &sum) {
+            let bad =
+                dealings.iter().find(|dealing| !dealing.has_good_share(me, dealing.shared_point(secret)));
+            return Err(bad.map_or(DeriveError::Degenerate, |bad| DeriveError::BadShare(bad.dealer())));
+        }
+        let scalar = SecretScalar::new(transcript.offset + sum.expose());
+        scalar.public().ok_or(DeriveError::Degenerate)?;
+        Ok(Self { member: me, transcript_hash: transcript.hash, scalar })
+    }
+
+    /// Whose share it is.
+    pub fn member(&self) -> MemberIndex {
+        self.member
+    }
+
+    /// Whether this is a share of `key`.
+    pub fn belongs_to(&self, key: &GroupKey) -> bool {
+        self.transcript_hash == key.transcript_hash()
+    }
+
+    /// Proves that the member holds this share, and vouches for `extra` with it.
+    pub fn prove(
+        &self,
+        key: &GroupKey,
+        extra: &[u8],
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> schnorr::Signature {
+        self.scalar.sign(key.share_proof_message(self.member, extra), rng).expect("a share is not zero")
+    }
+}
+
+impl fmt::Debug for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Share(..)")
+    }
+}

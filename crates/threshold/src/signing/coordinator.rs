@@ -1,0 +1,123 @@
+//! The coordinator's side: adds up nonces, then partial signatures, and finds the liars if that fails.
+
+use secp256k1::schnorr;
+
+use super::equation::{Binder, Equation};
+use super::nonce::AggregateNonce;
+use super::signer_set::SignerSet;
+use super::{Answer, Error, PublicNonce, Request};
+use crate::curve::Point;
+use crate::keygen::GroupKey;
+use crate::tweak::TweakedKey;
+use crate::{MemberIndex, verify};
+
+/// One attempt to have one set of signers sign a batch of messages. It holds no secret.
+#[derive(Clone, Debug)]
+pub struct Session {
+    key: TweakedKey,
+    signers: SignerSet,
+    /// In the order of `signers`.
+    seats: Vec<Seat>,
+    messages: Vec<[u8; 32]>,
+    /// In the order of `messages`.
+    equations: Vec<Equation>,
+    request: Request,
+}
+
+#[derive(Clone, Debug)]
+struct Seat {
+    member: MemberIndex,
+    verification_share: Point,
+    nonces: Vec<PublicNonce>,
+    answer: Option<Answer>,
+}
+
+impl Session {
+    /// Starts a session with at least t signers, in any order, each with one unused nonce for each message.
+    pub fn start(
+        key: &GroupKey,
+        messages: Vec<[u8; 32]>,
+        mut nonces: Vec<(MemberIndex, Vec<PublicNonce>)>,
+    ) -> Result<Self, Error> {
+        nonces.sort_unstable_by_key(|(member, _)| *member);
+        let signers = SignerSet::new(key, &nonces.iter().map(|(member, _)| *member).collect::<Vec<_>>())?;
+        let mut seats = Vec::with_capacity(nonces.len());
+        for (member, nonces) in nonces {
+            if nonces.len() != messages.len() {
+                return Err(Error::WrongCount(member));
+            }
+            let verification_share = key.verification_share(member).ok_or(Error::UnknownMember(member))?;
+            seats.push(Seat { member, verification_share, nonces, answer: None });
+        }
+
+        let sum = |index: usize| AggregateNonce::sum(seats.iter().map(|seat| &seat.nonces[index]));
+        let nonces: Vec<_> = (0..messages.len()).map(sum).collect();
+        let binder = Binder::new(&key.output, &signers);
+        let equations =
+            nonces.iter().zip(&messages).map(|(sum, message)| binder.equation(sum, message)).collect();
+        let request = Request { signers: signers.members().to_vec(), nonces };
+        Ok(Self { key: key.output, signers, seats, messages, equations, request })
+    }
+
+    /// What to send to every signer.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// Takes a signer's answer, which must have come over an authenticated link: anyone can forge one.
+    pub fn receive(&mut self, member: MemberIndex, answer: Answer) -> Result<(), Error> {
+        let seat = &mut self.seats[self.signers.position(member)?];
+        if seat.answer.is_some() {
+            return Err(Error::RepeatedSigner(member));
+        }
+        if answer.0.len() != self.messages.len() {
+            return Err(Error::WrongCount(member));
+        }
+        seat.answer = Some(answer);
+        Ok(())
+    }
+
+    /// The signers that have not answered yet.
+    pub fn missing(&self) -> impl Iterator<Item = MemberIndex> {
+        self.seats.iter().filter(|seat| seat.answer.is_none()).map(|seat| seat.member)
+    }
+
+    /// Whether every signer has answered.
+    pub fn is_complete(&self) -> bool {
+        self.missing().next().is_none()
+    }
+
+    /// The signatures, in the messages' order, each verified by libsecp256k1 under the output key.
+    ///
+    /// Partial signatures are checked only if their sum fails. [`Error::Liars`] then names every signer that
+    /// lied about the first message to fail, and never an honest one.
+    pub fn finish(&self) -> Result<Vec<schnorr::Signature>, Error> {
+        let answers =
+            self.seats.iter().map(|seat| seat.answer.as_ref().ok_or(Error::Unanswered(seat.member)));
+        let answers = answers.collect::<Result<Vec<_>, _>>()?;
+        let key = self.key.point.x_only();
+        let signature = |index: usize| {
+            let partials = answers.iter().map(|answer| answer.0[index].0);
+            let signature = self.equations[index].aggregate(&self.key, partials);
+            if verify(&key, &self.messages[index], &signature) {
+                Ok(signature)
+            } else {
+                Err(Error::Liars(self.liars(index, &answers)))
+            }
+        };
+        (0..self.messages.len()).map(signature).collect()
+    }
+
+    fn liars(&self, index: usize, answers: &[&Answer]) -> Vec<MemberIndex> {
+        let lied = |(seat, answer): &(&Seat, &&Answer)| {
+            let weight = self.signers.weight(seat.member) * self.key.share_sign();
+            !self.equations[index].accepts(
+                answer.0[index].0,
+                &seat.nonces[index],
+                seat.verification_share,
+                weight,
+            )
+        };
+        self.seats.iter().zip(answers).filter(lied).map(|(seat, _)| seat.member).collect()
+    }
+}

@@ -1,0 +1,72 @@
+//! BIP 445's equations, for one message at a time. Letters follow the BIP.
+
+use k256::elliptic_curve::ops::LinearCombination;
+use k256::{ProjectivePoint, Scalar};
+use secp256k1::schnorr;
+
+use super::nonce::AggregateNonce;
+use super::signer_set::SignerSet;
+use super::{PublicNonce, SecretNonce};
+use crate::curve::{Point, SecretScalar, negate_if};
+use crate::hash::Hasher;
+use crate::tweak::TweakedKey;
+
+/// What the messages of one session have in common: the key and the signers.
+pub(super) struct Binder {
+    key: [u8; 32],
+    coefficient: Hasher,
+    challenge: Hasher,
+}
+
+/// The public values of one signature.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Equation {
+    /// The nonce coefficient. It ties the nonce to the signers, the key and the message.
+    b: Scalar,
+    /// The signature's nonce point.
+    r: Point,
+    /// BIP 340's challenge.
+    e: Scalar,
+}
+
+impl Binder {
+    pub fn new(key: &TweakedKey, signers: &SignerSet) -> Self {
+        let count = Hasher::new("BIP0445/noncecoef").with((signers.members().len() as u32).to_be_bytes());
+        Self {
+            key: key.point.x(),
+            coefficient: signers.members().iter().map(|signer| signer.to_bytes()).fold(count, Hasher::with),
+            challenge: Hasher::new("BIP0340/challenge"),
+        }
+    }
+
+    /// `GetSessionValues`.
+    pub fn equation(&self, nonce: &AggregateNonce, message: &[u8]) -> Equation {
+        let [r1, r2] = nonce.compressed();
+        let b = self.coefficient.clone().with(r1).with(r2).with(self.key).with(message).scalar();
+        // Only a liar brings about infinity. The BIP carries on with the generator, so that blame finds it.
+        let r = nonce.bind(&b).unwrap_or_else(Point::generator);
+        let e = self.challenge.clone().with(r.x()).with(self.key).with(message).scalar();
+        Equation { b, r, e }
+    }
+}
+
+impl Equation {
+    /// `Sign`, given the share times its weight and sign. Consumes the nonce: a second use would reveal the share.
+    pub fn sign(&self, nonce: SecretNonce, weighted_share: &SecretScalar) -> Scalar {
+        negate_if(self.r.has_odd_y(), *nonce.bind(&self.b).expose()) + self.e * weighted_share.expose()
+    }
+
+    /// `PartialSigVerify`, where `weight` includes the share's sign.
+    pub fn accepts(&self, partial: Scalar, nonce: &PublicNonce, share: Point, weight: Scalar) -> bool {
+        let sign = negate_if(self.r.has_odd_y(), Scalar::ONE);
+        let terms = [(nonce.0[0], sign), (nonce.0[1], sign * self.b), (share, self.e * weight)];
+        ProjectivePoint::lincomb_vartime(&terms.map(|(point, scalar)| (point.to_projective(), scalar)))
+            == ProjectivePoint::mul_by_generator_vartime(&partial)
+    }
+
+    /// `PartialSigAgg`.
+    pub fn aggregate(&self, key: &TweakedKey, partials: impl Iterator<Item = Scalar>) -> schnorr::Signature {
+        let s = partials.sum::<Scalar>() + self.e * key.offset();
+        schnorr::Signature::from_slice([self.r.x(), s.to_bytes().into()].as_flattened()).expect("64 bytes")
+    }
+}

@@ -1,0 +1,39 @@
+//! The signer's side: the only place where a share meets a nonce.
+
+use super::equation::Binder;
+use super::signer_set::SignerSet;
+use super::{Answer, Error, Request, SecretNonce};
+use crate::curve::{PublicScalar, SecretScalar};
+use crate::keygen::{GroupKey, Share};
+
+/// Answers a request, for `messages` that the signer has worked out for itself.
+///
+/// Consumes the nonces, one for each message and in their order, even if it fails. Whatever the coordinator put
+/// in the request, the answer helps to sign nothing but these messages under this key.
+pub fn sign(
+    share: &Share,
+    key: &GroupKey,
+    request: &Request,
+    messages: &[[u8; 32]],
+    nonces: Vec<SecretNonce>,
+) -> Result<Answer, Error> {
+    if !share.belongs_to(key) {
+        return Err(Error::WrongKey);
+    }
+    let signers = SignerSet::new(key, &request.signers)?;
+    signers.position(share.member)?;
+    if request.nonces.len() != messages.len() {
+        return Err(Error::BadRequest);
+    }
+    if nonces.len() != messages.len() {
+        return Err(Error::WrongCount(share.member));
+    }
+
+    let binder = Binder::new(&key.output, &signers);
+    let equations =
+        request.nonces.iter().zip(messages).map(|(nonce, message)| binder.equation(nonce, message));
+    let weight = signers.weight(share.member) * key.output.share_sign();
+    let weighted_share = SecretScalar::new(weight * share.scalar.expose());
+    let partials = equations.zip(nonces).map(|(equation, nonce)| equation.sign(nonce, &weighted_share));
+    Ok(Answer(partials.map(PublicScalar).collect()))
+}
