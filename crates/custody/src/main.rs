@@ -1,5 +1,7 @@
 //! The `custody` command: parses, wires, prints. Each subcommand has a module of its own.
 
+mod bench;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -13,10 +15,16 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a benchmark.
+    #[command(subcommand)]
+    Bench(bench::Command),
+}
 
 fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Bench(command) => bench::run(command),
+    }
 }
 
 fn main() -> ExitCode {

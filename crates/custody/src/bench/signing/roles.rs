@@ -1,0 +1,105 @@
+//! Plays every role on this thread. No work is shared between members, and all that would cross a link is
+//! encoded and decoded. The comparison with other libraries, `crates/threshold/peers`, builds this file too.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use cpu_time::ThreadTime;
+use rand::seq::SliceRandom;
+use rand::thread_rng;
+use threshold::keygen::{Context, Dealing, GroupKey, Share};
+use threshold::signing::{self, Session};
+use threshold::{MemberIndex, Secret};
+
+/// Each member's own copy of the key, and its share.
+pub struct Committee(Vec<(GroupKey, Share)>);
+
+/// What signing has cost so far.
+#[derive(Default)]
+pub struct Cost {
+    pub nonces: Duration,
+    pub answers: Duration,
+    pub coordinator: Duration,
+    pub bytes: usize,
+}
+
+impl Cost {
+    pub fn total(&self) -> Duration {
+        self.nonces + self.answers + self.coordinator
+    }
+}
+
+impl Committee {
+    /// Runs a ceremony, and gives the CPU time of all members together.
+    pub fn generate(threshold: u16, members: u16) -> Result<(Self, Duration)> {
+        let secrets: Vec<_> = (0..members).map(|_| Secret::generate(&mut thread_rng())).collect();
+        let encryption_keys = secrets.iter().map(Secret::public).collect();
+        let context = Context { federation: rand::random(), ceremony: 0, threshold, encryption_keys };
+
+        let start = ThreadTime::now();
+        let deal = |dealer| Dealing::deal(&context, dealer, &mut thread_rng()).to_bytes();
+        let log: Vec<_> = context.members().map(deal).collect();
+        let members = context.members().zip(&secrets).map(|(me, secret)| follow(&context, &log, me, secret));
+        Ok((Self(members.collect::<Result<_>>()?), start.elapsed()))
+    }
+
+    /// Has a random t members sign a batch of random messages.
+    pub fn sign(&self, batch: usize, cost: &mut Cost) -> Result<()> {
+        let key = &self.0[0].0;
+        let signers: Vec<_> = self.0.choose_multiple(&mut thread_rng(), key.threshold().into()).collect();
+        let messages: Vec<[u8; 32]> = (0..batch).map(|_| rand::random()).collect();
+        let mut clock = Laps(ThreadTime::now());
+
+        let (mut kept, mut sent) = (Vec::new(), Vec::new());
+        for (_, share) in &signers {
+            let (secret, public) = signing::nonces(batch, &mut thread_rng());
+            kept.push(secret);
+            sent.push((share.member(), postcard::to_stdvec(&public)?));
+        }
+        cost.nonces += clock.lap();
+
+        let nonces = sent.iter().map(|(member, bytes)| Ok((*member, postcard::from_bytes(bytes)?)));
+        let mut session = Session::start(key, messages.clone(), nonces.collect::<Result<_>>()?)?;
+        let request = postcard::to_stdvec(session.request())?;
+        cost.coordinator += clock.lap();
+
+        let mut answers = Vec::new();
+        for ((key, share), nonces) in signers.iter().zip(kept) {
+            let answer = signing::sign(share, key, &postcard::from_bytes(&request)?, &messages, nonces)?;
+            answers.push((share.member(), postcard::to_stdvec(&answer)?));
+        }
+        cost.answers += clock.lap();
+
+        for (member, bytes) in &answers {
+            session.receive(*member, postcard::from_bytes(bytes)?)?;
+        }
+        ensure!(session.finish()?.len() == batch, "a signature is missing");
+        cost.coordinator += clock.lap();
+
+        cost.bytes += request.len() * signers.len();
+        cost.bytes += sent.iter().chain(&answers).map(|(_, bytes)| bytes.len()).sum::<usize>();
+        Ok(())
+    }
+}
+
+/// One member's work on the posted dealings.
+fn follow(context: &Context, log: &[Vec<u8>], me: MemberIndex, secret: &Secret) -> Result<(GroupKey, Share)> {
+    let mut dealings = Vec::new();
+    for (dealer, bytes) in context.members().zip(log) {
+        let dealing = Dealing::check(bytes, context, dealer)?;
+        let verdict = dealing.inspect(context, me, secret, &mut thread_rng());
+        verdict.map_err(|_| anyhow!("member {me} complains about member {dealer}"))?;
+        dealings.push(dealing);
+    }
+    let dealings: Vec<_> = dealings.iter().collect();
+    Ok((GroupKey::derive(context, &dealings)?, Share::derive(context, &dealings, me, secret)?))
+}
+
+struct Laps(ThreadTime);
+
+impl Laps {
+    fn lap(&mut self) -> Duration {
+        let start = std::mem::replace(&mut self.0, ThreadTime::now());
+        self.0.duration_since(start)
+    }
+}
