@@ -1,0 +1,131 @@
+//! The books: at every position, coins = balances + unsettled withdrawals + held deposits + reserve.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, SignedAmount};
+use serde::Serialize;
+
+use crate::{Epoch, State};
+
+/// Some coins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Tally {
+    /// How many.
+    pub count: u64,
+    /// Their sum.
+    pub amount: Amount,
+}
+
+impl Tally {
+    fn add(&mut self, amount: Amount) {
+        self.count += 1;
+        self.amount += amount;
+    }
+}
+
+/// One epoch's coins, by state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Holdings {
+    /// Settled, and given to no transaction.
+    pub free: Tally,
+    /// Reserved for the open batch.
+    pub reserved: Tally,
+    /// Outputs to this key of transactions in flight.
+    pub arriving: Tally,
+    /// Outputs to recipients of this key's payouts in flight: ours until they settle.
+    pub paying: Tally,
+    /// Standing for held deposits.
+    pub held: Tally,
+    /// Taken off the ledger by a deep reorganisation, and not back yet.
+    pub orphaned: Tally,
+}
+
+impl Holdings {
+    /// The sum over all states.
+    pub fn total(&self) -> Amount {
+        let all = [self.free, self.reserved, self.arriving, self.paying, self.held, self.orphaned];
+        all.iter().map(|tally| tally.amount).sum()
+    }
+}
+
+/// What we have against what we owe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Books {
+    /// Our coins. The fees of transactions in flight are already taken off.
+    pub coins: BTreeMap<Epoch, Holdings>,
+    /// Depositors' balances.
+    pub balances: Amount,
+    /// Withdrawals that are accepted and not settled.
+    pub unsettled: Tally,
+    /// Held deposits, as they were paid.
+    pub held: Tally,
+    /// What is ours, and pays ledger fees. Below zero, the balances are not covered.
+    #[serde(with = "bitcoin::amount::serde::as_sat")]
+    pub reserve: SignedAmount,
+}
+
+impl Books {
+    /// The sum of our coins.
+    pub fn assets(&self) -> Amount {
+        self.coins.values().map(Holdings::total).sum()
+    }
+
+    /// What we owe to others.
+    pub fn liabilities(&self) -> Amount {
+        self.balances + self.unsettled.amount + self.held.amount
+    }
+
+    /// Whether the two sides are equal. They are kept apart, so this is a real check.
+    pub fn balance(&self) -> bool {
+        signed(self.assets()) == signed(self.liabilities()) + self.reserve
+    }
+}
+
+pub(crate) fn signed(amount: Amount) -> SignedAmount {
+    amount.to_signed().expect("there are only 21 million coins")
+}
+
+impl State {
+    /// The books. It takes time in proportion to what is in flight or held.
+    pub fn books(&self) -> Books {
+        let mut coins: BTreeMap<Epoch, Holdings> = BTreeMap::new();
+        for (epoch, pool) in self.vault.pools() {
+            coins.entry(epoch).or_default().free = Tally { count: pool.count(), amount: pool.value() };
+        }
+        for (epoch, coin) in self.planner.reserved_coins() {
+            coins.entry(epoch).or_default().reserved.add(coin.amount);
+        }
+        for flight in self.vault.flights().filter(|flight| !flight.orphaned) {
+            let arriving = &mut coins.entry(flight.planned.destination).or_default().arriving;
+            flight.arriving().for_each(|coin| arriving.add(coin.amount));
+            let paying = &mut coins.entry(flight.planned.signer).or_default().paying;
+            flight.planned.payments.iter().for_each(|payment| paying.add(payment.amount));
+        }
+        for (epoch, coin) in self.vault.orphaned_coins() {
+            coins.entry(*epoch).or_default().orphaned.add(coin.amount);
+        }
+        let mut owed = Tally::default();
+        for held in self.held_deposits() {
+            owed.add(held.deposit.amount);
+            if let (Some(coin), Some(watched)) = (held.coin, self.watched_key(held.key)) {
+                coins.entry(watched.epoch).or_default().held.add(coin.amount);
+            }
+        }
+        let unsettled = Tally { count: self.withdrawals.unsettled_count, amount: self.withdrawals.unsettled };
+        Books { coins, balances: self.accounts.total(), unsettled, held: owed, reserve: self.reserve }
+    }
+
+    /// Whether the running sums in the books equal every account and every coin, added up afresh.
+    pub fn recount(&self) -> bool {
+        self.accounts.recount() == self.accounts.total()
+            && self
+                .vault
+                .pools()
+                .all(|(_, pool)| pool.value() == pool.largest_first().map(|c| c.amount).sum())
+    }
+
+    /// Whether the reserve can pay this and stay at its floor.
+    pub fn can_afford(&self, cost: Amount) -> bool {
+        self.reserve - signed(cost) >= signed(self.params.reserve_floor)
+    }
+}

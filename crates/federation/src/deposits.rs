@@ -1,0 +1,172 @@
+//! The fate of every output that someone else pays us: credited, reserve, or held with a reason. It keeps P3.
+
+use bitcoin::{Amount, OutPoint};
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Epoch, Event, Height, Key, KeyId, State,
+    books::signed,
+    settlement::{Memo, Output},
+    vault::Coin,
+};
+
+/// Blocks before a coinbase output can be spent.
+const COINBASE_MATURITY: u64 = 100;
+
+/// A payment to one of our addresses, in a settled block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Its name, for good.
+    pub outpoint: OutPoint,
+    /// Its value.
+    pub amount: Amount,
+    /// The account in its memo.
+    pub account: Option<Key>,
+    /// The epoch of the address that it paid.
+    pub epoch: Epoch,
+    /// The height of its block.
+    pub height: Height,
+}
+
+/// Why a deposit was not credited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldReason {
+    /// It paid an old address after the grace window.
+    Late,
+    /// It paid a key that had not been activated when its block settled.
+    Early,
+    /// No memo follows it.
+    NoMemo,
+    /// It is below `min_deposit`.
+    Dust,
+    /// A miner paid it in a coinbase.
+    Coinbase,
+}
+
+/// A held deposit, and where its money is now. It funds no withdrawal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// What was paid, which is also what we owe.
+    pub deposit: Deposit,
+    /// Why it is held.
+    pub reason: HoldReason,
+    /// The settled coin that stands for it, or `None` while that is being moved. The reserve pays for moves.
+    pub coin: Option<Coin>,
+    /// The key that the coin is under.
+    pub key: KeyId,
+}
+
+impl Held {
+    /// Whether its coin still is the one that came late or unspendable, which no epoch waits for.
+    pub(crate) fn is_best_effort(&self) -> bool {
+        self.is_unmoved() && matches!(self.reason, HoldReason::Late | HoldReason::Coinbase)
+    }
+
+    pub(crate) fn is_mature(&self, settled: Height) -> bool {
+        self.reason != HoldReason::Coinbase || settled >= self.deposit.height + COINBASE_MATURITY
+    }
+
+    fn is_unmoved(&self) -> bool {
+        self.coin.is_some_and(|coin| coin.outpoint == self.deposit.outpoint)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct HeldDeposits {
+    pub(crate) all: OrdMap<OutPoint, Held>,
+    /// Those that the planner should look at, since their coin may not be under the active key.
+    pub(crate) stranded: OrdSet<OutPoint>,
+}
+
+impl HeldDeposits {
+    pub(crate) fn get(&self, deposit: &OutPoint) -> Option<&Held> {
+        self.all.get(deposit)
+    }
+
+    pub(crate) fn strand_all(&mut self) {
+        self.stranded = self.all.keys().copied().collect();
+    }
+
+    /// Whether a coin under this key waits for a move that its epoch must sign before it retires.
+    pub(crate) fn must_move(&self, key: KeyId) -> bool {
+        let stranded = self.stranded.iter().filter_map(|deposit| self.get(deposit));
+        stranded.into_iter().any(|held| held.key == key && held.coin.is_some() && !held.is_best_effort())
+    }
+
+    /// Records where a move has put a deposit's money.
+    pub(crate) fn arrive(&mut self, deposit: &OutPoint, coin: Coin, key: KeyId) {
+        let held = self.all.get_mut(deposit).expect("a deposit is not released while it is being moved");
+        (held.coin, held.key) = (Some(coin), key);
+        self.stranded.insert(*deposit);
+    }
+}
+
+impl State {
+    /// The deposits that are held now.
+    pub fn held_deposits(&self) -> impl Iterator<Item = &Held> {
+        self.held.all.values()
+    }
+
+    /// Whether the custodians could release this deposit now: its coin is settled under the active key.
+    pub fn is_releasable(&self, held: &Held) -> bool {
+        self.active().is_some_and(|active| active.key_id == held.key)
+            && held.coin.is_some_and(|coin| !self.vault.is_orphan(&coin.outpoint.txid))
+            && held.is_mature(self.settled_height())
+    }
+
+    /// Settlement calls this once for each output that is not our own.
+    pub(crate) fn classify(&mut self, output: &Output, height: Height) {
+        let Some(&watched) = self.watched_key(output.key) else { return };
+        let account = match output.memo {
+            Some(Memo::Account(account)) => Some(account),
+            Some(Memo::Reserve) | None => None,
+        };
+        let Output { outpoint, amount, key, .. } = *output;
+        let deposit = Deposit { outpoint, amount, account, epoch: watched.epoch, height };
+        let coin = Coin { amount, outpoint };
+        if let Some(reason) = self.reason_to_hold(output, height) {
+            self.held.all.insert(outpoint, Held { deposit: deposit.clone(), reason, coin: Some(coin), key });
+            self.held.stranded.insert(outpoint);
+            return self.emit(Event::DepositHeld { deposit, reason });
+        }
+        self.vault.add(watched.epoch, coin);
+        if let Some(account) = account {
+            self.accounts.credit(account, amount);
+            self.planner.note_activity(self.uptime);
+            self.emit(Event::DepositCredited { deposit });
+        } else {
+            self.reserve += signed(amount);
+            self.emit(Event::ReserveFunded { deposit });
+        }
+    }
+
+    /// The grace window is a matter of heights alone, never of clocks.
+    fn reason_to_hold(&self, output: &Output, height: Height) -> Option<HoldReason> {
+        if output.coinbase {
+            return Some(HoldReason::Coinbase);
+        }
+        let Some(epoch) = self.epoch_of(output.key) else { return Some(HoldReason::Early) };
+        // A retired epoch can be inside its window only after a rewind, and its operators may have left.
+        if epoch.last_grace_height.is_some_and(|last| height > last) || epoch.retired_time.is_some() {
+            return Some(HoldReason::Late);
+        }
+        match output.memo {
+            None => Some(HoldReason::NoMemo),
+            Some(Memo::Account(_)) if output.amount < self.params.min_deposit => Some(HoldReason::Dust),
+            Some(_) => None,
+        }
+    }
+
+    /// The deposit is releasable.
+    pub(crate) fn release(&mut self, deposit: &OutPoint, account: Key) {
+        let Some(Held { deposit, coin: Some(coin), .. }) = self.held.all.remove(deposit) else {
+            unreachable!("the motion was checked")
+        };
+        self.held.stranded.remove(&deposit.outpoint);
+        self.vault.add(self.active_epoch(), coin);
+        self.accounts.credit(account, deposit.amount);
+        self.emit(Event::DepositReleased { deposit, account });
+    }
+}

@@ -1,0 +1,155 @@
+//! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`.
+//!
+//! The bulletin is trusted for order and rough time only, so every node checks every signature itself. An
+//! [`Entry`] can only be had from [`Entry::open`], which does. That needs no state, so nodes do it in parallel.
+
+use bitcoin::secp256k1::schnorr::Signature;
+use serde::{Deserialize, Serialize};
+use threshold::{Secret, keygen::Complaint};
+
+use crate::{
+    CeremonyId, Digest, Key, Request,
+    governance::Motion,
+    settlement::{Chunk, Observation, Report},
+};
+
+/// No longer entry is opened.
+pub const MAX_ENTRY_LEN: usize = 128 * 1024;
+
+/// The first byte of an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A depositor's request.
+    Request = 0,
+    /// A member's or a custodian's statement.
+    Statement = 1,
+}
+
+/// What an entry says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    /// An account asks to withdraw.
+    Request(Request),
+    /// A member or a custodian speaks.
+    Statement(Statement),
+}
+
+/// All that members and custodians can say. The order of the variants is part of the format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Statement {
+    /// A custodian puts a motion, and approves it.
+    Propose(Motion),
+    /// A custodian approves the motion with this id.
+    Approve(Digest),
+    /// A member deals. The bytes are checked by the ceremony, which excludes the dealer if they are wrong.
+    Dealing { ceremony: CeremonyId, dealing: Vec<u8> },
+    /// A member has checked its shares, and complains of these.
+    Verdict { ceremony: CeremonyId, complaints: Vec<Complaint> },
+    /// A member proves that it holds its share. The proof covers [`Observation::to_bytes`].
+    ShareProof { ceremony: CeremonyId, observation: Observation, proof: Signature },
+    /// The new committee's threshold signature on the proving message.
+    KeyProof { ceremony: CeremonyId, signature: Signature },
+    /// A member's view of the ledger.
+    Report(Report),
+    /// Part of what an agreed block holds for us.
+    Chunk(Chunk),
+}
+
+impl Statement {
+    /// Signs the statement, and gives the bytes to append to the log.
+    pub fn seal(&self, federation: &Digest, author: &Secret) -> Vec<u8> {
+        let (key, body) = (Key::from(author.public()), crate::encode(self));
+        frame(Kind::Statement, &key, &author.sign(&statement_message(federation, &key, &body).0), &body)
+    }
+
+    /// What `author` signs to make this statement.
+    pub fn message(&self, federation: &Digest, author: &Key) -> Digest {
+        statement_message(federation, author, &crate::encode(self))
+    }
+}
+
+impl Request {
+    /// The bytes to append to the log, given the account's signature on [`Request::message`].
+    pub fn seal(&self, signature: &Signature) -> Vec<u8> {
+        frame(Kind::Request, &self.account, signature, &self.body())
+    }
+}
+
+fn frame(kind: Kind, author: &Key, signature: &Signature, body: &[u8]) -> Vec<u8> {
+    [&[kind as u8][..], &author.0, &signature.serialize(), body].concat()
+}
+
+fn statement_message(federation: &Digest, author: &Key, body: &[u8]) -> Digest {
+    Digest(threshold::tagged_hash("custody/statement/v1", &[&federation.0, &author.0, body]))
+}
+
+/// An entry whose signature has been checked. Whether its author may say this is for the state to decide.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    author: Key,
+    signature: Signature,
+    body: Body,
+}
+
+/// Why bytes on the log are junk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadEntry {
+    #[error("the entry is malformed")]
+    Malformed,
+    #[error("the entry is not signed by its author for this federation")]
+    Signature,
+}
+
+impl Entry {
+    /// The kind and author that some bytes claim, unchecked: enough to turn a stranger away cheaply.
+    pub fn claim(bytes: &[u8]) -> Result<(Kind, Key), BadEntry> {
+        let kind = match bytes.first() {
+            Some(0) => Kind::Request,
+            Some(1) => Kind::Statement,
+            _ => return Err(BadEntry::Malformed),
+        };
+        let author = bytes[1..].first_chunk().filter(|_| bytes.len() <= MAX_ENTRY_LEN);
+        Ok((kind, Key(*author.ok_or(BadEntry::Malformed)?)))
+    }
+
+    /// Decodes an entry and checks its signature.
+    pub fn open(bytes: &[u8], federation: &Digest) -> Result<Self, BadEntry> {
+        let (kind, author) = Self::claim(bytes)?;
+        let (signature, body) = bytes[33..].split_at_checked(64).ok_or(BadEntry::Malformed)?;
+        let signature = Signature::from_slice(signature).map_err(|_| BadEntry::Malformed)?;
+        let (message, body) = match kind {
+            Kind::Request => {
+                let request = Request::from_body(author, body).ok_or(BadEntry::Malformed)?;
+                (request.message(federation), Body::Request(request))
+            }
+            Kind::Statement => {
+                let Ok((statement, [])) = postcard::take_from_bytes(body) else {
+                    return Err(BadEntry::Malformed);
+                };
+                (statement_message(federation, &author, body), Body::Statement(statement))
+            }
+        };
+        if author.signed(&message, &signature) {
+            Ok(Self { author, signature, body })
+        } else {
+            Err(BadEntry::Signature)
+        }
+    }
+
+    /// Who signed it.
+    pub fn author(&self) -> &Key {
+        &self.author
+    }
+
+    /// The author's signature.
+    pub fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// What it says.
+    pub fn body(&self) -> &Body {
+        &self.body
+    }
+}

@@ -1,0 +1,170 @@
+//! Activated keys, from activation through the grace window and the sweep to retirement.
+
+use std::sync::Arc;
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CeremonyId, Committee, Epoch, Event, Height, Key, KeyId, Position, State, Timestamp, ceremony::Ceremony,
+    units::median,
+};
+
+/// One activated key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// Its number.
+    pub epoch: Epoch,
+    /// The ceremony that made it.
+    pub ceremony: CeremonyId,
+    /// Who holds its shares.
+    pub committee: Arc<Committee>,
+    /// Its place among the watched keys.
+    pub key_id: KeyId,
+    /// The key in its address.
+    pub group_key: Key,
+    /// Where on the log it was activated.
+    pub activated_at: Position,
+    /// When that was.
+    pub activated_time: Timestamp,
+    /// The last block in which deposits to it are credited. The next activation fixes this.
+    pub last_grace_height: Option<Height>,
+    /// When it retired.
+    pub retired_time: Option<Timestamp>,
+}
+
+/// Where an epoch is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EpochState {
+    /// Deposits and change go to it.
+    Active,
+    /// It is being swept, but deposits to it are still credited.
+    Grace,
+    /// Its grace window has settled, and its last coins are on their way.
+    Sweeping,
+    /// Its operators may leave. Its address is still watched.
+    Retired,
+}
+
+/// A key that reached proving, so that someone could have paid to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WatchedKey {
+    /// The key in the address.
+    pub key: Key,
+    /// The epoch that it has, or would have had.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Epochs {
+    records: Vector<EpochRecord>,
+    watched: Vector<WatchedKey>,
+}
+
+impl Epochs {
+    pub(crate) fn watch(&mut self, key: Key, epoch: Epoch) -> KeyId {
+        self.watched.push_back(WatchedKey { key, epoch });
+        KeyId(self.watched.len() as u64 - 1)
+    }
+}
+
+impl State {
+    /// Every activated epoch, oldest first.
+    pub fn epochs(&self) -> impl DoubleEndedIterator<Item = &EpochRecord> {
+        self.epochs.records.iter()
+    }
+
+    /// The record of an epoch.
+    pub fn epoch(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        self.epochs.records.get(usize::try_from(epoch.0).ok()?)
+    }
+
+    /// The active epoch. There is one from the end of the founding ceremony on.
+    pub fn active(&self) -> Option<&EpochRecord> {
+        self.epochs.records.last()
+    }
+
+    /// Every key that ever reached proving, in the order of their ids.
+    pub fn watched_keys(&self) -> impl ExactSizeIterator<Item = &WatchedKey> {
+        self.epochs.watched.iter()
+    }
+
+    pub(crate) fn watched_key(&self, id: KeyId) -> Option<&WatchedKey> {
+        self.epochs.watched.get(usize::try_from(id.0).ok()?)
+    }
+
+    /// The epoch of a watched key, if that key was activated.
+    pub fn epoch_of(&self, id: KeyId) -> Option<&EpochRecord> {
+        self.epoch(self.watched_key(id)?.epoch).filter(|record| record.key_id == id)
+    }
+
+    /// Where an epoch is in its life.
+    pub fn epoch_state(&self, record: &EpochRecord) -> EpochState {
+        match (record.last_grace_height, record.retired_time) {
+            (None, _) => EpochState::Active,
+            (_, Some(_)) => EpochState::Retired,
+            (Some(last), None) if self.settled_height() < last => EpochState::Grace,
+            (Some(_), None) => EpochState::Sweeping,
+        }
+    }
+
+    /// Whether the signer with this identity is still needed: in an unretired epoch, or the running ceremony.
+    pub fn is_serving(&self, identity: &Key) -> bool {
+        let unretired = self.epochs().filter(|record| record.retired_time.is_none());
+        let proposed = self.running_ceremony().map(|ceremony| &ceremony.committee);
+        unretired.map(|record| &record.committee).chain(proposed).any(|c| c.member(identity).is_some())
+    }
+
+    /// For the planner, which runs only once there is an active key, and only on epochs that hold coins.
+    pub(crate) fn record(&self, epoch: Epoch) -> &EpochRecord {
+        self.epoch(epoch).expect("coins belong to activated epochs")
+    }
+
+    pub(crate) fn active_epoch(&self) -> Epoch {
+        self.active().expect("nothing is settled or planned before the first activation").epoch
+    }
+
+    /// Makes a proven key the active one, and fixes the last grace height of the key before it.
+    pub(crate) fn activate(&mut self, ceremony: &Ceremony, key_id: KeyId) {
+        let seen = || ceremony.ready.values();
+        let tip = median(seen().map(|seen| seen.tip)).expect("`min_ready` is at least 1");
+        let fee_rate = median(seen().map(|seen| seen.fee_rate)).expect("`min_ready` is at least 1");
+        self.settlement.observe(tip, self.params.clamp(fee_rate));
+        // Blocks that are agreed already may be above the tip of new members whose nodes lag.
+        let last = tip.max(self.agreed_height()) + self.params.grace_blocks;
+        let last_grace_height = self.epochs.records.back_mut().map(|old| *old.last_grace_height.insert(last));
+        let group_key = self.epochs.watched[key_id.0 as usize].key;
+        self.epochs.records.push_back(EpochRecord {
+            epoch: ceremony.epoch,
+            ceremony: ceremony.id,
+            committee: Arc::clone(&ceremony.committee),
+            key_id,
+            group_key,
+            activated_at: self.position,
+            activated_time: self.now,
+            last_grace_height: None,
+            retired_time: None,
+        });
+        self.motions.void_all();
+        self.held.strand_all();
+        self.planner.review();
+        self.emit(Event::Activated { epoch: ceremony.epoch, group_key, last_grace_height });
+    }
+
+    /// Retires each epoch whose grace window has settled, and whose every coin has a settled spend. Coins still
+    /// on their way *to* it count too.
+    pub(crate) fn retire_emptied_epochs(&mut self) {
+        let emptied = |record: &&EpochRecord| {
+            self.epoch_state(record) == EpochState::Sweeping
+                && self.vault.pool(record.epoch).is_none()
+                && !self.planner.is_batching(record.epoch)
+                && !self.held.must_move(record.key_id)
+                && !self.vault.flights().any(|flight| flight.needs(record.epoch))
+        };
+        for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {
+            self.epochs.records[epoch.0 as usize].retired_time = Some(self.now);
+            self.emit(Event::Retired { epoch });
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What the state machine tells the world.
+
+use std::sync::Arc;
+
+use bitcoin::{BlockHash, OutPoint, Txid};
+use serde::Serialize;
+
+use crate::{
+    CeremonyId, Digest, Epoch, Height, Key, Planned, Request, Sequence,
+    ceremony::{AbortReason, Exclusion},
+    deposits::{Deposit, HoldReason},
+    vault::Coin,
+    withdrawals::{Deferral, Refusal},
+};
+
+/// One thing that happened. Members are given by name. Entries that are junk or repeats cause none.
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Event {
+    /// A custodian's approval was counted. The first one is the proposal.
+    MotionApproved { motion: Digest, custodian: String, approvals: usize },
+    /// A motion has its approvals, and takes effect.
+    MotionCarried { motion: Digest },
+    /// A motion cannot be put, or no longer applies now that it has its approvals.
+    MotionFailed { motion: Digest, reason: String },
+
+    /// A ceremony is open for dealings.
+    CeremonyStarted { ceremony: CeremonyId, epoch: Epoch },
+    /// A member's dealing is well formed.
+    Dealt { ceremony: CeremonyId, member: String },
+    /// A dealer will not be counted. It is still a shareholder.
+    DealerExcluded { ceremony: CeremonyId, member: String, reason: Exclusion },
+    /// The dealings are fixed, and members check their shares.
+    VerdictsOpened { ceremony: CeremonyId },
+    /// A member complained of a good share.
+    FalseComplaint { ceremony: CeremonyId, member: String },
+    /// The key is fixed, and must now be proven. A late exclusion causes this again, with another key.
+    ProvingOpened { ceremony: CeremonyId },
+    /// A member has proven its share.
+    MemberReady { ceremony: CeremonyId, member: String },
+    /// The committee has signed with the new key.
+    KeyProven { ceremony: CeremonyId },
+    /// The ceremony has ended without a key, and the old committee carries on.
+    CeremonyAborted { ceremony: CeremonyId, reason: AbortReason, failed: Vec<String> },
+    /// A key is active. Deposits to the one before are credited up to `last_grace_height`.
+    Activated { epoch: Epoch, group_key: Key, last_grace_height: Option<Height> },
+    /// Alarm: a member of an activated key was dealt a bad share, and cannot sign.
+    RotateNow { epoch: Epoch, member: String, dealer: String },
+    /// Nothing is left under this epoch's key, and its operators may leave.
+    Retired { epoch: Epoch },
+
+    /// A ledger block is settled. The events that it causes follow.
+    BlockSettled { height: Height, hash: BlockHash },
+    /// A deposit was credited to its account.
+    DepositCredited { deposit: Deposit },
+    /// A deposit under the reserve memo went to the reserve.
+    ReserveFunded { deposit: Deposit },
+    /// A deposit was not credited, and waits for the custodians.
+    DepositHeld { deposit: Deposit, reason: HoldReason },
+    /// A held deposit's coin has settled under a newer key.
+    HeldMoved { deposit: OutPoint, epoch: Epoch },
+    /// The custodians credited a held deposit to `account`.
+    DepositReleased { deposit: Deposit, account: Key },
+    /// Alarm: the settled block at this height has left the ledger. Crediting and acceptance stop.
+    Halted { height: Height },
+    /// The custodians rewound settlement to this height.
+    Resumed { height: Height },
+
+    /// A request is accepted, for good.
+    Accepted { request: Request, sequence: Sequence },
+    /// A request is refused, for good.
+    Refused { request: Request, reason: Refusal },
+    /// A request is left undecided, and may be sent again.
+    Deferred { request: Request, reason: Deferral },
+
+    /// A transaction is fixed, and may be signed.
+    Planned { transaction: Arc<Planned> },
+    /// Most members have seen their ledger take this payout.
+    Broadcast { transaction: Arc<Planned> },
+    /// A planned transaction is in a settled block.
+    Settled { transaction: Arc<Planned>, height: Height },
+    /// The custodians let later payouts pass this one.
+    PayoutPassed { txid: Txid },
+    /// A coin is worth less than its fee. It is left under the old key, and charged to the reserve.
+    CoinLeft { epoch: Epoch, coin: Coin },
+}

@@ -1,0 +1,239 @@
+//! Custodians' votes. One proposes a motion, and it is carried when a threshold of the active committee's
+//! custodians has approved it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bitcoin::{OutPoint, Txid};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CeremonyId, Committee, Digest, Epoch, Event, Height, Key, MemberIndex, State, Timestamp,
+    ceremony::AbortReason, committee::BadCommittee,
+};
+
+/// A motion may stay open for 30 days.
+pub const MAX_MOTION_LIFETIME_MS: u64 = 30 * 86_400_000;
+const MAX_OPEN_PER_CUSTODIAN: usize = 16;
+
+/// What custodians vote on. Their signatures bind it to the federation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Motion {
+    /// The newest ceremony when the motion was made. The start of another voids it.
+    pub ceremony: CeremonyId,
+    /// The last moment at which it can be carried.
+    pub expires: Timestamp,
+    /// What it does.
+    pub action: Action,
+}
+
+/// What a motion does. The order of the variants is part of the format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Action {
+    /// Starts a ceremony for the epoch after `parent`, which must be the active one.
+    Rotate { parent: Epoch, committee: Arc<Committee> },
+    /// Ends the running ceremony.
+    Abort,
+    /// Ends a halt. `height` is the last settled block that is still on the ledger.
+    Resume { height: Height },
+    /// Credits a held deposit to an account.
+    Release { deposit: OutPoint, account: Key },
+    /// Lets later payouts pass one that cannot be signed or mined: P4's one exception.
+    Pass { txid: Txid },
+}
+
+impl Motion {
+    /// What approvals name it by.
+    pub fn id(&self) -> Digest {
+        Digest::of("custody/motion/v1", self)
+    }
+}
+
+/// A motion that is collecting approvals.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenMotion {
+    /// The motion.
+    pub motion: Motion,
+    /// Whose custodian proposed it.
+    pub proposer: MemberIndex,
+    /// Whose custodians have approved it.
+    pub approvals: BTreeSet<MemberIndex>,
+}
+
+/// Why a motion cannot be carried now.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Objection {
+    #[error("the motion is stale: it was made at ceremony {0}, and the newest is {1}")]
+    Stale(CeremonyId, CeremonyId),
+    #[error("the motion has expired")]
+    Expired,
+    #[error("a motion must expire within 30 days")]
+    TooLong,
+    #[error("its custodian already has {MAX_OPEN_PER_CUSTODIAN} open motions")]
+    TooMany,
+    #[error("the motion is stale: its parent, epoch {0}, is not the active epoch")]
+    Parent(Epoch),
+    #[error("a ceremony is already running")]
+    CeremonyRunning,
+    #[error("no ceremony is running")]
+    NoCeremony,
+    #[error(transparent)]
+    Committee(#[from] BadCommittee),
+    #[error("the federation is not halted")]
+    NotHalted,
+    #[error("block {0} is not among the settled blocks that are still remembered")]
+    Forgotten(Height),
+    #[error("no such deposit is held")]
+    NotHeld,
+    #[error("the held coin is not yet settled and spendable under the active key")]
+    NotMoved,
+    #[error("no such payout is in flight")]
+    NoPayout,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Motions {
+    open: OrdMap<Digest, Arc<OpenMotion>>,
+    /// Closed motions with their expiry, until which their approvals could be replayed from the log.
+    closed: OrdMap<Digest, Timestamp>,
+}
+
+impl Motions {
+    /// Voids every approval: they were given with another ceremony or committee in mind.
+    pub(crate) fn void_all(&mut self) {
+        for (id, open) in std::mem::take(&mut self.open) {
+            self.closed.insert(id, open.motion.expires);
+        }
+    }
+}
+
+impl State {
+    /// The motions that are collecting approvals, by id.
+    pub fn open_motions(&self) -> impl Iterator<Item = (&Digest, &OpenMotion)> {
+        self.motions.open.iter().map(|(id, open)| (id, &**open))
+    }
+
+    /// Says why a motion could not be proposed now.
+    pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
+        self.check_applies(motion)?;
+        match &motion.action {
+            Action::Rotate { committee, .. } => Ok(committee.check()?),
+            _ => Ok(()),
+        }
+    }
+
+    /// The checks whose answer can change while a motion is open.
+    fn check_applies(&self, motion: &Motion) -> Result<(), Objection> {
+        let require = |holds: bool, objection| if holds { Ok(()) } else { Err(objection) };
+        let newest = self.newest_ceremony().id;
+        require(motion.ceremony == newest, Objection::Stale(motion.ceremony, newest))?;
+        require(motion.expires >= self.now, Objection::Expired)?;
+        require(motion.expires <= self.now + MAX_MOTION_LIFETIME_MS, Objection::TooLong)?;
+        match &motion.action {
+            Action::Rotate { parent, .. } => {
+                require(
+                    self.active().is_some_and(|active| active.epoch == *parent),
+                    Objection::Parent(*parent),
+                )?;
+                require(self.running_ceremony().is_none(), Objection::CeremonyRunning)
+            }
+            Action::Abort => require(self.running_ceremony().is_some(), Objection::NoCeremony),
+            Action::Resume { height } => {
+                require(self.is_halted(), Objection::NotHalted)?;
+                require(self.settled_hash(*height).is_some(), Objection::Forgotten(*height))
+            }
+            Action::Release { deposit, .. } => {
+                let held = self.held.get(deposit).ok_or(Objection::NotHeld)?;
+                require(self.is_releasable(held), Objection::NotMoved)
+            }
+            Action::Pass { txid } => {
+                let flight = self.vault.flight_of(txid);
+                require(flight.is_some_and(|flight| flight.holds_back_payouts()), Objection::NoPayout)
+            }
+        }
+    }
+
+    pub(crate) fn propose(&mut self, author: &Key, motion: &Motion) {
+        let Some(proposer) = self.custodian(author) else { return };
+        let id = motion.id();
+        if self.motions.closed.contains_key(&id) {
+            return;
+        }
+        if !self.motions.open.contains_key(&id) {
+            let open = self.motions.open.values().filter(|open| open.proposer == proposer).count();
+            let verdict = if open < MAX_OPEN_PER_CUSTODIAN {
+                self.check_motion(motion)
+            } else {
+                Err(Objection::TooMany)
+            };
+            if let Err(objection) = verdict {
+                return self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
+            }
+            let open = OpenMotion { motion: motion.clone(), proposer, approvals: BTreeSet::new() };
+            self.motions.open.insert(id, Arc::new(open));
+        }
+        self.approve(author, id);
+    }
+
+    pub(crate) fn approve(&mut self, author: &Key, id: Digest) {
+        let (Some(member), Some(active)) = (self.custodian(author), self.active()) else { return };
+        let (custodian, quorum) = (active.committee.card(member).name.clone(), active.committee.quorum());
+        let Some(open) = self.motions.open.get_mut(&id).map(Arc::make_mut) else { return };
+        if !open.approvals.insert(member) {
+            return;
+        }
+        let (approvals, motion) = (open.approvals.len(), open.motion.clone());
+        self.emit(Event::MotionApproved { motion: id, custodian, approvals });
+        if approvals >= quorum {
+            self.motions.open.remove(&id);
+            self.motions.closed.insert(id, motion.expires);
+            self.carry(id, motion);
+        }
+    }
+
+    fn carry(&mut self, id: Digest, motion: Motion) {
+        if let Err(objection) = self.check_applies(&motion) {
+            return self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
+        }
+        self.emit(Event::MotionCarried { motion: id });
+        match motion.action {
+            Action::Rotate { committee, .. } => self.start_ceremony(committee),
+            Action::Abort => self.abort_ceremony(AbortReason::Vote),
+            Action::Resume { height } => self.resume(height),
+            Action::Release { deposit, account } => self.release(&deposit, account),
+            Action::Pass { txid } => {
+                self.vault.let_pass(&txid);
+                self.emit(Event::PayoutPassed { txid });
+            }
+        }
+    }
+
+    fn custodian(&self, author: &Key) -> Option<MemberIndex> {
+        self.active()?.committee.custodian(author)
+    }
+
+    pub(crate) fn has_approved(&self, author: &Key, id: &Digest) -> bool {
+        let approved =
+            |open: &Arc<OpenMotion>| self.custodian(author).is_some_and(|m| open.approvals.contains(&m));
+        self.motions.closed.contains_key(id) || self.motions.open.get(id).is_some_and(approved)
+    }
+
+    pub(crate) fn is_stale_proposal(&self, author: &Key, motion: &Motion) -> bool {
+        motion.expires < self.now
+            || motion.ceremony < self.newest_ceremony().id
+            || self.has_approved(author, &motion.id())
+    }
+
+    pub(crate) fn forget_expired_motions(&mut self) {
+        let Motions { open, closed } = &mut self.motions;
+        let expiries = open.iter().map(|(id, open)| (id, &open.motion.expires)).chain(closed.iter());
+        let expired: Vec<Digest> = expiries.filter(|(_, at)| **at < self.now).map(|(id, _)| *id).collect();
+        for id in expired {
+            open.remove(&id);
+            closed.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The federation's state machine: log entries in, events out.
+//!
+//! **The log decides; signers only carry out.** Every node feeds the same blocks to [`State::apply`], and so
+//! agrees on every key, balance and transaction, byte for byte, before anyone signs. Nothing here does I/O,
+//! reads a clock, uses a float or iterates over a hash map.
+//!
+//! | Promise | Kept in |
+//! |---|---|
+//! | P1: a coin is spent by one transaction | [`vault`]: a coin leaves its pool once, and nothing returns it |
+//! | P2: a key activates only once proven | [`ceremony`] |
+//! | P3: a deposit is credited once, or held | [`settlement`], then [`deposits`] |
+//! | P4: accepted withdrawals are paid, in order | [`withdrawals`], then [`planner`] |
+//!
+//! A [`State`] is built from persistent collections, so a clone costs next to nothing. Nodes hand one to their
+//! duties after every block, and serialise one in the background for a snapshot.
+
+pub mod accounts;
+pub mod books;
+pub mod ceremony;
+pub mod committee;
+pub mod deposits;
+pub mod entry;
+pub mod epochs;
+pub mod event;
+pub mod genesis;
+pub mod governance;
+pub mod params;
+pub mod planner;
+pub mod request;
+pub mod settlement;
+pub mod state;
+pub mod transaction;
+pub mod units;
+pub mod vault;
+pub mod withdrawals;
+
+pub use bitcoin::{Amount, SignedAmount};
+pub use committee::{Card, Committee};
+pub use entry::{Body, Entry, Statement};
+pub use event::Event;
+pub use genesis::Genesis;
+pub use params::Params;
+pub use request::{Request, RequestId};
+pub use state::State;
+pub use threshold::MemberIndex;
+pub use transaction::{Planned, Purpose};
+pub use units::{
+    CeremonyId, Digest, Epoch, FeeRate, Height, Key, KeyId, PlanNumber, Position, Sequence, Timestamp, Uptime,
+};
+
+/// The canonical bytes of anything that is hashed, signed or logged.
+pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types always encode")
+}

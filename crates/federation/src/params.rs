@@ -1,0 +1,124 @@
+//! The numbers that the genesis file fixes for a federation's whole life.
+
+use bitcoin::Amount;
+use serde::{Deserialize, Serialize};
+
+use crate::{FeeRate, Height};
+
+/// Every node must use the same values, so they are part of the federation's id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Params {
+    /// The last ledger block that is not scanned for deposits.
+    pub start_height: Height,
+    /// Confirmations that a block needs before members report it. The tip has one.
+    pub confirmation_depth: u64,
+    /// Blocks after activation in which deposits to the old address are still credited.
+    pub grace_blocks: u64,
+    /// Settled blocks that custodians can rewind after a deep reorganisation.
+    pub reorg_memory_blocks: u64,
+    /// The ledger's usual time between blocks: a first guess, until settlements have been timed.
+    pub block_interval_ms: u64,
+    /// The ledger's block size, which bounds our transactions and paces the sweep.
+    pub block_vbytes: u64,
+    /// Smaller deposits are held as dust.
+    pub min_deposit: Amount,
+    /// What an account pays the reserve for each withdrawal.
+    pub withdrawal_fee: Amount,
+    /// Withdrawals are refused rather than take the reserve below this.
+    pub reserve_floor: Amount,
+    /// The lowest fee rate that we pay.
+    pub min_fee_rate: FeeRate,
+    /// The highest fee rate that we pay.
+    pub max_fee_rate: FeeRate,
+    /// The least time between two payouts.
+    pub batch_interval_ms: u64,
+    /// The time allowed for each phase of a ceremony.
+    pub phase_deadline_ms: u64,
+    /// How long a request can be decided, from the time in its id.
+    pub request_lifetime_s: u64,
+    /// How long a request may wait undecided for coins in flight, before it is refused.
+    pub liquidity_patience_ms: u64,
+    /// A member counts as present for this long after each report.
+    pub presence_ms: u64,
+    /// New requests are turned away while a payout has waited this long for the ledger.
+    pub max_backlog_ms: u64,
+    /// New requests are turned away while this many withdrawals wait for the ledger.
+    pub max_backlog: u64,
+    /// The planner aims for a pool of about this many coins.
+    pub pool_coins: u64,
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self {
+            start_height: Height(0),
+            confirmation_depth: 6,
+            grace_blocks: 8,
+            reorg_memory_blocks: 64,
+            block_interval_ms: 1_000,
+            block_vbytes: 1_000_000,
+            min_deposit: Amount::from_sat(1_000),
+            withdrawal_fee: Amount::from_sat(1_000),
+            reserve_floor: Amount::ZERO,
+            min_fee_rate: FeeRate(1),
+            max_fee_rate: FeeRate(500),
+            batch_interval_ms: 100,
+            phase_deadline_ms: 10_000,
+            request_lifetime_s: 600,
+            liquidity_patience_ms: 20_000,
+            presence_ms: 15_000,
+            max_backlog_ms: 10_000,
+            max_backlog: 40_000,
+            pool_coins: 2_000,
+        }
+    }
+}
+
+/// A parameter outside the range in which the promises hold and no sum can overflow.
+#[derive(Debug, thiserror::Error)]
+#[error("`{name}` must be between {min} and {max}, not {value}")]
+pub struct OutOfRange {
+    name: &'static str,
+    value: u64,
+    min: u64,
+    max: u64,
+}
+
+impl Params {
+    /// Checks every range.
+    pub fn check(&self) -> Result<(), OutOfRange> {
+        const DAY_MS: u64 = 86_400_000;
+        let coin = Amount::ONE_BTC.to_sat();
+        let ranges = [
+            ("start_height", self.start_height.0, 0, u32::MAX.into()),
+            ("confirmation_depth", self.confirmation_depth, 1, 1_000),
+            ("grace_blocks", self.grace_blocks, 0, 1_000_000),
+            ("reorg_memory_blocks", self.reorg_memory_blocks, 1, 10_000),
+            ("block_interval_ms", self.block_interval_ms, 0, DAY_MS),
+            ("block_vbytes", self.block_vbytes, 2_000, 8_000_000),
+            ("min_deposit", self.min_deposit.to_sat(), 0, coin),
+            ("withdrawal_fee", self.withdrawal_fee.to_sat(), 0, coin),
+            ("reserve_floor", self.reserve_floor.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
+            ("min_fee_rate", self.min_fee_rate.0, 1, 100_000),
+            ("max_fee_rate", self.max_fee_rate.0, self.min_fee_rate.0, 100_000),
+            ("batch_interval_ms", self.batch_interval_ms, 0, crate::planner::MAX_BATCH_INTERVAL_MS),
+            ("phase_deadline_ms", self.phase_deadline_ms, 100, DAY_MS),
+            ("request_lifetime_s", self.request_lifetime_s, 1, DAY_MS / 1_000),
+            ("liquidity_patience_ms", self.liquidity_patience_ms, 0, DAY_MS),
+            ("presence_ms", self.presence_ms, 1_000, DAY_MS),
+            ("max_backlog_ms", self.max_backlog_ms, 1_000, DAY_MS),
+            ("max_backlog", self.max_backlog, 1, 10_000_000),
+            ("pool_coins", self.pool_coins, 20, 100_000),
+        ];
+        match ranges.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
+            Some((name, value, min, max)) => Err(OutOfRange { name, value, min, max }),
+            None => Ok(()),
+        }
+    }
+
+    /// Brings a fee rate inside the genesis bounds.
+    pub fn clamp(&self, rate: FeeRate) -> FeeRate {
+        rate.clamp(self.min_fee_rate, self.max_fee_rate)
+    }
+}

@@ -1,0 +1,205 @@
+//! Fixes every transaction, byte for byte: `payout`s, the `sweep`, `split`s, fee-paying `child`ren, and `moves`
+//! of held coins. All of them are launched by `State::launch`, and send their change to the active key.
+
+mod child;
+mod demand;
+mod moves;
+mod payout;
+mod split;
+mod sweep;
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, Txid, hashes::Hash};
+use demand::Demand;
+use payout::Batch;
+pub(crate) use payout::{Funding, MAX_BATCH_INTERVAL_MS, Unfunded};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Epoch, Event, FeeRate, Height, Params, Planned, Purpose, State, Uptime,
+    books::signed,
+    transaction::{DUST, Payment, Size},
+    vault::{Coin, Flight, value_of},
+};
+
+/// Standard transactions end at 100,000 vB and clusters at 101,000. This leaves room for children.
+const MAX_VBYTES: u64 = 95_000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Planner {
+    batch: Option<Batch>,
+    last_close: Option<Uptime>,
+    demand: Demand,
+    /// The time from planning a transaction to its settlement, as a moving average.
+    settle_ms: u64,
+    /// When a depositor last paid in or withdrew.
+    last_activity: Option<Uptime>,
+    /// The value of all coins that withdrawals can use, now or once settled, at the last review.
+    vault_value: Amount,
+    /// Whether coins or keys have changed, so that there may be more than payouts to plan.
+    review_due: bool,
+}
+
+impl Planner {
+    pub(crate) fn new(params: &Params) -> Self {
+        Self {
+            batch: None,
+            last_close: None,
+            demand: Demand::default(),
+            settle_ms: (params.confirmation_depth + 2) * params.block_interval_ms,
+            last_activity: None,
+            vault_value: Amount::ZERO,
+            review_due: false,
+        }
+    }
+
+    pub(crate) fn review(&mut self) {
+        self.review_due = true;
+    }
+
+    pub(crate) fn note_activity(&mut self, now: Uptime) {
+        self.last_activity = Some(now);
+    }
+
+    /// Learns from the payouts of one settled block how long coins stay in flight.
+    pub(crate) fn time_settlement<'a>(&mut self, settled: impl Iterator<Item = &'a Planned>, now: Uptime) {
+        let newest = settled.filter(|planned| planned.is_payout()).map(|planned| planned.planned_at).max();
+        if let Some(planned_at) = newest {
+            self.settle_ms = (7 * self.settle_ms + now.since(planned_at)) / 8;
+        }
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.batch.is_some() || self.review_due
+    }
+
+    pub(crate) fn is_batching(&self, epoch: Epoch) -> bool {
+        self.batch.as_ref().is_some_and(|batch| batch.epoch == epoch)
+    }
+
+    pub(crate) fn reserved_coins(&self) -> impl Iterator<Item = (Epoch, &Coin)> {
+        self.batch.iter().flat_map(|batch| batch.inputs.iter().map(|coin| (batch.epoch, coin)))
+    }
+}
+
+/// A transaction whose coins have been taken, and whose outputs are chosen.
+struct Draft {
+    purpose: Purpose,
+    signer: Epoch,
+    inputs: Vec<Coin>,
+    payments: Vec<Payment>,
+    change: Vec<Amount>,
+}
+
+impl State {
+    /// Runs at the end of each block of the log. Payouts come first.
+    pub(crate) fn plan(&mut self) {
+        self.planner.demand.advance(self.uptime);
+        if self.is_batch_due() {
+            self.close_batch();
+        }
+        // While halted, any coin may be one that the ledger has lost.
+        if !std::mem::take(&mut self.planner.review_due) || self.is_halted() {
+            return;
+        }
+        self.planner.vault_value = self.free_value() + self.arriving_value();
+        self.plan_children();
+        self.plan_sweeps();
+        self.plan_moves();
+        self.plan_splits();
+        self.retire_emptied_epochs();
+    }
+
+    /// Fixes a transaction for good. It is never replaced, so it must be valid and standard now.
+    fn launch(&mut self, Draft { purpose, signer, inputs, payments, change }: Draft) {
+        let size = Size::of(inputs.len(), change.len() as u64);
+        let vbytes = payments.iter().fold(size, |size, payment| size.with_payment(&payment.script)).vbytes();
+        let outputs = payments.iter().map(|payment| payment.amount).chain(change.iter().copied());
+        let fee = value_of(&inputs) - outputs.sum();
+        assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
+        assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
+        let destination = self.active_epoch();
+        let mut planned = Planned {
+            number: self.vault.next_number(),
+            txid: Txid::all_zeros(),
+            purpose,
+            signer,
+            signer_key: self.record(signer).group_key,
+            inputs,
+            payments,
+            destination,
+            destination_key: self.record(destination).group_key,
+            change,
+            fee,
+            vbytes,
+            planned_at: self.uptime,
+            planned_tip: self.tip().max(self.settled_height()),
+        };
+        planned.txid = planned.unsigned().compute_txid();
+        let transaction = Arc::new(planned);
+        self.reserve -= signed(fee);
+        self.vault.launch(Arc::clone(&transaction));
+        self.emit(Event::Planned { transaction });
+    }
+
+    /// Takes in what a settled transaction of ours has brought.
+    pub(crate) fn settle_planned(&mut self, flight: &Flight, height: Height) {
+        let planned = &flight.planned;
+        self.withdrawals.unsettled -= planned.paid();
+        self.withdrawals.unsettled_count -= planned.payments.len() as u64;
+        self.emit(Event::Settled { transaction: Arc::clone(planned), height });
+        if let Purpose::Move { deposits, .. } = &planned.purpose {
+            for (deposit, coin) in deposits.iter().zip(flight.arriving()) {
+                self.held.arrive(deposit, coin, self.record(planned.destination).key_id);
+                self.emit(Event::HeldMoved { deposit: *deposit, epoch: planned.destination });
+            }
+        } else {
+            flight.arriving().for_each(|coin| self.vault.add(planned.destination, coin));
+        }
+    }
+
+    /// The fee rate of everything but payouts: just above the market.
+    pub fn sweep_fee_rate(&self) -> FeeRate {
+        self.params.clamp(self.market_fee_rate() + 1)
+    }
+
+    /// The fee rate of payouts: above the sweep's, so that miners take them first.
+    pub fn payout_fee_rate(&self) -> FeeRate {
+        self.params.clamp(self.market_fee_rate() + self.market_fee_rate().0 / 4 + 2)
+    }
+
+    /// The members of an epoch that have proven their share and reported recently.
+    pub fn able_members(&self, epoch: Epoch) -> usize {
+        let Some(ceremony) = self.epoch(epoch).and_then(|record| self.ceremony(record.ceremony)) else {
+            return 0;
+        };
+        ceremony
+            .ready
+            .keys()
+            .filter(|member| self.is_present(&ceremony.committee.card(**member).identity))
+            .count()
+    }
+
+    /// Whether we may count on this epoch's signature. A payout under a dead key would hold up all later ones.
+    fn can_sign(&self, epoch: Epoch) -> bool {
+        epoch == self.active_epoch() || self.able_members(epoch) >= self.record(epoch).committee.quorum()
+    }
+
+    /// No transaction of ours is larger, so each fits a block beside others.
+    fn max_vbytes(&self) -> u64 {
+        MAX_VBYTES.min(self.params.block_vbytes / 2)
+    }
+
+    fn free_value(&self) -> Amount {
+        self.vault.pools().map(|(_, pool)| pool.value()).sum()
+    }
+
+    /// What will reach the pools once all that is planned or batched has settled.
+    fn arriving_value(&self) -> Amount {
+        let flights =
+            self.vault.flights().filter(|flight| !matches!(flight.planned.purpose, Purpose::Move { .. }));
+        let arriving: Amount = flights.flat_map(Flight::arriving).map(|coin| coin.amount).sum();
+        arriving + self.planner.batch.as_ref().map_or(Amount::ZERO, Batch::surplus)
+    }
+}

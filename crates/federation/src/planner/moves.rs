@@ -1,0 +1,57 @@
+//! Moves held coins to the active key, each to an output of its own, so that they can still be released when
+//! the old operators have gone.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, OutPoint};
+
+use super::Draft;
+use crate::{
+    Epoch, Purpose, State,
+    transaction::{DUST, Size},
+    vault::Coin,
+};
+
+const MAX_INPUTS: u64 = 100;
+/// The reserve pays for moves. A coin must be worth this many times its fee, or spam would drain it cheaply.
+const MIN_WORTH: u64 = 4;
+
+impl State {
+    pub(super) fn plan_moves(&mut self) {
+        // Each coin pays for a whole transaction of its own, so any number of them pay for theirs.
+        let fee = self.sweep_fee_rate().of(Size::of(1, 1).vbytes());
+        let max_inputs = MAX_INPUTS.min(self.max_vbytes() / Size::of(1, 1).vbytes()) as usize;
+        for ((signer, best_effort), coins) in self.take_stranded(fee) {
+            for group in coins.chunks(max_inputs) {
+                let (deposits, inputs): (Vec<OutPoint>, Vec<Coin>) = group.iter().copied().unzip();
+                let change = inputs.iter().map(|coin| coin.amount - fee).collect();
+                let purpose = Purpose::Move { deposits, best_effort };
+                self.launch(Draft { purpose, signer, inputs, payments: Vec::new(), change });
+            }
+        }
+    }
+
+    /// Takes the held coins that should move now, grouped by their epoch and by whether it waits for them.
+    /// P1: a held coin leaves its record here, once. Coins that are passed over stay in the report.
+    fn take_stranded(&mut self, fee: Amount) -> BTreeMap<(Epoch, bool), Vec<(OutPoint, Coin)>> {
+        let mut moving: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for deposit in std::mem::take(&mut self.held.stranded) {
+            let held = &self.held.all[&deposit];
+            let old = self
+                .epoch_of(held.key)
+                .map(|record| record.epoch)
+                .filter(|epoch| *epoch < self.active_epoch());
+            let (Some(epoch), Some(coin)) = (old, held.coin) else { continue };
+            if coin.amount < fee * MIN_WORTH + DUST {
+                continue;
+            }
+            if !held.is_mature(self.settled_height()) || self.vault.is_orphan(&coin.outpoint.txid) {
+                self.held.stranded.insert(deposit);
+                continue;
+            }
+            moving.entry((epoch, held.is_best_effort())).or_default().push((deposit, coin));
+            self.held.all[&deposit].coin = None;
+        }
+        moving
+    }
+}

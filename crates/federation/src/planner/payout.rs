@@ -1,0 +1,158 @@
+//! The open batch: accepted withdrawals with their reserved coins, until it closes into a payout.
+
+use bitcoin::Amount;
+use serde::{Deserialize, Serialize};
+
+use super::Draft;
+use crate::{
+    Epoch, FeeRate, Purpose, Request, Sequence, State,
+    transaction::{DUST, Payment, Size},
+    vault::{Coin, value_of},
+};
+
+/// However few coins are free, an accepted withdrawal waits no longer than this for its payout.
+pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
+/// A batch looks for a coin this many times its expected outflow, as a second input costs half as much again.
+const HEADROOM: u64 = 6;
+
+/// A payout that can still grow. Its coins always cover its payments, its fee and one change output.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Batch {
+    pub(super) epoch: Epoch,
+    pub(super) inputs: Vec<Coin>,
+    payments: Vec<Payment>,
+    fee_rate: FeeRate,
+    /// Its size so far, without change.
+    size: Size,
+    /// Its coins less its payments.
+    surplus: Amount,
+}
+
+impl Batch {
+    fn new(epoch: Epoch, fee_rate: FeeRate) -> Self {
+        Self {
+            epoch,
+            inputs: Vec::new(),
+            payments: Vec::new(),
+            fee_rate,
+            size: Size::default(),
+            surplus: Amount::ZERO,
+        }
+    }
+
+    pub(super) fn surplus(&self) -> Amount {
+        self.surplus
+    }
+
+    fn fee(&self) -> Amount {
+        self.fee_rate.of(self.size.with_change(1).vbytes())
+    }
+}
+
+/// The coins that would pay one request.
+pub(crate) struct Funding {
+    epoch: Epoch,
+    /// Whether the request joins the open batch, rather than starting the next.
+    joins: bool,
+    coins: Vec<Coin>,
+    /// The ledger fees that the reserve would then owe for unclosed batches.
+    pub(crate) fees: Amount,
+}
+
+/// Why a request cannot be funded.
+pub(crate) enum Unfunded {
+    /// It could be, once the coins in flight have settled.
+    ForNow,
+    /// It is more than we hold, or takes more coins than fit one transaction.
+    AtAll,
+}
+
+impl State {
+    /// Chooses coins, and changes nothing. An old key pays only what the active key cannot.
+    pub(crate) fn find_funding(&self, request: &Request) -> Result<Funding, Unfunded> {
+        let open = self.planner.batch.as_ref();
+        if let Some(funding) = open.and_then(|open| self.fund(open, request, 0)) {
+            return Ok(funding);
+        }
+        let newest_first = self.vault.pools().rev().map(|(epoch, _)| epoch);
+        for epoch in newest_first.filter(|epoch| self.can_sign(*epoch)) {
+            let joining =
+                open.filter(|open| open.epoch == epoch).and_then(|open| self.fund(open, request, usize::MAX));
+            let starting = || self.fund(&Batch::new(epoch, self.payout_fee_rate()), request, usize::MAX);
+            if let Some(funding) = joining.or_else(starting) {
+                return Ok(funding);
+            }
+        }
+        // Could one transaction hold the amount, if what is on its way were one coin under one key?
+        let max_inputs = (self.max_vbytes() / Size::INPUT_VBYTES) as usize;
+        let largest = self.vault.pools().flat_map(|(_, pool)| pool.largest_first().take(max_inputs));
+        let within_reach = largest.map(|coin| coin.amount).sum::<Amount>() + self.arriving_value();
+        let moving = self.arriving_value() > Amount::ZERO || self.vault.pools().count() > 1;
+        Err(if moving && within_reach > request.amount { Unfunded::ForNow } else { Unfunded::AtAll })
+    }
+
+    /// Adds a request to `batch` with at most `max_coins` more coins: the best fit, or else the largest ones.
+    fn fund(&self, batch: &Batch, request: &Request, max_coins: usize) -> Option<Funding> {
+        let size = batch.size.with_payment(&request.script).with_change(1);
+        let fee_with = |coins: usize| batch.fee_rate.of(size.with_inputs(coins).vbytes());
+        let need_with = |coins: usize| request.amount + fee_with(coins) + DUST;
+        let fits = |coins: usize| coins <= max_coins && size.with_inputs(coins).vbytes() <= self.max_vbytes();
+
+        let mut coins = Vec::new();
+        if batch.surplus < need_with(0) {
+            let pool = self.vault.pool(batch.epoch).filter(|_| fits(1))?;
+            let headroom = self.planner.demand.over(self.params.batch_interval_ms) * HEADROOM;
+            coins.extend(pool.best_fit(need_with(1) - batch.surplus + headroom));
+            let (mut have, mut largest) = (batch.surplus + value_of(&coins), pool.largest_first());
+            while have < need_with(coins.len()) {
+                let coin = largest.next().filter(|_| fits(coins.len() + 1))?;
+                have += coin.amount;
+                coins.push(coin);
+            }
+        }
+        let joins = !batch.payments.is_empty();
+        let closing = self.planner.batch.as_ref().filter(|_| !joins).map_or(Amount::ZERO, Batch::fee);
+        let fees = fee_with(coins.len()) + closing;
+        fits(coins.len()).then_some(Funding { epoch: batch.epoch, joins, coins, fees })
+    }
+
+    /// Reserves the coins of an accepted request. Batches close in order, so payouts keep sequence order.
+    pub(crate) fn join_batch(&mut self, request: &Request, sequence: Sequence, funding: Funding) {
+        if !funding.joins {
+            self.close_batch();
+        }
+        self.vault.take(funding.epoch, &funding.coins);
+        self.planner.demand.record(request.amount);
+        self.planner.note_activity(self.uptime);
+        let fee_rate = self.payout_fee_rate();
+        let batch = self.planner.batch.get_or_insert_with(|| Batch::new(funding.epoch, fee_rate));
+        batch.size = batch.size.with_inputs(funding.coins.len()).with_payment(&request.script);
+        batch.surplus = batch.surplus + value_of(&funding.coins) - request.amount;
+        batch.inputs.extend(funding.coins);
+        batch.payments.push(Payment { sequence, amount: request.amount, script: request.script.clone() });
+    }
+
+    pub(super) fn is_batch_due(&self) -> bool {
+        let Some(batch) = &self.planner.batch else { return false };
+        let waited =
+            self.planner.last_close.is_none_or(|last| self.uptime.since(last) >= self.batch_interval_ms());
+        waited || batch.size.vbytes() >= self.max_vbytes() / 2
+    }
+
+    /// Each payout keeps a coin in flight until it settles. At this pace they tie up at most half of the free ones.
+    pub fn batch_interval_ms(&self) -> u64 {
+        let free: u64 = self.vault.pools().map(|(_, pool)| pool.count()).sum();
+        (2 * self.planner.settle_ms / free.max(1)).clamp(self.params.batch_interval_ms, MAX_BATCH_INTERVAL_MS)
+    }
+
+    pub(super) fn close_batch(&mut self) {
+        let Some(Batch { epoch, inputs, payments, fee_rate, size, surplus }) = self.planner.batch.take()
+        else {
+            return;
+        };
+        self.planner.last_close = Some(self.uptime);
+        let pieces = self.affordable_pieces(surplus, fee_rate);
+        let change = self.cut(surplus, pieces, size, fee_rate).expect("acceptance left room for change");
+        self.launch(Draft { purpose: Purpose::Payout, signer: epoch, inputs, payments, change });
+    }
+}

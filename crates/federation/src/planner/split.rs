@@ -1,0 +1,82 @@
+//! Keeps the vault's value spread over many coins, so that payouts in flight tie up little of it.
+
+use bitcoin::Amount;
+
+use super::Draft;
+use crate::{
+    FeeRate, Purpose, State,
+    transaction::{DUST, Size},
+    vault::{Coin, value_of},
+};
+
+/// Splitting makes no smaller coin: it would cost more than it is worth.
+const MIN_PIECE: Amount = Amount::from_sat(100_000);
+/// With no deposit or withdrawal for this long, the whole vault may be in splits at once.
+const IDLE_MS: u64 = 30_000;
+const MAX_SPLITS_PER_REVIEW: usize = 64;
+
+impl State {
+    /// How many coins `value` should become. It is one, unless `value` is giant beside the rest of the vault.
+    pub(super) fn pieces(&self, value: Amount) -> u64 {
+        // Coins are left alone up to twice this, so their value is spread over at least 3/10 of `pool_coins`.
+        let piece = (self.planner.vault_value * 5 / (3 * self.params.pool_coins)).max(MIN_PIECE);
+        (value.to_sat() / piece.to_sat()).max(1)
+    }
+
+    /// The same, if the reserve can pay for the outputs.
+    pub(super) fn affordable_pieces(&self, value: Amount, fee_rate: FeeRate) -> u64 {
+        let pieces = self.pieces(value);
+        if self.can_afford(fee_rate.of(Size::of(1, pieces).vbytes())) { pieces } else { 1 }
+    }
+
+    /// Pays the fee out of `value`, and cuts the rest into equal change outputs: `pieces` of them, or as many as
+    /// fit beside `size` and stay above dust. `None` if not even one does.
+    pub(super) fn cut(
+        &self,
+        value: Amount,
+        pieces: u64,
+        size: Size,
+        fee_rate: FeeRate,
+    ) -> Option<Vec<Amount>> {
+        // Two bytes are kept for a longer count of outputs.
+        let room = self.max_vbytes().saturating_sub(size.vbytes() + 2) / Size::CHANGE_VBYTES;
+        (1..=pieces.min(room).max(1)).rev().find_map(|count| {
+            let rest = value.checked_sub(fee_rate.of(size.with_change(count).vbytes()))?;
+            let mut change = vec![Some(rest / count).filter(|piece| *piece >= DUST)?; count as usize];
+            change[0] += rest % count;
+            Some(change)
+        })
+    }
+
+    /// A coin in a split funds nothing until that settles, so a busy vault lends splits a quarter of its value.
+    pub(super) fn plan_splits(&mut self) {
+        let epoch = self.active_epoch();
+        let Some(pool) = self.vault.pool(epoch) else { return };
+        let giants = pool.largest_first().take_while(|coin| self.pieces(coin.amount) > 1);
+        let giants: Vec<Coin> = giants.take(MAX_SPLITS_PER_REVIEW).collect();
+
+        let idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > IDLE_MS);
+        let splits = self.vault.flights().filter(|flight| flight.planned.purpose == Purpose::Split);
+        let lent: Amount = splits.map(|flight| value_of(&flight.planned.inputs)).sum();
+        let mut budget =
+            if idle { Amount::MAX } else { (self.free_value() / 4).checked_sub(lent).unwrap_or_default() };
+
+        let fee_rate = self.sweep_fee_rate();
+        for coin in giants {
+            let pieces = self.affordable_pieces(coin.amount, fee_rate);
+            let change =
+                self.cut(coin.amount, pieces, Size::of(1, 0), fee_rate).filter(|change| change.len() > 1);
+            if let (Some(change), Some(left)) = (change, budget.checked_sub(coin.amount)) {
+                budget = left;
+                self.vault.take(epoch, &[coin]);
+                self.launch(Draft {
+                    purpose: Purpose::Split,
+                    signer: epoch,
+                    inputs: vec![coin],
+                    payments: vec![],
+                    change,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! A depositor's request to withdraw.
+
+use std::{fmt, str::FromStr};
+
+use bitcoin::{Amount, ScriptBuf};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Digest, Key, Params, Timestamp};
+
+/// No address has a longer script.
+const MAX_SCRIPT_LEN: usize = 42;
+
+/// A UUIDv7. It carries the request's time, and ids sort by that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Uuid", into = "Uuid")]
+pub struct RequestId(Uuid);
+
+/// An id that is not a UUIDv7.
+#[derive(Debug, thiserror::Error)]
+#[error("a request's id must be a UUID of version 7")]
+pub struct BadRequestId;
+
+impl RequestId {
+    /// The id with this time and these random bytes.
+    pub fn new(time: Timestamp, random: [u8; 10]) -> Self {
+        Self(uuid::Builder::from_unix_timestamp_millis(time.0, &random).into_uuid())
+    }
+
+    /// The id as it is signed.
+    pub fn as_bytes(&self) -> &[u8; 16] {
+        self.0.as_bytes()
+    }
+
+    /// When the request says that it was made.
+    pub fn time(&self) -> Timestamp {
+        Timestamp((self.0.as_u128() >> 80) as u64)
+    }
+
+    /// Whether the request can no longer be decided. The log's clock never goes back, so this is final.
+    pub fn expired(&self, now: Timestamp, params: &Params) -> bool {
+        now > self.time() + params.request_lifetime_s * 1_000
+    }
+}
+
+impl TryFrom<Uuid> for RequestId {
+    type Error = BadRequestId;
+    fn try_from(id: Uuid) -> Result<Self, BadRequestId> {
+        if id.get_version_num() == 7 { Ok(Self(id)) } else { Err(BadRequestId) }
+    }
+}
+
+impl From<RequestId> for Uuid {
+    fn from(id: RequestId) -> Self {
+        id.0
+    }
+}
+
+impl FromStr for RequestId {
+    type Err = BadRequestId;
+    fn from_str(text: &str) -> Result<Self, BadRequestId> {
+        Uuid::parse_str(text).map_err(|_| BadRequestId)?.try_into()
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What an account asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The account that pays, and signs.
+    pub account: Key,
+    /// Chosen by the account, and decided at most once.
+    pub id: RequestId,
+    /// Exactly what the recipient gets.
+    pub amount: Amount,
+    /// The recipient's output script.
+    pub script: ScriptBuf,
+}
+
+impl Request {
+    /// What the account signs. It covers the whole request, so it also tells two uses of one id apart.
+    pub fn message(&self, federation: &Digest) -> Digest {
+        let amount = self.amount.to_sat().to_be_bytes();
+        let parts: [&[u8]; 5] =
+            [&federation.0, &self.account.0, self.id.as_bytes(), &amount, self.script.as_bytes()];
+        Digest(threshold::tagged_hash("ledgerline/withdrawal/v1", &parts))
+    }
+
+    /// The request as it stands in a log entry, after the account: id, amount and script, as they are signed.
+    pub(crate) fn body(&self) -> Vec<u8> {
+        [self.id.as_bytes(), &self.amount.to_sat().to_be_bytes()[..], self.script.as_bytes()].concat()
+    }
+
+    pub(crate) fn from_body(account: Key, body: &[u8]) -> Option<Self> {
+        let (id, rest) = body.split_first_chunk()?;
+        let (amount, script) = rest.split_first_chunk()?;
+        let id = Uuid::from_bytes(*id).try_into().ok()?;
+        let amount = Amount::from_sat(u64::from_be_bytes(*amount));
+        (script.len() <= MAX_SCRIPT_LEN).then(|| Self { account, id, amount, script: script.to_vec().into() })
+    }
+}

@@ -1,0 +1,197 @@
+//! How ledger blocks reach the state machine. With [`crate::deposits`], it keeps P3.
+//!
+//! Members report each block once it is deep enough. When a threshold votes for the same summary at the next
+//! height, the block is **agreed**. Any member then posts its chunks, and once they are all in it is **settled**:
+//! its outputs are classified, once. Shallower reorganisations never get this far; `reorg` has the deeper ones.
+
+mod reorg;
+mod reports;
+pub(crate) mod scan;
+
+use std::sync::Arc;
+
+use bitcoin::{BlockHash, Txid};
+use imbl::{OrdMap, Vector};
+pub use reports::{Heard, MAX_REPORT_BLOCKS, Observation, Report};
+pub use scan::{Chunk, Memo, Output, Summary, scan};
+use serde::{Deserialize, Serialize};
+
+use crate::{Committee, Digest, Event, FeeRate, Height, Key, Params, Planned, Position, State};
+
+/// The most blocks that wait for their chunks.
+const MAX_AGREED: usize = 2 * MAX_REPORT_BLOCKS;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Settlement {
+    reports: OrdMap<Key, Heard>,
+    /// Whether this block of the log brought anything for `settle` to look at.
+    has_news: bool,
+    tip: Height,
+    fee_rate: FeeRate,
+    height: Height,
+    /// The last settled blocks, oldest first: as far as a vote can rewind.
+    recent: Vector<Arc<SettledBlock>>,
+    agreed: Vector<Arc<Summary>>,
+    chunks: OrdMap<Digest, Arc<Chunk>>,
+    halted: bool,
+    resumed_at: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SettledBlock {
+    height: Height,
+    hash: BlockHash,
+    /// Every transaction in it that paid us, with its plan if it was ours.
+    transactions: Vec<(Txid, Option<Arc<Planned>>)>,
+}
+
+impl Settlement {
+    pub(crate) fn new(params: &Params) -> Self {
+        Self {
+            reports: OrdMap::new(),
+            has_news: false,
+            tip: params.start_height,
+            fee_rate: params.min_fee_rate,
+            height: params.start_height,
+            recent: Vector::new(),
+            agreed: Vector::new(),
+            chunks: OrdMap::new(),
+            halted: false,
+            resumed_at: Position(0),
+        }
+    }
+
+    pub(crate) fn observe(&mut self, tip: Height, fee_rate: FeeRate) {
+        (self.tip, self.fee_rate) = (tip, fee_rate);
+    }
+}
+
+impl State {
+    /// The height of the last settled block.
+    pub fn settled_height(&self) -> Height {
+        self.settlement.height
+    }
+
+    /// The hash of a settled block, while it is remembered.
+    pub fn settled_hash(&self, height: Height) -> Option<BlockHash> {
+        self.settlement.recent.iter().rev().find(|block| block.height == height).map(|block| block.hash)
+    }
+
+    /// The height of the last agreed block. Reports vote on the blocks after it.
+    pub fn agreed_height(&self) -> Height {
+        self.settlement.height + self.settlement.agreed.len() as u64
+    }
+
+    /// The hash of the last agreed block, once there is one.
+    pub fn agreed_hash(&self) -> Option<BlockHash> {
+        let Settlement { agreed, recent, .. } = &self.settlement;
+        agreed.last().map(|summary| summary.hash).or(recent.last().map(|block| block.hash))
+    }
+
+    /// The chunks that agreed blocks wait for, each with its block.
+    pub fn wanted_chunks(&self) -> impl Iterator<Item = (&Summary, &Digest)> {
+        let all = self
+            .settlement
+            .agreed
+            .iter()
+            .flat_map(|block| block.chunks.iter().map(|chunk| (&**block, chunk)));
+        all.filter(|(_, chunk)| !self.settlement.chunks.contains_key(chunk))
+    }
+
+    /// The median of the members' tips.
+    pub fn tip(&self) -> Height {
+        self.settlement.tip
+    }
+
+    /// The median of the members' fee estimates, inside the genesis bounds.
+    pub fn market_fee_rate(&self) -> FeeRate {
+        self.settlement.fee_rate
+    }
+
+    /// Whether a deep reorganisation has stopped crediting and acceptance.
+    pub fn is_halted(&self) -> bool {
+        self.settlement.halted
+    }
+
+    pub(crate) fn take_chunk(&mut self, chunk: &Chunk) {
+        let digest = chunk.digest();
+        if self.wanted_chunks().any(|(_, wanted)| *wanted == digest) {
+            self.settlement.chunks.insert(digest, Arc::new(chunk.clone()));
+            self.settlement.has_news = true;
+        }
+    }
+
+    /// Runs at the end of each block of the log.
+    pub(crate) fn settle(&mut self) {
+        let Some(committee) = self.active().map(|active| Arc::clone(&active.committee)) else { return };
+        if !std::mem::take(&mut self.settlement.has_news) {
+            return;
+        }
+        self.take_medians(&committee);
+        if self.is_halted() {
+            return;
+        }
+        if self.agreed_hash().is_some_and(|hash| self.is_lost(&committee, hash)) {
+            return self.halt();
+        }
+        self.agree(&committee);
+        while let Some((summary, outputs)) = self.take_complete_block() {
+            self.settle_block(&summary, &outputs);
+        }
+    }
+
+    fn agree(&mut self, committee: &Committee) {
+        while self.settlement.agreed.len() < MAX_AGREED
+            && let Some(summary) = self.majority_at(committee, self.agreed_height() + 1)
+            && self.agreed_hash().is_none_or(|last| last == summary.parent)
+        {
+            self.settlement.agreed.push_back(Arc::new(summary));
+        }
+    }
+
+    fn take_complete_block(&mut self) -> Option<(Arc<Summary>, Vec<Output>)> {
+        let Settlement { agreed, chunks, .. } = &mut self.settlement;
+        if !agreed.front()?.chunks.iter().all(|digest| chunks.contains_key(digest)) {
+            return None;
+        }
+        let summary = agreed.pop_front()?;
+        let parts = summary.chunks.iter().filter_map(|digest| chunks.remove(digest));
+        let outputs = parts.flat_map(|chunk| Arc::unwrap_or_clone(chunk).outputs).collect();
+        Some((summary, outputs))
+    }
+
+    fn settle_block(&mut self, &Summary { height, hash, .. }: &Summary, outputs: &[Output]) {
+        self.settlement.height = height;
+        self.emit(Event::BlockSettled { height, hash });
+        let by_transaction = outputs.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid);
+        let transactions: Vec<_> =
+            by_transaction.map(|outputs| self.settle_transaction(outputs, height)).collect();
+        let ours = transactions.iter().filter_map(|(_, planned)| planned.as_deref());
+        self.planner.time_settlement(ours, self.uptime);
+        self.planner.review();
+        let recent = &mut self.settlement.recent;
+        recent.push_back(Arc::new(SettledBlock { height, hash, transactions }));
+        if recent.len() as u64 > self.params.reorg_memory_blocks + 1 {
+            recent.pop_front();
+        }
+    }
+
+    /// Every output ends in exactly one class, and our own are matched first.
+    fn settle_transaction(&mut self, outputs: &[Output], height: Height) -> (Txid, Option<Arc<Planned>>) {
+        let txid = outputs[0].outpoint.txid;
+        let flight = self.vault.land(&txid);
+        if self.vault.restore_orphan(&txid) {
+            // It was classified before a rewind, and that stands.
+            return (txid, flight.map(|flight| flight.planned));
+        }
+        if let Some(flight) = &flight {
+            self.settle_planned(flight, height);
+        }
+        let is_ours =
+            |output: &Output| flight.as_ref().is_some_and(|f| f.planned.is_change(output.outpoint.vout));
+        for output in outputs.iter().filter(|output| !is_ours(output)) {
+            self.classify(output, height);
+        }
+        (txid, flight.map(|flight| flight.planned))
+    }
+}

@@ -1,0 +1,38 @@
+//! A reorganisation deeper than `confirmation_depth`: halt, and wait for the custodians.
+//!
+//! Their vote rewinds settlement to the fork, but takes nothing back: credits stand and nothing is refunded. The
+//! transactions of the lost blocks become **orphans**. Their coins are set aside until they settle again, they
+//! are not classified a second time, and our own are broadcast anew.
+
+use std::sync::Arc;
+
+use crate::{Event, Height, State};
+
+impl State {
+    pub(super) fn halt(&mut self) {
+        self.settlement.halted = true;
+        self.emit(Event::Halted { height: self.agreed_height() });
+    }
+
+    /// `height` is a remembered block.
+    pub(crate) fn resume(&mut self, height: Height) {
+        let settlement = &mut self.settlement;
+        let kept = settlement.recent.iter().take_while(|block| block.height <= height).count();
+        let lost = settlement.recent.split_off(kept);
+        settlement.height = height;
+        settlement.agreed.clear();
+        settlement.chunks.clear();
+        settlement.halted = false;
+        settlement.resumed_at = self.position;
+        // Votes from before the rewind may be for the lost branch.
+        settlement.reports = std::mem::take(&mut settlement.reports)
+            .into_iter()
+            .map(|(member, mut heard)| {
+                Arc::make_mut(&mut heard.report).blocks.clear();
+                (member, heard)
+            })
+            .collect();
+        self.vault.orphan(lost.iter().flat_map(|block| &block.transactions));
+        self.emit(Event::Resumed { height });
+    }
+}

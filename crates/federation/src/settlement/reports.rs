@@ -1,0 +1,119 @@
+//! What members say of the ledger. No member's word is used alone: only a threshold's vote, or its median.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::BlockHash;
+use serde::{Deserialize, Serialize};
+
+use super::Summary;
+use crate::{Committee, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, units::median};
+
+/// The most blocks that one report votes on.
+pub const MAX_REPORT_BLOCKS: usize = 32;
+
+/// What a member's ledger node shows now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observation {
+    /// The height of its best block.
+    pub tip: Height,
+    /// Its fee estimate, rounded up.
+    pub fee_rate: FeeRate,
+}
+
+impl Observation {
+    /// The bytes that a share proof covers.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        crate::encode(self)
+    }
+}
+
+/// A member's whole view, which replaces its last one. So a lost or overtaken report needs no repair.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The log position that the member had reached. It must grow, so that an old report cannot be replayed.
+    pub position: Position,
+    /// Its tip and fee estimate.
+    pub observation: Observation,
+    /// Its ledger node has taken every payout with a lower number, apart from passed ones.
+    pub relayed: PlanNumber,
+    /// How many watched keys `blocks` were scanned for. Votes count only if that is all of them.
+    pub watched_keys: u64,
+    /// The blocks after [`State::agreed_height`] that have `confirmation_depth` confirmations, in order.
+    pub blocks: Vec<Summary>,
+    /// The hash of the last agreed block, if the member's node has another block at that height.
+    pub lost: Option<BlockHash>,
+}
+
+/// A member's latest report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heard {
+    /// When it reached the log.
+    pub at: Uptime,
+    /// What it said.
+    pub report: Arc<Report>,
+}
+
+impl State {
+    /// The latest report of the member with this identity.
+    pub fn heard(&self, identity: &Key) -> Option<&Heard> {
+        self.settlement.reports.get(identity)
+    }
+
+    /// Whether the member with this identity has reported recently.
+    pub fn is_present(&self, identity: &Key) -> bool {
+        self.heard(identity).is_some_and(|heard| self.uptime.since(heard.at) <= self.params.presence_ms)
+    }
+
+    pub(crate) fn is_stale_report(&self, author: &Key, report: &Report) -> bool {
+        self.heard(author).is_some_and(|last| report.position <= last.report.position)
+    }
+
+    pub(crate) fn take_report(&mut self, author: &Key, report: &Report) {
+        let plausible = report.position < self.position && report.blocks.len() <= MAX_REPORT_BLOCKS;
+        if plausible && self.is_serving(author) && !self.is_stale_report(author, report) {
+            self.settlement
+                .reports
+                .insert(*author, Heard { at: self.uptime, report: Arc::new(report.clone()) });
+            self.settlement.has_news = true;
+        }
+    }
+
+    fn reports_of<'a>(&'a self, committee: &'a Committee) -> impl Iterator<Item = &'a Report> {
+        committee.members.iter().filter_map(|card| self.heard(&card.identity)).map(|heard| &*heard.report)
+    }
+
+    /// Takes the medians of the members that are present, if a threshold of them is.
+    pub(super) fn take_medians(&mut self, committee: &Committee) {
+        let present = committee.members.iter().filter(|card| self.is_present(&card.identity));
+        let reports: Vec<&Report> =
+            present.filter_map(|card| Some(&*self.heard(&card.identity)?.report)).collect();
+        if reports.len() < committee.quorum() {
+            return;
+        }
+        let tip = median(reports.iter().map(|report| report.observation.tip));
+        let fee_rate = median(reports.iter().map(|report| report.observation.fee_rate));
+        let relayed = median(reports.iter().map(|report| report.relayed));
+        if let (Some(tip), Some(fee_rate), Some(relayed)) = (tip, fee_rate, relayed) {
+            self.settlement.observe(tip, self.params.clamp(fee_rate));
+            self.mark_relayed(relayed);
+        }
+    }
+
+    /// The summary at this height that a threshold of members votes for.
+    pub(super) fn majority_at(&self, committee: &Committee, height: Height) -> Option<Summary> {
+        let watched_keys = self.watched_keys().len() as u64;
+        let mut votes: BTreeMap<&Summary, usize> = BTreeMap::new();
+        for report in self.reports_of(committee).filter(|report| report.watched_keys == watched_keys) {
+            if let Some(summary) = report.blocks.iter().find(|summary| summary.height == height) {
+                *votes.entry(summary).or_default() += 1;
+            }
+        }
+        votes.into_iter().find(|(_, count)| *count >= committee.quorum()).map(|(summary, _)| summary.clone())
+    }
+
+    /// Whether so many members have lost this block that one of them is honest, and the rest cannot settle.
+    pub(super) fn is_lost(&self, committee: &Committee, hash: BlockHash) -> bool {
+        let since_resume = self.reports_of(committee).filter(|r| r.position >= self.settlement.resumed_at);
+        since_resume.filter(|report| report.lost == Some(hash)).count() > committee.slack()
+    }
+}

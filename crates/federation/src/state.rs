@@ -1,0 +1,212 @@
+//! The state, and the one function that changes it.
+
+use std::sync::Arc;
+
+use bitcoin::{Address, Network, SignedAmount};
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Body, Digest, Entry, Event, Genesis, Key, Params, Position, Statement, Timestamp, Uptime,
+    accounts::Accounts, books::signed, ceremony::Ceremony, deposits::HeldDeposits, entry::Kind,
+    epochs::Epochs, governance::Motions, planner::Planner, settlement::Settlement, vault::Vault,
+    withdrawals::Withdrawals,
+};
+
+/// The most that one block can add to [`Uptime`].
+const MAX_UPTIME_STEP_MS: u64 = 1_000;
+
+/// Everything that the federation agrees on, at one position of the log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct State {
+    pub(crate) id: Digest,
+    pub(crate) network: Network,
+    pub(crate) params: Arc<Params>,
+    pub(crate) position: Position,
+    pub(crate) now: Timestamp,
+    pub(crate) uptime: Uptime,
+    pub(crate) motions: Motions,
+    /// Every ceremony so far, by id. There is always one, and only the last can be running.
+    pub(crate) ceremonies: Vector<Arc<Ceremony>>,
+    pub(crate) epochs: Epochs,
+    pub(crate) settlement: Settlement,
+    pub(crate) accounts: Accounts,
+    pub(crate) held: HeldDeposits,
+    pub(crate) withdrawals: Withdrawals,
+    pub(crate) vault: Vault,
+    pub(crate) planner: Planner,
+    /// Our coins less all that we owe. It starts below zero, until the opening balances are covered.
+    #[serde(with = "bitcoin::amount::serde::as_sat")]
+    pub(crate) reserve: SignedAmount,
+    /// Empty between blocks.
+    #[serde(skip)]
+    events: Vec<Event>,
+}
+
+/// Bytes that are not a snapshot of this federation.
+#[derive(Debug, thiserror::Error)]
+#[error("the snapshot is damaged, or belongs to another federation")]
+pub struct BadSnapshot;
+
+impl State {
+    /// The state at position 0, with the founding ceremony open.
+    pub fn new(genesis: &Genesis, opening: Accounts) -> Self {
+        let charter = &genesis.charter;
+        let mut state = Self {
+            id: genesis.id,
+            network: charter.network,
+            params: Arc::new(charter.params.clone()),
+            position: Position(0),
+            now: Timestamp(0),
+            uptime: Uptime(0),
+            motions: Motions::default(),
+            ceremonies: Vector::new(),
+            epochs: Epochs::default(),
+            settlement: Settlement::new(&charter.params),
+            reserve: -signed(opening.total()),
+            accounts: opening,
+            held: HeldDeposits::default(),
+            withdrawals: Withdrawals::default(),
+            vault: Vault::default(),
+            planner: Planner::new(&charter.params),
+            events: Vec::new(),
+        };
+        state.start_ceremony(Arc::new(charter.committee.clone()));
+        state.events.clear();
+        state
+    }
+
+    /// Applies the next block of the log. Its junk entries are the ones that [`Entry::open`] turned down.
+    pub fn apply<'a>(&mut self, time: Timestamp, entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Event> {
+        self.advance_clocks(time);
+        self.forget_expired_requests();
+        self.forget_expired_motions();
+        for entry in entries {
+            match entry.body() {
+                Body::Request(request) => self.decide(request),
+                Body::Statement(statement) => self.hear(entry.author(), statement),
+            }
+        }
+        self.check_ceremony_deadline();
+        self.settle();
+        self.plan();
+        self.measure_backlog();
+        std::mem::take(&mut self.events)
+    }
+
+    fn hear(&mut self, author: &Key, statement: &Statement) {
+        match statement {
+            Statement::Propose(motion) => self.propose(author, motion),
+            Statement::Approve(motion) => self.approve(author, *motion),
+            Statement::Dealing { ceremony, dealing } => self.take_dealing(author, *ceremony, dealing),
+            Statement::Verdict { ceremony, complaints } => self.take_verdict(author, *ceremony, complaints),
+            Statement::ShareProof { ceremony, observation, proof } => {
+                self.take_share_proof(author, *ceremony, *observation, proof)
+            }
+            Statement::KeyProof { ceremony, signature } => self.take_key_proof(author, *ceremony, signature),
+            Statement::Report(report) => self.take_report(author, report),
+            Statement::Chunk(chunk) => self.take_chunk(chunk),
+        }
+    }
+
+    /// Uptime sums capped steps: no deadline passes because the log was down, and one leader cannot end a phase.
+    fn advance_clocks(&mut self, time: Timestamp) {
+        let cap = MAX_UPTIME_STEP_MS.min(self.params.phase_deadline_ms / 4);
+        self.position = self.position + 1;
+        self.uptime = self.uptime + time.since(self.now).min(cap);
+        self.now = self.now.max(time);
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.events.push(event);
+    }
+
+    /// The federation's id.
+    pub fn id(&self) -> &Digest {
+        &self.id
+    }
+
+    /// The ledger's network.
+    pub fn network(&self) -> Network {
+        self.network
+    }
+
+    /// The genesis parameters.
+    pub fn params(&self) -> &Params {
+        &self.params
+    }
+
+    /// The last block applied.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// That block's time.
+    pub fn now(&self) -> Timestamp {
+        self.now
+    }
+
+    /// The clock that deadlines are set on.
+    pub fn uptime(&self) -> Uptime {
+        self.uptime
+    }
+
+    /// Depositors' balances.
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
+    /// Free coins, and transactions in flight.
+    pub fn vault(&self) -> &Vault {
+        &self.vault
+    }
+
+    /// The address with this output key.
+    pub fn address(&self, key: &Key) -> Address {
+        Address::from_script(&key.script(), self.network).expect("a taproot script has an address")
+    }
+
+    /// Whether the bulletin should admit entries of this kind from this key.
+    pub fn knows(&self, kind: Kind, author: &Key) -> bool {
+        match kind {
+            Kind::Request => self.accounts.balance(author).is_some(),
+            Kind::Statement => {
+                let custodians = self.active().map(|epoch| epoch.committee.custodian(author));
+                self.is_serving(author) || custodians.flatten().is_some()
+            }
+        }
+    }
+
+    /// Whether an entry can never have an effect again. Anyone can copy entries from the public log, and the
+    /// bulletin turns these away so that copies do not use up their author's rate limit.
+    pub fn is_stale(&self, entry: &Entry) -> bool {
+        let author = entry.author();
+        match entry.body() {
+            Body::Request(request) => self.is_decided(request) || request.id.expired(self.now, &self.params),
+            Body::Statement(Statement::Propose(motion)) => self.is_stale_proposal(author, motion),
+            Body::Statement(Statement::Approve(motion)) => self.has_approved(author, motion),
+            Body::Statement(Statement::Report(report)) => self.is_stale_report(author, report),
+            Body::Statement(Statement::Chunk(chunk)) => chunk.height <= self.settled_height(),
+            Body::Statement(statement) => self.is_stale_in_ceremony(author, statement),
+        }
+    }
+
+    /// Whether something waits on the log's clock, so that blocks should come fast even if they are empty.
+    pub fn is_urgent(&self) -> bool {
+        self.planner.is_busy() || self.running_ceremony().is_some_and(|running| running.deadline().is_some())
+    }
+
+    /// The state as bytes: the same on every node at this position.
+    pub fn snapshot(&self) -> Vec<u8> {
+        crate::encode(self)
+    }
+
+    /// The state in a snapshot of the same federation as `self`. The caller must know the snapshot to be genuine.
+    pub fn restore(&self, snapshot: &[u8]) -> Result<Self, BadSnapshot> {
+        let Ok((mut state, [])) = postcard::take_from_bytes::<Self>(snapshot) else {
+            return Err(BadSnapshot);
+        };
+        let fits = state.id == self.id && state.accounts.share_keys_of(&self.accounts);
+        if fits && !state.ceremonies.is_empty() { Ok(state) } else { Err(BadSnapshot) }
+    }
+}

@@ -1,0 +1,187 @@
+//! A planned transaction: fixed byte for byte by the state machine, and never replaced.
+
+use bitcoin::{
+    Amount, OutPoint, Script, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, Txid, VarInt, Witness,
+    absolute::LockTime,
+    hashes::Hash,
+    secp256k1::schnorr::Signature,
+    sighash::{Prevouts, SighashCache},
+    transaction::Version,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, vault::Coin};
+
+/// The least that a taproot output may hold.
+pub const DUST: Amount = Amount::from_sat(330);
+
+/// What a transaction is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Purpose {
+    /// Pays withdrawals. The ledger must get payouts in the order of their numbers.
+    Payout,
+    /// Hands an old key's coins to the active key.
+    Sweep,
+    /// Cuts a giant coin up for the pool.
+    Split,
+    /// Pays the fee that a stuck `parent` lacks. Its first input is the parent's last output.
+    Child { parent: Txid },
+    /// Hands held coins to the active key, one output for each of `deposits`. No epoch waits for a `best_effort` one.
+    Move { deposits: Vec<OutPoint>, best_effort: bool },
+}
+
+/// One withdrawal's output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payment {
+    /// The withdrawal.
+    pub sequence: Sequence,
+    /// What its recipient gets.
+    pub amount: Amount,
+    /// The recipient.
+    pub script: ScriptBuf,
+}
+
+/// A transaction that the federation has decided to sign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Planned {
+    /// Its place in planning order.
+    pub number: PlanNumber,
+    /// Its id, which no witness changes.
+    pub txid: Txid,
+    /// What it is for.
+    pub purpose: Purpose,
+    /// The epoch whose coins it spends, and whose committee must sign it.
+    pub signer: Epoch,
+    /// That epoch's key.
+    pub signer_key: Key,
+    /// The coins that it spends.
+    pub inputs: Vec<Coin>,
+    /// Its first outputs, in sequence order.
+    pub payments: Vec<Payment>,
+    /// The epoch that was active when it was planned.
+    pub destination: Epoch,
+    /// That epoch's key.
+    pub destination_key: Key,
+    /// Its other outputs, all to that key. There is at least one.
+    pub change: Vec<Amount>,
+    /// What it pays the miner.
+    pub fee: Amount,
+    /// Its size once signed.
+    pub vbytes: u64,
+    /// When it was planned.
+    pub planned_at: Uptime,
+    /// The ledger's tip at that time.
+    pub planned_tip: Height,
+}
+
+impl Planned {
+    /// The transaction without witnesses.
+    pub fn unsigned(&self) -> Transaction {
+        let input = |coin: &Coin| TxIn { previous_output: coin.outpoint, ..TxIn::default() };
+        let payments =
+            self.payments.iter().map(|p| TxOut { value: p.amount, script_pubkey: p.script.clone() });
+        let script = self.destination_key.script();
+        let change = self.change.iter().map(|&value| TxOut { value, script_pubkey: script.clone() });
+        Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input: self.inputs.iter().map(input).collect(),
+            output: payments.chain(change).collect(),
+        }
+    }
+
+    /// The message to sign for each input: BIP 341's, for the key path with the default hash type.
+    pub fn sighashes(&self) -> Vec<[u8; 32]> {
+        let script = self.signer_key.script();
+        let spent: Vec<TxOut> = self
+            .inputs
+            .iter()
+            .map(|coin| TxOut { value: coin.amount, script_pubkey: script.clone() })
+            .collect();
+        let mut cache = SighashCache::new(self.unsigned());
+        let sighash = |index| {
+            let hash = cache.taproot_key_spend_signature_hash(
+                index,
+                &Prevouts::All(&spent),
+                TapSighashType::Default,
+            );
+            hash.expect("there is one spent output for each input").to_byte_array()
+        };
+        (0..spent.len()).map(sighash).collect()
+    }
+
+    /// The transaction as the ledger takes it, given one signature for each input.
+    pub fn signed(&self, signatures: &[Signature]) -> Transaction {
+        assert_eq!(signatures.len(), self.inputs.len(), "one signature for each input");
+        let mut transaction = self.unsigned();
+        for (input, signature) in transaction.input.iter_mut().zip(signatures) {
+            input.witness = Witness::from_slice(&[signature.serialize()]);
+        }
+        transaction
+    }
+
+    /// Whether it pays withdrawals.
+    pub fn is_payout(&self) -> bool {
+        self.purpose == Purpose::Payout
+    }
+
+    /// What its recipients get in all.
+    pub fn paid(&self) -> Amount {
+        self.payments.iter().map(|payment| payment.amount).sum()
+    }
+
+    /// The coins that it makes for us.
+    pub fn change_coins(&self) -> impl DoubleEndedIterator<Item = Coin> {
+        let vout = |index| (self.payments.len() + index) as u32;
+        let coin = move |(index, &amount)| Coin { amount, outpoint: OutPoint::new(self.txid, vout(index)) };
+        self.change.iter().enumerate().map(coin)
+    }
+
+    pub(crate) fn is_change(&self, vout: u32) -> bool {
+        vout as usize >= self.payments.len()
+    }
+}
+
+/// The exact size of a transaction that is still being put together.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Size {
+    inputs: u64,
+    outputs: u64,
+    output_bytes: u64,
+}
+
+impl Size {
+    /// What one more input adds, rounded up.
+    pub(crate) const INPUT_VBYTES: u64 = 58;
+    /// What one more change output adds.
+    pub(crate) const CHANGE_VBYTES: u64 = 43;
+
+    pub(crate) fn of(inputs: usize, change: u64) -> Self {
+        Self::default().with_inputs(inputs).with_change(change)
+    }
+
+    pub(crate) fn with_inputs(self, count: usize) -> Self {
+        Self { inputs: self.inputs + count as u64, ..self }
+    }
+
+    pub(crate) fn with_change(self, count: u64) -> Self {
+        Self {
+            outputs: self.outputs + count,
+            output_bytes: self.output_bytes + count * Self::CHANGE_VBYTES,
+            ..self
+        }
+    }
+
+    pub(crate) fn with_payment(self, script: &Script) -> Self {
+        Self { outputs: self.outputs + 1, output_bytes: self.output_bytes + 9 + script.len() as u64, ..self }
+    }
+
+    pub(crate) fn vbytes(self) -> u64 {
+        let counts = (VarInt(self.inputs).size() + VarInt(self.outputs).size()) as u64;
+        let base = 8 + counts + 41 * self.inputs + self.output_bytes;
+        let witness = 2 + 66 * self.inputs;
+        base + witness.div_ceil(4)
+    }
+}

@@ -1,0 +1,154 @@
+//! Numbers and names that must not be mistaken for one another.
+
+use std::{fmt, ops::Add, str::FromStr};
+
+use bitcoin::{
+    Amount, ScriptBuf, WitnessProgram, WitnessVersion,
+    secp256k1::{XOnlyPublicKey, schnorr::Signature},
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+macro_rules! number {
+    ($($(#[$doc:meta])* $name:ident;)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub u64);
+
+        /// Saturates, since some of these numbers are reported from outside.
+        impl Add<u64> for $name {
+            type Output = Self;
+            fn add(self, step: u64) -> Self {
+                Self(self.0.saturating_add(step))
+            }
+        }
+
+        impl $name {
+            /// How far this is past `earlier`, or 0.
+            pub fn since(self, earlier: Self) -> u64 {
+                self.0.saturating_sub(earlier.0)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+number! {
+    /// One activated key and its committee. An aborted ceremony uses up no epoch.
+    Epoch;
+    /// Counts ceremonies from 0, aborted ones too.
+    CeremonyId;
+    /// Counts, from 0, the keys that ever reached proving. All of them are watched for ever.
+    KeyId;
+    /// The height of a block of the log. Position 0 is genesis.
+    Position;
+    /// The height of a block of the ledger.
+    Height;
+    /// A withdrawal's place in acceptance order, from 0.
+    Sequence;
+    /// A transaction's place in planning order, from 0.
+    PlanNumber;
+    /// The log's wall clock, in Unix milliseconds. Expiry uses it.
+    Timestamp;
+    /// The log's running time in milliseconds, which stands still while the log does. Deadlines use it.
+    Uptime;
+    /// Satoshis per virtual byte.
+    FeeRate;
+}
+
+impl FeeRate {
+    /// The fee for a transaction of this size.
+    pub fn of(self, vbytes: u64) -> Amount {
+        Amount::from_sat(self.0 * vbytes)
+    }
+}
+
+macro_rules! bytes32 {
+    ($($(#[$doc:meta])* $name:ident;)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; 32]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() { hex::serialize(self.0, to) } else { self.0.serialize(to) }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if from.is_human_readable() { hex::deserialize(from) } else { Deserialize::deserialize(from) }
+                    .map(Self)
+            }
+        }
+    )*};
+}
+
+bytes32! {
+    /// A SHA-256 hash.
+    Digest;
+    /// A BIP 340 public key: an account, a member's key, or the key in an address. It is parsed only when used.
+    Key;
+}
+
+impl Digest {
+    /// The tagged hash of a value's canonical bytes.
+    pub fn of(tag: &str, value: &impl Serialize) -> Self {
+        Self(threshold::tagged_hash(tag, &[&crate::encode(value)]))
+    }
+}
+
+impl Key {
+    /// The curve point, if these bytes are one.
+    pub fn point(&self) -> Option<XOnlyPublicKey> {
+        XOnlyPublicKey::from_slice(&self.0).ok()
+    }
+
+    /// Whether this key signed `message`.
+    pub fn signed(&self, message: &Digest, signature: &Signature) -> bool {
+        self.point().is_some_and(|point| threshold::verify(&point, &message.0, signature))
+    }
+
+    /// The taproot output script with this as its output key.
+    pub fn script(&self) -> ScriptBuf {
+        let program = WitnessProgram::new(WitnessVersion::V1, &self.0).expect("32 bytes are a valid program");
+        ScriptBuf::new_witness_program(&program)
+    }
+}
+
+impl From<XOnlyPublicKey> for Key {
+    fn from(point: XOnlyPublicKey) -> Self {
+        Self(point.serialize())
+    }
+}
+
+/// The lower median. While fewer than half of the values are lies, it lies between two honest ones.
+pub(crate) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<T> = values.collect();
+    values.sort_unstable();
+    values.get(values.len().checked_sub(1)? / 2).copied()
+}

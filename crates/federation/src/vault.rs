@@ -1,0 +1,220 @@
+//! Where our coins are. It keeps P1.
+//!
+//! A settled coin enters its epoch's pool once, and leaves it once, through `Vault::take`, for one transaction.
+//! That transaction is in flight until it settles. Nothing cancels it, so nothing ever puts its coins back.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, PlanNumber, Planned, Purpose};
+
+/// An output of ours. Coins sort by amount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Coin {
+    /// Its value.
+    pub amount: Amount,
+    /// Where it is.
+    pub outpoint: OutPoint,
+}
+
+pub(crate) fn value_of(coins: &[Coin]) -> Amount {
+    coins.iter().map(|coin| coin.amount).sum()
+}
+
+/// One epoch's settled coins that no transaction has been given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pool {
+    coins: OrdSet<Coin>,
+    value: Amount,
+}
+
+impl Pool {
+    /// How many coins there are.
+    pub fn count(&self) -> u64 {
+        self.coins.len() as u64
+    }
+
+    /// Their sum.
+    pub fn value(&self) -> Amount {
+        self.value
+    }
+
+    /// The coins, largest first.
+    pub fn largest_first(&self) -> impl Iterator<Item = Coin> {
+        self.coins.iter().rev().copied()
+    }
+
+    /// The smallest coin that is worth at least `amount`.
+    pub(crate) fn best_fit(&self, amount: Amount) -> Option<Coin> {
+        let least = Coin { amount, outpoint: OutPoint::new(Txid::all_zeros(), 0) };
+        self.coins.range(least..).next().copied()
+    }
+}
+
+/// A planned transaction that has not settled. Signers sign these and nothing else.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flight {
+    /// The transaction.
+    pub planned: Arc<Planned>,
+    /// The fee-paying child that has been given its last output.
+    pub child: Option<Txid>,
+    /// Whether the custodians have let later payouts pass it.
+    pub passed: bool,
+    /// Whether it was settled once, in a block that was then lost. The books count it as settled.
+    pub orphaned: bool,
+}
+
+impl Flight {
+    /// Whether later payouts must wait until the ledger has taken this one.
+    pub fn holds_back_payouts(&self) -> bool {
+        self.planned.is_payout() && !self.passed
+    }
+
+    /// The coins that it will add to the books when it settles.
+    pub fn arriving(&self) -> impl Iterator<Item = Coin> {
+        let count =
+            if self.orphaned { 0 } else { self.planned.change.len() - usize::from(self.child.is_some()) };
+        self.planned.change_coins().take(count)
+    }
+
+    /// Whether this epoch's operators must stay for it: to sign it, or to move on what it brings them.
+    pub fn needs(&self, epoch: Epoch) -> bool {
+        let best_effort = matches!(self.planned.purpose, Purpose::Move { best_effort: true, .. });
+        !best_effort && (self.planned.signer == epoch || self.planned.destination == epoch)
+    }
+}
+
+/// Free coins, and transactions in flight.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Vault {
+    /// No pool here is empty.
+    pools: BTreeMap<Epoch, Pool>,
+    flights: OrdMap<PlanNumber, Flight>,
+    numbers: OrdMap<Txid, PlanNumber>,
+    next_number: PlanNumber,
+    /// Transactions from lost blocks, with those of their coins that were still free. Kept until they return.
+    orphans: OrdMap<Txid, Vec<(Epoch, Coin)>>,
+}
+
+impl Vault {
+    /// An epoch's free coins, if it has any.
+    pub fn pool(&self, epoch: Epoch) -> Option<&Pool> {
+        self.pools.get(&epoch)
+    }
+
+    /// The epochs that have free coins, oldest first.
+    pub fn pools(&self) -> impl DoubleEndedIterator<Item = (Epoch, &Pool)> {
+        self.pools.iter().map(|(epoch, pool)| (*epoch, pool))
+    }
+
+    /// The transactions in flight, in planning order.
+    pub fn flights(&self) -> impl Iterator<Item = &Flight> {
+        self.flights.values()
+    }
+
+    /// The same, from this number on.
+    pub fn flights_from(&self, number: PlanNumber) -> impl Iterator<Item = &Flight> {
+        self.flights.range(number..).map(|(_, flight)| flight)
+    }
+
+    /// The transaction with this number, while it is in flight.
+    pub fn flight(&self, number: PlanNumber) -> Option<&Flight> {
+        self.flights.get(&number)
+    }
+
+    /// The transaction with this id, while it is in flight.
+    pub fn flight_of(&self, txid: &Txid) -> Option<&Flight> {
+        self.flight(*self.numbers.get(txid)?)
+    }
+
+    /// The number that the next transaction will get.
+    pub fn next_number(&self) -> PlanNumber {
+        self.next_number
+    }
+
+    /// The coins that a deep reorganisation took off the ledger, and that have not come back.
+    pub fn orphaned_coins(&self) -> impl Iterator<Item = &(Epoch, Coin)> {
+        self.orphans.values().flatten()
+    }
+
+    pub(crate) fn add(&mut self, epoch: Epoch, coin: Coin) {
+        let pool = self.pools.entry(epoch).or_default();
+        assert!(pool.coins.insert(coin).is_none(), "{} entered the pool twice", coin.outpoint);
+        pool.value += coin.amount;
+    }
+
+    /// P1: the one way out of a pool.
+    pub(crate) fn take(&mut self, epoch: Epoch, coins: &[Coin]) {
+        for coin in coins {
+            let pool = self.pools.get_mut(&epoch).expect("coins are taken from their own pool");
+            assert!(pool.coins.remove(coin).is_some(), "{} was given out twice", coin.outpoint);
+            pool.value -= coin.amount;
+            if pool.coins.is_empty() {
+                self.pools.remove(&epoch);
+            }
+        }
+    }
+
+    /// P1 again: an unsettled output goes to at most one child, and then never reaches a pool.
+    pub(crate) fn launch(&mut self, planned: Arc<Planned>) {
+        assert_eq!(planned.number, self.next_number);
+        self.next_number = planned.number + 1;
+        if let Purpose::Child { parent } = &planned.purpose {
+            let earlier = self.flight_mut(parent).child.replace(planned.txid);
+            assert!(earlier.is_none(), "the last output of {parent} was given out twice");
+        }
+        self.fly(Flight { planned, child: None, passed: false, orphaned: false });
+    }
+
+    fn fly(&mut self, flight: Flight) {
+        self.numbers.insert(flight.planned.txid, flight.planned.number);
+        self.flights.insert(flight.planned.number, flight);
+    }
+
+    /// Ends the flight of a settled transaction, if it is ours.
+    pub(crate) fn land(&mut self, txid: &Txid) -> Option<Flight> {
+        self.flights.remove(&self.numbers.remove(txid)?)
+    }
+
+    pub(crate) fn let_pass(&mut self, txid: &Txid) {
+        self.flight_mut(txid).passed = true;
+    }
+
+    fn flight_mut(&mut self, txid: &Txid) -> &mut Flight {
+        self.flights.get_mut(&self.numbers[txid]).expect("the two maps hold the same flights")
+    }
+
+    /// Sets aside the free coins of transactions whose blocks were lost, and flies our own again.
+    pub(crate) fn orphan<'a>(&mut self, lost: impl Iterator<Item = &'a (Txid, Option<Arc<Planned>>)>) {
+        for (txid, planned) in lost {
+            self.orphans.insert(*txid, Vec::new());
+            if let Some(planned) = planned {
+                self.fly(Flight { planned: Arc::clone(planned), child: None, passed: false, orphaned: true });
+            }
+        }
+        for (epoch, pool) in self.pools.clone() {
+            for coin in pool.largest_first() {
+                if let Some(coins) = self.orphans.get_mut(&coin.outpoint.txid) {
+                    coins.push((epoch, coin));
+                    self.take(epoch, &[coin]);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn is_orphan(&self, txid: &Txid) -> bool {
+        self.orphans.contains_key(txid)
+    }
+
+    /// Frees the coins of an orphan that has settled again. False if this is no orphan.
+    pub(crate) fn restore_orphan(&mut self, txid: &Txid) -> bool {
+        let Some(coins) = self.orphans.remove(txid) else { return false };
+        for (epoch, coin) in coins {
+            self.add(epoch, coin);
+        }
+        true
+    }
+}

@@ -1,0 +1,208 @@
+//! Acceptance: the decision, at one position of the log, that a request will be paid. With the planner, it keeps P4.
+//!
+//! Acceptance reserves settled coins, so an accepted withdrawal waits only for signatures. Whatever could make
+//! its payout invalid is refused here, because a payout is never replaced and a withdrawal never refunded.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, Script};
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Event, Key, PlanNumber, Request, RequestId, Sequence, State,
+    books::signed,
+    planner::{Funding, Unfunded},
+    settlement::scan::output_key,
+};
+
+/// How far an id's time may be ahead of the log's clock.
+pub const MAX_CLOCK_LEAD_MS: u64 = 2_000;
+/// Bounds the state while the ledger takes payouts but mines none.
+const MAX_UNSETTLED: u64 = 500_000;
+
+/// Why a request will never be paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("the address is one of the federation's, or not of the five standard types")]
+    BadDestination,
+    #[error("the amount is below the dust limit of its address type")]
+    Dust,
+    #[error("the account does not hold the amount and the withdrawal fee")]
+    InsufficientBalance,
+    #[error("one transaction cannot fund the amount from the settled coins that are free")]
+    InsufficientLiquidity,
+    #[error("the reserve, which pays ledger fees, is below its floor")]
+    ReserveLow,
+}
+
+/// Why a request is left undecided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Deferral {
+    #[error("the federation has no active key yet")]
+    Founding,
+    #[error("the federation is halted by a deep reorganisation")]
+    Halted,
+    #[error("payouts have fallen behind")]
+    Overloaded,
+    #[error("the time in the id is in the future")]
+    FutureId,
+    #[error("the coins that could fund the amount have not settled yet")]
+    CoinsInFlight,
+}
+
+enum Rejection {
+    Refused(Refusal),
+    Deferred(Deferral),
+}
+
+impl From<Refusal> for Rejection {
+    fn from(reason: Refusal) -> Self {
+        Self::Refused(reason)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Withdrawals {
+    /// Decided requests, until they expire: no one can replay them from the log before or after that.
+    decided: OrdSet<(RequestId, Key)>,
+    next_sequence: Sequence,
+    /// What is accepted and not yet settled.
+    pub(crate) unsettled: Amount,
+    pub(crate) unsettled_count: u64,
+    /// Most members have seen the ledger take every payout with a lower number.
+    relayed: PlanNumber,
+    backlogged: bool,
+}
+
+impl State {
+    /// How many withdrawals have been accepted, which is the next one's sequence number.
+    pub fn next_sequence(&self) -> Sequence {
+        self.withdrawals.next_sequence
+    }
+
+    /// Most members have seen the ledger take every payout with a lower number.
+    pub fn relayed(&self) -> PlanNumber {
+        self.withdrawals.relayed
+    }
+
+    /// Whether a request with this account and id has been decided, and has not yet expired.
+    pub fn is_decided(&self, request: &Request) -> bool {
+        self.withdrawals.decided.contains(&(request.id, request.account))
+    }
+
+    /// Why no request is being accepted just now. Gateways turn requests away on this, to spare the log.
+    pub fn deferral(&self) -> Option<Deferral> {
+        if self.active().is_none() {
+            Some(Deferral::Founding)
+        } else if self.is_halted() {
+            Some(Deferral::Halted)
+        } else {
+            self.withdrawals.backlogged.then_some(Deferral::Overloaded)
+        }
+    }
+
+    /// An expired request causes no event: it may have been accepted and forgotten, and only a gateway knows.
+    pub(crate) fn decide(&mut self, request: &Request) {
+        if self.is_decided(request) || request.id.expired(self.now, &self.params) {
+            return;
+        }
+        let request = request.clone();
+        match self.examine(&request) {
+            Ok(funding) => self.accept(request, funding),
+            Err(Rejection::Deferred(reason)) => self.emit(Event::Deferred { request, reason }),
+            Err(Rejection::Refused(reason)) => {
+                self.withdrawals.decided.insert((request.id, request.account));
+                self.emit(Event::Refused { request, reason });
+            }
+        }
+    }
+
+    fn examine(&self, request: &Request) -> Result<Funding, Rejection> {
+        if request.id.time() > self.now + MAX_CLOCK_LEAD_MS {
+            return Err(Rejection::Deferred(Deferral::FutureId));
+        }
+        if let Some(reason) = self.deferral() {
+            return Err(Rejection::Deferred(reason));
+        }
+        if !self.is_payable(&request.script) {
+            return Err(Refusal::BadDestination.into());
+        }
+        if request.amount < request.script.minimal_non_dust() {
+            return Err(Refusal::Dust.into());
+        }
+        let cost = request.amount.checked_add(self.params.withdrawal_fee);
+        if cost.is_none_or(|cost| self.accounts.balance(&request.account).unwrap_or_default() < cost) {
+            return Err(Refusal::InsufficientBalance.into());
+        }
+        // Until the opening balances are covered, the reserve is far below zero.
+        if !self.can_afford(Amount::ZERO) {
+            return Err(Refusal::ReserveLow.into());
+        }
+        let patient = self.now.since(request.id.time()) < self.params.liquidity_patience_ms;
+        let funding = self.find_funding(request).map_err(|unfunded| match unfunded {
+            Unfunded::ForNow if patient => Rejection::Deferred(Deferral::CoinsInFlight),
+            _ => Refusal::InsufficientLiquidity.into(),
+        })?;
+        if !self.can_afford(funding.fees.checked_sub(self.params.withdrawal_fee).unwrap_or_default()) {
+            return Err(Refusal::ReserveLow.into());
+        }
+        Ok(funding)
+    }
+
+    fn is_payable(&self, script: &Script) -> bool {
+        match output_key(script) {
+            Some(key) => self.watched_keys().all(|watched| watched.key != key),
+            None => script.is_p2pkh() || script.is_p2sh() || script.is_p2wpkh() || script.is_p2wsh(),
+        }
+    }
+
+    fn accept(&mut self, request: Request, funding: Funding) {
+        let withdrawals = &mut self.withdrawals;
+        let sequence = withdrawals.next_sequence;
+        withdrawals.next_sequence = sequence + 1;
+        withdrawals.decided.insert((request.id, request.account));
+        withdrawals.unsettled += request.amount;
+        withdrawals.unsettled_count += 1;
+        self.accounts.debit(request.account, request.amount + self.params.withdrawal_fee);
+        self.reserve += signed(self.params.withdrawal_fee);
+        self.join_batch(&request, sequence, funding);
+        self.emit(Event::Accepted { request, sequence });
+    }
+
+    /// Ids sort by their time, so the expired ones come first.
+    pub(crate) fn forget_expired_requests(&mut self) {
+        let decided = &mut self.withdrawals.decided;
+        while decided.get_min().is_some_and(|(id, _)| id.expired(self.now, &self.params)) {
+            decided.remove_min();
+        }
+    }
+
+    pub(crate) fn mark_relayed(&mut self, median: PlanNumber) {
+        let (from, to) = (self.withdrawals.relayed, median.min(self.vault.next_number()));
+        let flights = self.vault.flights_from(from).take_while(|flight| flight.planned.number < to);
+        let taken: Vec<_> =
+            flights.filter(|f| f.holds_back_payouts()).map(|f| Arc::clone(&f.planned)).collect();
+        for transaction in taken {
+            self.emit(Event::Broadcast { transaction });
+        }
+        self.withdrawals.relayed = from.max(to);
+    }
+
+    /// Keeps the accepted backlog bounded, in age and in size.
+    pub(crate) fn measure_backlog(&mut self) {
+        let oldest =
+            self.vault.flights_from(self.withdrawals.relayed).find(|flight| flight.holds_back_payouts());
+        let behind = oldest.is_some_and(|flight| {
+            let first =
+                flight.planned.payments.first().map_or(self.next_sequence(), |payment| payment.sequence);
+            self.uptime.since(flight.planned.planned_at) > self.params.max_backlog_ms
+                || self.next_sequence().since(first) > self.params.max_backlog
+        });
+        self.withdrawals.backlogged = behind || self.withdrawals.unsettled_count > MAX_UNSETTLED;
+    }
+}
