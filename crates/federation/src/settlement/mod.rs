@@ -95,7 +95,7 @@ impl State {
             .agreed
             .iter()
             .flat_map(|block| block.chunks.iter().map(|chunk| (&**block, chunk)));
-        all.filter(|(_, chunk)| !self.settlement.chunks.contains_key(chunk))
+        all.filter(|(_, chunk)| !self.settlement.chunks.contains_key(*chunk))
     }
 
     /// The median of the members' tips.
