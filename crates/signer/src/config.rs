@@ -1,0 +1,39 @@
+//! A signer's configuration file.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// What `custody signer --config FILE` reads. Relative paths start at that file's folder.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The federation's genesis file.
+    pub genesis: PathBuf,
+    /// The encrypted file with the identity key and the encryption keys.
+    pub key_file: PathBuf,
+    /// The file that holds the key file's passphrase.
+    pub passphrase_file: Option<PathBuf>,
+    /// Snapshots and the log anchor. Losing it costs only time.
+    pub data_dir: PathBuf,
+    /// Where other signers connect. The endpoint on this member's card must lead here.
+    pub listen: SocketAddr,
+    /// Where `/metrics`, `/healthz` and `/readyz` are served.
+    pub metrics: SocketAddr,
+    /// This member's own ledger node, as `http://user:password@host:port`.
+    pub ledger: String,
+}
+
+impl Config {
+    /// A configuration with nothing optional set.
+    pub fn new(
+        genesis: PathBuf,
+        key_file: PathBuf,
+        data_dir: PathBuf,
+        listen: SocketAddr,
+        metrics: SocketAddr,
+        ledger: String,
+    ) -> Self {
+        Self { genesis, key_file, passphrase_file: None, data_dir, listen, metrics, ledger }
+    }
+}

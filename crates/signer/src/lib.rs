@@ -1,0 +1,5 @@
+//! A member's process.
+
+mod config;
+
+pub use config::Config;
