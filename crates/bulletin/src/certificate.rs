@@ -1,0 +1,52 @@
+//! Finality certificates: a quorum of replicas' Ed25519 signatures over a block's hash.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_codec::Decode;
+use commonware_consensus::simplex::{self, scheme::ed25519::Scheme};
+use commonware_cryptography::{certificate::Verifier as _, ed25519::PublicKey, sha256::Digest};
+use commonware_parallel::Sequential;
+use commonware_utils::{ordered::Set, sys_rng};
+
+use crate::{
+    block::Hash,
+    cluster::{Cluster, InvalidCluster, MAX_REPLICAS},
+};
+
+pub(crate) const MAX_CERTIFICATE_BYTES: usize = 128 + 64 * MAX_REPLICAS;
+
+pub(crate) type Finalization = simplex::types::Finalization<Scheme, Digest>;
+
+/// What every signature of this cluster is bound to.
+pub(crate) fn signing_domain(cluster: &Cluster) -> Vec<u8> {
+    [b"bulletin/v1/".as_slice(), &cluster.namespace].concat()
+}
+
+/// The replicas' keys, sorted: a certificate names its signers by their place in this set.
+pub(crate) fn participants(cluster: &Cluster) -> Result<Set<PublicKey>, InvalidCluster> {
+    Ok(Set::from_iter_dedup(cluster.public_keys()?))
+}
+
+/// Checks one cluster's certificates.
+#[derive(Clone)]
+pub(crate) struct Verifier(Arc<Scheme>);
+
+impl Verifier {
+    pub fn new(cluster: &Cluster) -> Result<Self, InvalidCluster> {
+        Ok(Self(Arc::new(Scheme::verifier(&signing_domain(cluster), participants(cluster)?))))
+    }
+
+    /// Whether `certificate` proves that the block with this hash is final.
+    pub fn certifies(&self, certificate: &Bytes, hash: &Hash) -> bool {
+        self.parse(certificate).is_some_and(|finalization| {
+            finalization.proposal.payload.0 == *hash
+                && finalization.verify(&mut sys_rng(), &*self.0, &Sequential)
+        })
+    }
+
+    /// Decodes a certificate, and checks no signature.
+    pub fn parse(&self, certificate: &Bytes) -> Option<Finalization> {
+        Finalization::decode_cfg(certificate.clone(), &self.0.certificate_codec_config()).ok()
+    }
+}

@@ -1,0 +1,121 @@
+//! The one place where a record becomes believed.
+//!
+//! A block is final if a certificate names its hash, or the hash of a descendant. So records wait
+//! here, linked by their hashes, until a certificate covers them.
+
+use std::collections::VecDeque;
+
+use crate::{
+    block::{Hash, Record},
+    certificate::Verifier,
+};
+
+/// The most that may wait for a certificate. Honest replicas stay within half of it.
+pub(crate) const MAX_UNCERTIFIED_BYTES: usize = 64 << 20;
+/// How far back other replicas' certificates are compared with what was believed.
+const REMEMBERED_HASHES: usize = 4096;
+
+/// Two certified histories. More than `f` replicas are faulty, and whoever sees this must halt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bulletin has forked: height {height} is both {} and {}", hex::encode(.ours), hex::encode(.theirs))]
+pub struct Fork {
+    /// Where the histories differ. They may have parted earlier.
+    pub height: u64,
+    /// The hash that was believed first.
+    pub ours: Hash,
+    /// The hash that a valid certificate implies.
+    pub theirs: Hash,
+}
+
+/// Why records were not believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Rejected {
+    /// Their sender is at fault; another may do better.
+    #[error("{0}")]
+    Invalid(&'static str),
+    #[error(transparent)]
+    Fork(#[from] Fork),
+}
+
+pub(crate) struct Chain {
+    verifier: Verifier,
+    /// The last height believed.
+    height: u64,
+    /// The hashes up to `height`. Empty at first if the reader starts from a height alone.
+    hashes: VecDeque<Hash>,
+    waiting: Vec<Record>,
+    waiting_bytes: usize,
+}
+
+/// The memory that a waiting record takes.
+pub(crate) fn weight(record: &Record) -> usize {
+    size_of::<Record>() + record.block.encoded_len() + record.certificate.as_ref().map_or(0, |c| c.len())
+}
+
+impl Chain {
+    pub fn new(verifier: Verifier, height: u64, hash: Option<Hash>) -> Self {
+        Self { verifier, height, hashes: hash.into_iter().collect(), waiting: Vec::new(), waiting_bytes: 0 }
+    }
+
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// Adds the next record to those that wait.
+    pub fn push(&mut self, record: Record) -> Result<(), Rejected> {
+        let previous = self.waiting.last();
+        if Some(record.height()) != previous.map_or(self.height, Record::height).checked_add(1) {
+            return Err(Rejected::Invalid("a block is out of sequence"));
+        }
+        if previous.is_some_and(|previous| previous.hash != record.block.parent) {
+            return Err(Rejected::Invalid("the hash chain is broken"));
+        }
+        self.waiting_bytes += weight(&record);
+        if self.waiting_bytes > MAX_UNCERTIFIED_BYTES {
+            return Err(Rejected::Invalid("too many blocks without a certificate"));
+        }
+        self.waiting.push(record);
+        Ok(())
+    }
+
+    /// If the newest record has a certificate, checks it and returns all the records that waited.
+    ///
+    /// Earlier certificates are not checked, as the hash chain makes them redundant. Whoever passes
+    /// certificates on calls this after every push.
+    pub fn certify(&mut self) -> Result<Vec<Record>, Rejected> {
+        let Some(Record { certificate: Some(certificate), hash, .. }) = self.waiting.last() else {
+            return Ok(Vec::new());
+        };
+        if !self.verifier.certifies(certificate, hash) {
+            return Err(Rejected::Invalid("a certificate is invalid"));
+        }
+        // Only now does a wrong parent prove a fork. Before, it could have been one replica's lie.
+        self.compare(self.height, self.waiting[0].block.parent)?;
+
+        let records = self.take_waiting();
+        self.height += records.len() as u64;
+        self.hashes.extend(records.iter().map(|record| record.hash));
+        self.hashes.drain(..self.hashes.len().saturating_sub(REMEMBERED_HASHES));
+        Ok(records)
+    }
+
+    /// Removes the records that wait, as when their sender is left.
+    pub fn take_waiting(&mut self) -> Vec<Record> {
+        self.waiting_bytes = 0;
+        std::mem::take(&mut self.waiting)
+    }
+
+    /// The hash believed at `height`, if it is remembered.
+    pub fn hash_at(&self, height: u64) -> Option<Hash> {
+        let age = usize::try_from(self.height.checked_sub(height)?).ok()?;
+        self.hashes.iter().nth_back(age).copied()
+    }
+
+    /// Compares a certified hash with the one believed at its height.
+    pub fn compare(&self, height: u64, theirs: Hash) -> Result<(), Fork> {
+        match self.hash_at(height) {
+            Some(ours) if ours != theirs => Err(Fork { height, ours, theirs }),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Who the replicas are.
+
+use std::{collections::BTreeSet, fmt};
+
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{Signer, ed25519};
+use rand::{CryptoRng, RngCore};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+/// Bounds the size of a certificate.
+pub(crate) const MAX_REPLICAS: usize = 31;
+
+/// The replicas of one bulletin. Their keys and the namespace are all that a verifier trusts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    /// Bound into every signature and the first block, so that two logs can never be confused.
+    #[serde(with = "hex")]
+    pub namespace: [u8; 32],
+    /// The replicas, in any order.
+    pub replicas: Vec<ReplicaInfo>,
+}
+
+/// One replica's public key and addresses. An address is `host:port`; the host may be a DNS name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaInfo {
+    /// What logs call it.
+    pub name: String,
+    /// Its Ed25519 public key.
+    #[serde(with = "hex")]
+    pub key: [u8; 32],
+    /// Where the other replicas reach it.
+    pub peer_address: String,
+    /// Where readers and writers reach it.
+    pub client_address: String,
+}
+
+/// Why a [`Cluster`] cannot work.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidCluster {
+    /// Too few or too many replicas.
+    #[error("a bulletin has 1 to {MAX_REPLICAS} replicas, not {0}")]
+    Size(usize),
+    /// This replica's key is unusable.
+    #[error("replica {0}: its key is not an Ed25519 point, or is listed twice")]
+    Key(String),
+    /// This address is unusable.
+    #[error("{0:?} is not host:port")]
+    Address(String),
+}
+
+impl Cluster {
+    /// How many replicas may crash or lie: the `f` of `3f + 1`.
+    pub fn max_faulty(&self) -> usize {
+        self.replicas.len().saturating_sub(1) / 3
+    }
+
+    /// Checks the number of replicas, their keys and the form of their addresses.
+    pub fn validate(&self) -> Result<(), InvalidCluster> {
+        self.public_keys()?;
+        for replica in &self.replicas {
+            split_address(&replica.peer_address)?;
+            split_address(&replica.client_address)?;
+        }
+        Ok(())
+    }
+
+    /// The keys, in the order of `replicas`.
+    pub(crate) fn public_keys(&self) -> Result<Vec<ed25519::PublicKey>, InvalidCluster> {
+        if !(1..=MAX_REPLICAS).contains(&self.replicas.len()) {
+            return Err(InvalidCluster::Size(self.replicas.len()));
+        }
+        let mut seen = BTreeSet::new();
+        let parse = |replica: &ReplicaInfo| {
+            ed25519::PublicKey::decode(bytes::Bytes::copy_from_slice(&replica.key))
+                .ok()
+                .filter(|_| seen.insert(replica.key))
+                .ok_or_else(|| InvalidCluster::Key(replica.name.clone()))
+        };
+        self.replicas.iter().map(parse).collect()
+    }
+}
+
+pub(crate) fn split_address(address: &str) -> Result<(&str, u16), InvalidCluster> {
+    address
+        .rsplit_once(':')
+        .and_then(|(host, port)| Some((host, port.parse().ok()?)))
+        .filter(|(host, _)| !host.is_empty())
+        .ok_or_else(|| InvalidCluster::Address(address.to_owned()))
+}
+
+/// A replica's secret Ed25519 key. It wipes itself, and prints as nothing.
+#[derive(Clone)]
+pub struct ReplicaKey(Zeroizing<[u8; 32]>);
+
+impl ReplicaKey {
+    /// Draws a new key.
+    pub fn generate(rng: &mut (impl RngCore + CryptoRng)) -> Self {
+        let mut seed = Zeroizing::new([0; 32]);
+        rng.fill_bytes(seed.as_mut());
+        Self(seed)
+    }
+
+    /// Takes an RFC 8032 secret key. Any 32 bytes are one.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(Zeroizing::new(bytes))
+    }
+
+    /// The secret, for a key file.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        *self.0
+    }
+
+    /// The key to list in [`ReplicaInfo`].
+    pub fn public(&self) -> [u8; 32] {
+        self.signer().public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes")
+    }
+
+    pub(crate) fn signer(&self) -> ed25519::PrivateKey {
+        // The buffer owns a copy that wipes itself.
+        ed25519::PrivateKey::decode(bytes::Bytes::from_owner(self.0.clone())).expect("any 32 bytes are a key")
+    }
+}
+
+impl fmt::Debug for ReplicaKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ReplicaKey(..)")
+    }
+}

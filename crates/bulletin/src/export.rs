@@ -1,0 +1,163 @@
+//! A range of the log in a file, which verifies offline from the replicas' public keys.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read},
+    ops::RangeInclusive,
+    path::Path,
+};
+
+use bytes::Buf;
+use tokio::io::{AsyncWriteExt, BufWriter};
+
+use crate::{
+    Block, Cluster, Fork, InvalidCluster,
+    block::{Malformed, RawBlock, Record, take_hash},
+    certificate::Verifier,
+    chain::Chain,
+    reader::{Reader, Scrutiny},
+    wire::{MAX_RESPONSE_BYTES, Response},
+};
+
+const MAGIC: &[u8; 16] = b"bulletin-log-v1\n";
+
+/// Why an export could not be written or believed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file could not be written or opened.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The cluster is unusable.
+    #[error(transparent)]
+    Cluster(#[from] InvalidCluster),
+    /// The live log has forked.
+    #[error(transparent)]
+    Fork(#[from] Fork),
+    /// The file's header, or the range asked for, is wrong.
+    #[error("{0}")]
+    Header(&'static str),
+    /// Every block below `height` verified, and this one does not.
+    #[error("the export is bad from height {height}: {reason}")]
+    Bad {
+        /// The first height that cannot be believed.
+        height: u64,
+        /// What is wrong there, or with the descendant that should vouch for it.
+        reason: String,
+    },
+}
+
+/// Saves the blocks at `heights`, waiting for any that are not final yet. The file appears whole or
+/// not at all. [`Reader::live_height`] says how far the log goes.
+pub async fn write(cluster: &Cluster, heights: RangeInclusive<u64>, path: &Path) -> Result<(), Error> {
+    cluster.validate()?;
+    let (first, last) = check_range(*heights.start(), *heights.end())?;
+    let partial = path.with_added_extension("partial");
+    let mut file = BufWriter::new(tokio::fs::File::create(&partial).await?);
+    let header = [MAGIC.as_slice(), &cluster.namespace, &first.to_be_bytes(), &last.to_be_bytes()];
+    file.write_all(&header.concat()).await?;
+
+    let mut reader = Reader::start(cluster.clone(), first - 1, None, Scrutiny::EveryCertificate);
+    loop {
+        let record = reader.next_record().await?;
+        file.write_all(&record.frame()).await?;
+        // The last block may need descendants to vouch for it.
+        if record.height() >= last && record.certificate.is_some() {
+            break;
+        }
+    }
+    file.flush().await?;
+    file.get_ref().sync_all().await?;
+    Ok(tokio::fs::rename(partial, path).await?)
+}
+
+/// Opens an export. Iterating yields its blocks, each only once it is verified.
+pub fn read(cluster: &Cluster, path: &Path) -> Result<Blocks<BufReader<File>>, Error> {
+    Blocks::new(cluster, BufReader::new(File::open(path)?))
+}
+
+fn check_range(first: u64, last: u64) -> Result<(u64, u64), Error> {
+    (1..=last)
+        .contains(&first)
+        .then_some((first, last))
+        .ok_or(Error::Header("not a range of heights from 1 up"))
+}
+
+/// The verified blocks of an export. It ends after the first error.
+pub struct Blocks<R> {
+    input: R,
+    heights: RangeInclusive<u64>,
+    chain: Chain,
+    verified: std::vec::IntoIter<Record>,
+    ended: bool,
+}
+
+impl<R: BufRead> Blocks<R> {
+    /// Reads an export's header from any input.
+    pub fn new(cluster: &Cluster, mut input: R) -> Result<Self, Error> {
+        const NOT_AN_EXPORT: Error = Error::Header("not a bulletin export");
+        let mut header = [0; 64];
+        input.read_exact(&mut header).map_err(|_| NOT_AN_EXPORT)?;
+        let mut fields = header.strip_prefix(MAGIC).ok_or(NOT_AN_EXPORT)?;
+        if take_hash(&mut fields) != Ok(cluster.namespace) {
+            return Err(Error::Header("the export is of another bulletin"));
+        }
+        let (first, last) = check_range(fields.get_u64(), fields.get_u64())?;
+        let parent = (first == 1).then(|| RawBlock::genesis(&cluster.namespace).header().hash());
+        let chain = Chain::new(Verifier::new(cluster)?, first - 1, parent);
+        Ok(Self { input, heights: first..=last, chain, verified: Vec::new().into_iter(), ended: false })
+    }
+
+    /// The heights that the header promises. A file that holds fewer ends in an error.
+    pub fn heights(&self) -> RangeInclusive<u64> {
+        self.heights.clone()
+    }
+
+    /// Reads up to the next certificate, or makes sure that the file ends where it should.
+    fn advance(&mut self) -> io::Result<()> {
+        if self.chain.height() >= *self.heights.end() {
+            self.ended = true;
+            let at_end = self.input.fill_buf()?.is_empty();
+            return if at_end { Ok(()) } else { Err(Malformed("bytes after the last block").into()) };
+        }
+        self.chain.push(read_record(&mut self.input)?).map_err(io::Error::other)?;
+        self.verified = self.chain.certify().map_err(io::Error::other)?.into_iter();
+        Ok(())
+    }
+}
+
+impl<R: BufRead> Iterator for Blocks<R> {
+    type Item = Result<Block, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while !self.ended {
+            if let Some(record) = self.verified.find(|record| self.heights.contains(&record.height())) {
+                return Some(Ok(record.to_block()));
+            }
+            if let Err(error) = self.advance() {
+                self.ended = true;
+                let reason = match error.kind() {
+                    io::ErrorKind::UnexpectedEof => "the file is cut short".to_owned(),
+                    _ => error.to_string(),
+                };
+                return Some(Err(Error::Bad { height: self.chain.height().saturating_add(1), reason }));
+            }
+        }
+        None
+    }
+}
+
+/// Reads one frame that holds a record.
+pub(crate) fn read_record(input: &mut impl Read) -> io::Result<Record> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length)?;
+    let length = u32::from_be_bytes(length) as usize;
+    if length > MAX_RESPONSE_BYTES {
+        return Err(Malformed("an oversized record").into());
+    }
+    let mut frame = vec![0; length];
+    input.read_exact(&mut frame)?;
+    match Response::parse(frame.into())? {
+        Response::Record(record) => Ok(*record),
+        _ => Err(Malformed("not a record").into()),
+    }
+}

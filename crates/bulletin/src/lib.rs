@@ -1,0 +1,35 @@
+//! A Byzantine-fault-tolerant log of opaque entries. Of `3f + 1` replicas, `f` may crash or lie.
+//!
+//! - A [`Replica`] orders entries into blocks, and keeps them all. Consensus is `commonware`'s
+//!   simplex; an [`Admission`] hook says which entries are welcome.
+//! - A [`Writer`] offers an entry to every replica until `f + 1` of them call it final.
+//! - A [`Reader`] takes blocks from one replica, believes only their certificates, and keeps asking
+//!   the others whether that replica is holding anything back.
+//! - [`export`] saves a range of the log, and verifies it offline.
+//!
+//! `docs/bulletin.md` gives the formats.
+
+mod block;
+mod certificate;
+mod chain;
+mod cluster;
+pub mod export;
+mod reader;
+mod replica;
+mod wire;
+mod writer;
+
+pub use block::{Block, Hash, MAX_ENTRY_BYTES};
+pub use chain::Fork;
+pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey};
+pub use reader::{Progress, Reader, block_at};
+pub use replica::{
+    Admission, AdmitAll, Admitted, Class, Config, Limits, Preset, Refusal, Replica, ReplicaError, Status,
+    Timing,
+};
+pub use writer::{Refused, Writer};
+
+/// Locks a mutex. A panic elsewhere is a broken invariant, so it spreads.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("a thread panicked while holding the lock")
+}

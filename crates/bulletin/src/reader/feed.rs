@@ -1,0 +1,78 @@
+//! A reader's sockets: one feed of blocks, and one poll of each replica's head.
+
+use std::{io, time::Duration};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::mpsc,
+    time::{Instant, MissedTickBehavior, interval_at, timeout},
+};
+
+use crate::{
+    Hash,
+    block::Record,
+    wire::{self, Head, Request, Response},
+};
+
+/// Some replica is asked this often. With the patience, it bounds how long a bad source goes unnoticed.
+const POLL_SLOT: Duration = Duration::from_millis(75);
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Unverified records. It never ends without an error.
+pub(super) type Feed = BoxStream<'static, io::Result<Record>>;
+
+pub(super) fn open(address: String, namespace: Hash, from: u64) -> Feed {
+    let connect = async move {
+        let mut connection = wire::connect(&address, namespace).await?;
+        connection.1.write_all(&Request::Follow { from }.frame()).await?;
+        io::Result::Ok(stream::try_unfold(connection, async |mut connection| {
+            match wire::receive(&mut connection.0).await? {
+                Response::Record(record) => Ok(Some((*record, connection))),
+                other => Err(other.unexpected()),
+            }
+        }))
+    };
+    stream::once(connect).try_flatten().boxed()
+}
+
+/// A replica's unverified word on its head.
+pub(super) struct Answer {
+    pub replica: usize,
+    /// The answer is no older than this, however long it then lay in a buffer.
+    pub asked_at: Instant,
+    pub round_trip: Duration,
+    pub head: Head,
+}
+
+/// Asks one of `replicas` for its head: at once, and then in its slot.
+pub(super) async fn poll(
+    address: String,
+    namespace: Hash,
+    replica: usize,
+    replicas: usize,
+    answers: mpsc::Sender<Answer>,
+) {
+    let first_slot = Instant::now() + POLL_SLOT * (replica as u32 + 1);
+    let mut slots = interval_at(first_slot, POLL_SLOT * replicas as u32);
+    slots.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        if let Ok(mut connection) = wire::connect(&address, namespace).await {
+            loop {
+                let asked_at = Instant::now();
+                let Ok(Ok(head)) = timeout(POLL_TIMEOUT, wire::ask_head(&mut connection)).await else {
+                    break;
+                };
+                let answer = Answer { replica, asked_at, round_trip: asked_at.elapsed(), head };
+                if answers.send(answer).await.is_err() {
+                    return;
+                }
+                slots.tick().await;
+            }
+        }
+        slots.tick().await;
+    }
+}

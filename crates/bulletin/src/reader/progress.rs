@@ -1,0 +1,74 @@
+//! Whether a reader has caught up, judged without comparing anyone's clocks.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use tokio::time::Instant;
+
+use crate::lock;
+
+/// A reader that cannot show it has all that was final this long ago has lost the head.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+
+/// How far a [`Reader`](super::Reader) is. Cheap to clone and to ask.
+#[derive(Clone, Debug)]
+pub struct Progress(Arc<Mutex<State>>);
+
+#[derive(Debug)]
+struct State {
+    delivered: u64,
+    head: u64,
+    /// "At this time the log went no further than this height", oldest first.
+    sightings: VecDeque<(Instant, u64)>,
+    halted: bool,
+}
+
+impl Progress {
+    pub(super) fn new(delivered: u64) -> Self {
+        Self(Arc::new(Mutex::new(State { delivered, head: 0, sightings: VecDeque::new(), halted: false })))
+    }
+
+    /// Whether the caller has been given all that was final at some moment in the last two seconds,
+    /// as `f + 1` replicas with a growing log tell it. It is false while the reader replays history,
+    /// lags or is cut off, while the log stands still, and after a fork.
+    pub fn is_caught_up(&self) -> bool {
+        let state = lock(&self.0);
+        let reached =
+            |&(at, height): &(Instant, u64)| height <= state.delivered && at.elapsed() < STALE_AFTER;
+        !state.halted && state.sightings.iter().any(reached)
+    }
+
+    /// The height of the last block given to the caller.
+    pub fn height(&self) -> u64 {
+        lock(&self.0).delivered
+    }
+
+    /// The greatest height that the reader has seen certified.
+    pub fn head(&self) -> u64 {
+        lock(&self.0).head
+    }
+
+    pub(super) fn delivered(&self, height: u64) {
+        lock(&self.0).delivered = height;
+    }
+
+    pub(super) fn certified(&self, height: u64) {
+        let mut state = lock(&self.0);
+        state.head = state.head.max(height);
+    }
+
+    /// Notes that the head, as now known, includes whatever was final `at` that time.
+    pub(super) fn sighted(&self, at: Instant) {
+        let mut state = lock(&self.0);
+        state.sightings.retain(|(at, _)| at.elapsed() < STALE_AFTER);
+        let head = state.head;
+        state.sightings.push_back((at, head));
+    }
+
+    pub(super) fn halt(&self) {
+        lock(&self.0).halted = true;
+    }
+}

@@ -1,0 +1,137 @@
+//! Which replica a reader takes blocks from, and when it leaves. No I/O, and no clock.
+
+use std::{cmp::Reverse, time::Duration};
+
+use tokio::time::Instant;
+
+/// How long a source may take over a block that another replica has proved final, beside round trips.
+const PATIENCE: Duration = Duration::from_millis(100);
+/// Patience doubles with each source that fails in a row: the trouble may be our own link or processor.
+const MAX_DOUBLINGS: u32 = 5;
+/// A source that delivers this much within our patience is not slow: we are far behind.
+const BRISK_BYTES: usize = 512 << 10;
+/// Round trips within this of each other count as equally near.
+const NEAR: Duration = Duration::from_millis(20);
+/// How long a source that was left is a last resort.
+const DISGRACE: Duration = Duration::from_secs(10);
+/// An answer older than this no longer shows that a replica is up.
+const ANSWER_LIFETIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+struct Standing {
+    /// When it was last asked for an answer that it gave. Cleared when it is left.
+    heard_at: Option<Instant>,
+    /// The same, for an answer which said that its log is growing.
+    live_at: Option<Instant>,
+    height: u64,
+    round_trip: Option<Duration>,
+    left_at: Option<Instant>,
+}
+
+/// A height that is known to be final, and that the source has not delivered.
+struct Debt {
+    height: u64,
+    due: Instant,
+    paid_bytes: usize,
+}
+
+pub(super) struct Sources {
+    replicas: Vec<Standing>,
+    /// Breaks ties differently for each reader, so that they spread over the replicas.
+    favourite: usize,
+    current: Option<usize>,
+    delivered: u64,
+    debt: Option<Debt>,
+    failures: u32,
+}
+
+impl Sources {
+    pub fn new(replicas: usize, favourite: usize, delivered: u64) -> Self {
+        let replicas = vec![Standing::default(); replicas];
+        Self { replicas, favourite, current: None, delivered, debt: None, failures: 0 }
+    }
+
+    pub fn current(&self) -> Option<usize> {
+        self.current
+    }
+
+    /// Notes a replica's answer. A `height` beyond what was delivered must have been verified.
+    pub fn heard(
+        &mut self,
+        replica: usize,
+        height: u64,
+        live: bool,
+        asked_at: Instant,
+        round_trip: Duration,
+    ) {
+        let standing = &mut self.replicas[replica];
+        standing.heard_at = Some(asked_at);
+        standing.live_at = live.then_some(asked_at);
+        standing.height = height;
+        // Queues only ever add to a round trip, so the least is the distance.
+        standing.round_trip = Some(standing.round_trip.map_or(round_trip, |least| least.min(round_trip)));
+    }
+
+    /// The latest time since which `count` replicas have answered that their logs are growing.
+    pub fn live_since(&self, count: usize) -> Option<Instant> {
+        let mut times: Vec<_> = self.replicas.iter().filter_map(|standing| standing.live_at).collect();
+        times.sort_unstable_by_key(|&time| Reverse(time));
+        times.get(count - 1).copied()
+    }
+
+    /// Notes verified blocks from the source, and how long we then kept it waiting.
+    pub fn delivered(&mut self, height: u64, bytes: usize, held_up: Duration) {
+        self.delivered = height;
+        let Some(debt) = &mut self.debt else { return };
+        debt.paid_bytes += bytes;
+        debt.due += held_up;
+        if height >= debt.height {
+            (self.debt, self.failures) = (None, 0);
+        } else if debt.paid_bytes >= BRISK_BYTES {
+            self.debt = None;
+        }
+    }
+
+    /// When the source must have delivered what others have proved final.
+    pub fn deadline(&mut self, now: Instant) -> Option<Instant> {
+        let source = &self.replicas[self.current?];
+        let height = self.replicas.iter().map(|standing| standing.height).max()?;
+        if self.debt.is_none() && height > self.delivered {
+            let patience = PATIENCE + 3 * source.round_trip.unwrap_or_default().min(PATIENCE * 3);
+            self.debt = Some(Debt { height, due: now + patience * (1 << self.failures), paid_bytes: 0 });
+        }
+        self.debt.as_ref().map(|debt| debt.due)
+    }
+
+    /// Gives up on the source.
+    pub fn leave(&mut self, now: Instant) {
+        if let Some(source) = self.current.take() {
+            self.replicas[source].left_at = Some(now);
+            self.replicas[source].heard_at = None;
+            self.failures = (self.failures + 1).min(MAX_DOUBLINGS);
+        }
+        self.debt = None;
+    }
+
+    /// Picks a source if there is none, or if a good one is clearly nearer. Returns it if it is new.
+    pub fn choose(&mut self, now: Instant) -> Option<usize> {
+        let within = |time: Option<Instant>, span| time.is_some_and(|time| now < time + span);
+        let distance = |index: usize| self.replicas[index].round_trip.unwrap_or_default();
+        let up = (0..self.replicas.len()).filter(|&i| within(self.replicas[i].heard_at, ANSWER_LIFETIME));
+        let disgrace = |i: usize| self.replicas[i].left_at.filter(|&at| within(Some(at), DISGRACE));
+        let best = match self.current {
+            None => up.min_by_key(|&i| {
+                let turn = (i + self.favourite) % self.replicas.len();
+                let lacks_next =
+                    self.replicas[i].height <= self.delivered && self.replicas[i].live_at.is_none();
+                (lacks_next, disgrace(i), distance(i).as_millis() / NEAR.as_millis(), turn)
+            }),
+            Some(source) => up
+                .filter(|&i| disgrace(i).is_none() && self.replicas[i].live_at.is_some())
+                .filter(|&i| distance(i) + NEAR < distance(source))
+                .min_by_key(|&i| distance(i)),
+        }?;
+        (self.current, self.debt) = (Some(best), None);
+        self.current
+    }
+}

@@ -1,0 +1,188 @@
+//! The loop behind a [`Reader`](super::Reader).
+
+use std::{convert::Infallible, fmt::Display, io};
+
+use futures::{FutureExt, StreamExt, stream};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use super::{
+    Progress, Scrutiny,
+    feed::{self, Answer, Feed},
+    sources::Sources,
+};
+use crate::{
+    Cluster, Fork, Hash,
+    block::Record,
+    certificate::Verifier,
+    chain::{Chain, Rejected, weight},
+};
+
+/// In history, one certificate is checked for about this much of the log.
+const BATCH_BYTES: usize = 128 << 10;
+
+pub(super) struct Task {
+    cluster: Cluster,
+    verifier: Verifier,
+    chain: Chain,
+    scrutiny: Scrutiny,
+    sources: Sources,
+    feed: Feed,
+    /// For each replica, a certified height and hash that the chain has yet to reach, and must match.
+    ahead: Vec<Option<(u64, Hash)>>,
+    progress: Progress,
+    output: mpsc::Sender<Result<Vec<Record>, Fork>>,
+}
+
+impl Task {
+    pub fn new(
+        cluster: Cluster,
+        verifier: Verifier,
+        chain: Chain,
+        scrutiny: Scrutiny,
+        progress: Progress,
+        output: mpsc::Sender<Result<Vec<Record>, Fork>>,
+    ) -> Self {
+        let replicas = cluster.replicas.len();
+        let sources = Sources::new(replicas, rand::random::<u16>().into(), chain.height());
+        let (feed, ahead) = (stream::pending().boxed(), vec![None; replicas]);
+        Self { cluster, verifier, chain, scrutiny, sources, feed, ahead, progress, output }
+    }
+
+    pub async fn run(mut self) {
+        let Err(fork) = self.follow().await;
+        tracing::error!(%fork, "halting");
+        self.progress.halt();
+        let _ = self.output.send(Err(fork)).await;
+    }
+
+    async fn follow(&mut self) -> Result<Infallible, Fork> {
+        let replicas = self.cluster.replicas.len();
+        let (sender, mut answers) = mpsc::channel(replicas);
+        let mut polls = JoinSet::new();
+        for (index, replica) in self.cluster.replicas.iter().enumerate() {
+            let address = replica.client_address.clone();
+            polls.spawn(feed::poll(address, self.cluster.namespace, index, replicas, sender.clone()));
+        }
+        loop {
+            let now = Instant::now();
+            let deadline = self.sources.deadline(now);
+            tokio::select! {
+                Some(answer) = answers.recv() => self.on_answer(answer)?,
+                Some(record) = self.feed.next() => self.on_records(record).await?,
+                () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {
+                    self.leave("it is behind the others");
+                }
+            }
+        }
+    }
+
+    fn on_answer(&mut self, Answer { replica, asked_at, round_trip, head }: Answer) -> Result<(), Fork> {
+        let mut height = 0;
+        if let Some((header, certificate)) = head.certified {
+            let hash = header.hash();
+            height = header.height;
+            // The usual answer names a block that we have, and costs no signature check.
+            if self.chain.hash_at(height) != Some(hash) {
+                if !self.verifier.certifies(&certificate, &hash) {
+                    metrics::counter!("bulletin_reader_forgeries_total").increment(1);
+                    return Ok(());
+                }
+                self.chain.compare(height, hash)?;
+                if height > self.chain.height() {
+                    self.ahead[replica].get_or_insert((height, hash));
+                }
+            }
+        }
+        self.progress.certified(height);
+        self.sources.heard(replica, height, head.live, asked_at, round_trip);
+        if let Some(since) = self.sources.live_since(self.cluster.max_faulty() + 1) {
+            self.progress.sighted(since);
+        }
+        self.choose_source();
+        Ok(())
+    }
+
+    async fn on_records(&mut self, first: io::Result<Record>) -> Result<(), Fork> {
+        let mut verified = Vec::new();
+        let outcome = self.take_batch(first, &mut verified);
+        if let Ok(Err(Rejected::Fork(fork))) = outcome {
+            return Err(fork);
+        }
+        self.deliver(verified).await?;
+        match outcome {
+            Ok(Ok(())) => {}
+            Ok(Err(lie)) => {
+                metrics::counter!("bulletin_reader_forgeries_total").increment(1);
+                self.leave(lie);
+            }
+            Err(error) => self.leave(error),
+        }
+        Ok(())
+    }
+
+    /// Verifies `first` and whatever else has arrived. The outer error is the socket's.
+    fn take_batch(
+        &mut self,
+        first: io::Result<Record>,
+        verified: &mut Vec<Record>,
+    ) -> io::Result<Result<(), Rejected>> {
+        let (mut next, mut bytes) = (Some(first), 0);
+        while let Some(record) = next.transpose()? {
+            bytes += weight(&record);
+            let full = bytes >= BATCH_BYTES;
+            next = if full { None } else { self.feed.next().now_or_never().flatten() };
+            // Waiting for a later certificate is safe only if that one has arrived.
+            let covered = matches!(&next, Some(Ok(Record { certificate: Some(_), .. })));
+            let skip = covered && self.scrutiny == Scrutiny::EveryBlock;
+            let step = self
+                .chain
+                .push(record)
+                .and_then(|()| if skip { Ok(Vec::new()) } else { self.chain.certify() });
+            match step {
+                Ok(records) => verified.extend(records),
+                Err(rejected) => return Ok(Err(rejected)),
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    async fn deliver(&mut self, records: Vec<Record>) -> Result<(), Fork> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let (height, bytes) = (self.chain.height(), records.iter().map(weight).sum());
+        for claim in &mut self.ahead {
+            if let Some((height, hash)) = claim.take_if(|(claimed, _)| *claimed <= height) {
+                self.chain.compare(height, hash)?;
+            }
+        }
+        self.progress.certified(height);
+        let started = Instant::now();
+        // If the reader is gone, so is this task.
+        let _ = self.output.send(Ok(records)).await;
+        self.sources.delivered(height, bytes, started.elapsed());
+        Ok(())
+    }
+
+    fn leave(&mut self, why: impl Display) {
+        if let Some(source) = self.sources.current() {
+            tracing::info!(replica = self.cluster.replicas[source].name, %why, "leaving a bulletin replica");
+            metrics::counter!("bulletin_reader_switches_total").increment(1);
+        }
+        self.feed = stream::pending().boxed();
+        self.sources.leave(Instant::now());
+        self.choose_source();
+    }
+
+    fn choose_source(&mut self) {
+        if let Some(source) = self.sources.choose(Instant::now()) {
+            self.chain.take_waiting();
+            let address = self.cluster.replicas[source].client_address.clone();
+            self.feed = feed::open(address, self.cluster.namespace, self.chain.height().saturating_add(1));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The hook through which the application decides what may enter the log.
+
+/// Judges entries for one replica.
+///
+/// It protects the log from junk, and promises readers nothing: a lying leader can include any bytes.
+pub trait Admission: Send + Sync {
+    /// Called on a pool of threads, away from consensus, so it may check a signature.
+    fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal>;
+
+    /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
+    /// at every pacing interval, and it must not block.
+    fn urgent(&self) -> bool;
+}
+
+/// How an admitted entry is treated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admitted {
+    /// Its queue.
+    pub class: Class,
+    /// Whose rate limit it counts against.
+    pub author: [u8; 32],
+}
+
+/// Each class has its own queue and limits, so that a flood of one cannot crowd out another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Class {
+    /// Goes into a block first.
+    Control,
+    /// Fills the rest of a block, and at least a quarter.
+    Bulk,
+    /// Waits for the next block instead of causing one, so that heartbeats leave an idle log idle.
+    Background,
+}
+
+/// Why an entry was not admitted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    /// Whether writers should give up. Never set it for what a replica may learn by catching up.
+    pub permanent: bool,
+    /// For the writer. Replicas that refuse for one cause should give the same words.
+    pub reason: String,
+}
+
+impl Refusal {
+    /// The writer gives up once `f + 1` replicas say this.
+    pub fn permanent(reason: impl Into<String>) -> Self {
+        Self { permanent: true, reason: reason.into() }
+    }
+
+    /// The writer sends the entry again after a pause.
+    pub fn retry_later(reason: impl Into<String>) -> Self {
+        Self { permanent: false, reason: reason.into() }
+    }
+}
+
+/// Admits everything as bulk, by the author that its first byte names. For tests.
+#[derive(Clone, Copy, Debug)]
+pub struct AdmitAll;
+
+impl Admission for AdmitAll {
+    fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
+        Ok(Admitted { class: Class::Bulk, author: [entry.first().copied().unwrap_or(0); 32] })
+    }
+
+    fn urgent(&self) -> bool {
+        false
+    }
+}

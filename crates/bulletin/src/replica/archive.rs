@@ -1,0 +1,103 @@
+//! The whole log on disk: `blocks`, its records' frames end to end, and `index`, where each one ends.
+//!
+//! Frames are synced before the index names them. So after a power cut the index is the truth, and
+//! whatever lies beyond it is cut off and fetched again.
+
+use std::{
+    fs::File,
+    io::{self, Cursor},
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use bytes::Bytes;
+
+use crate::{block::Record, export::read_record, wire::MAX_RESPONSE_BYTES};
+
+const INDEX_ENTRY_BYTES: u64 = 8;
+/// The most records in one append, which is all that a power cut can tear.
+pub(super) const MAX_APPEND_RECORDS: usize = 1 << 16;
+
+/// A place between two records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Mark {
+    /// The height of the record before it.
+    pub height: u64,
+    pub offset: u64,
+}
+
+pub(super) struct Archive {
+    blocks: File,
+    index: File,
+}
+
+impl Archive {
+    /// Opens or creates the files, and returns where they end.
+    pub fn open(folder: &Path) -> io::Result<(Self, Mark)> {
+        std::fs::create_dir_all(folder)?;
+        let open = |name| {
+            File::options().read(true).write(true).create(true).truncate(false).open(folder.join(name))
+        };
+        let archive = Self { blocks: open("blocks")?, index: open("index")? };
+        let end = archive.find_end()?;
+        archive.index.set_len(end.height * INDEX_ENTRY_BYTES)?;
+        archive.index.sync_all()?;
+        archive.blocks.set_len(end.offset)?;
+        service::sync_folder(folder)?;
+        Ok((archive, end))
+    }
+
+    /// The end of the index, short of any entry that was torn.
+    fn find_end(&self) -> io::Result<Mark> {
+        let indexed = self.index.metadata()?.len() / INDEX_ENTRY_BYTES;
+        let stored_bytes = self.blocks.metadata()?.len();
+        let height = indexed.saturating_sub(MAX_APPEND_RECORDS as u64);
+        let mut end = Mark { height, offset: self.end_of(height)? };
+        let mut entries = vec![0; ((indexed - height) * INDEX_ENTRY_BYTES) as usize];
+        self.index.read_exact_at(&mut entries, height * INDEX_ENTRY_BYTES)?;
+        for offset in entries.as_chunks().0.iter().map(|entry| u64::from_be_bytes(*entry)) {
+            if offset <= end.offset || offset > stored_bytes {
+                break;
+            }
+            end = Mark { height: end.height + 1, offset };
+        }
+        Ok(end)
+    }
+
+    /// Makes these frames durable after `end`, and returns the new end.
+    pub fn append(&self, end: Mark, frames: &[Bytes]) -> io::Result<Mark> {
+        assert!(frames.len() <= MAX_APPEND_RECORDS);
+        self.blocks.write_all_at(&frames.concat(), end.offset)?;
+        self.blocks.sync_data()?;
+        let mut offset = end.offset;
+        let mut entries = Vec::new();
+        for frame in frames {
+            offset += frame.len() as u64;
+            entries.extend(offset.to_be_bytes());
+        }
+        self.index.write_all_at(&entries, end.height * INDEX_ENTRY_BYTES)?;
+        self.index.sync_data()?;
+        Ok(Mark { height: end.height + frames.len() as u64, offset })
+    }
+
+    /// The offset at which the record at `height` ends.
+    pub fn end_of(&self, height: u64) -> io::Result<u64> {
+        let mut entry = [0; INDEX_ENTRY_BYTES as usize];
+        if height > 0 {
+            self.index.read_exact_at(&mut entry, (height - 1) * INDEX_ENTRY_BYTES)?;
+        }
+        Ok(u64::from_be_bytes(entry))
+    }
+
+    pub fn read(&self, offset: u64, length: u64) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length as usize];
+        self.blocks.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes.into())
+    }
+
+    pub fn record(&self, height: u64) -> io::Result<Record> {
+        let start = self.end_of(height - 1)?;
+        let length = self.end_of(height)?.saturating_sub(start).min(4 + MAX_RESPONSE_BYTES as u64);
+        read_record(&mut Cursor::new(self.read(start, length)?))
+    }
+}

@@ -1,0 +1,119 @@
+//! A replica's own settings. Replicas of one cluster should use the same timing.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// One replica's settings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Holds the log and the replica's votes. The caller makes sure that no other process uses it.
+    pub data_dir: PathBuf,
+    /// Where to listen for replicas. By default its peer address if that is loopback, and otherwise
+    /// that port on every interface.
+    pub peer_listen: Option<SocketAddr>,
+    /// Where to listen for clients, with the same default.
+    pub client_listen: Option<SocketAddr>,
+    /// The timing that suits the network.
+    #[serde(default)]
+    pub preset: Preset,
+    /// Replaces the preset.
+    pub timing: Option<Timing>,
+    /// What clients may use.
+    #[serde(default)]
+    pub limits: Limits,
+    /// Unix time in milliseconds. A test can put a wrong clock here.
+    #[serde(skip, default = "system_clock")]
+    pub clock: fn() -> u64,
+}
+
+fn system_clock() -> fn() -> u64 {
+    service::now_ms
+}
+
+impl Config {
+    /// The defaults, for one site.
+    pub fn new(data_dir: impl Into<PathBuf>) -> Self {
+        Self {
+            data_dir: data_dir.into(),
+            peer_listen: None,
+            client_listen: None,
+            preset: Preset::default(),
+            timing: None,
+            limits: Limits::default(),
+            clock: system_clock(),
+        }
+    }
+
+    /// The timing in force.
+    pub fn timing(&self) -> Timing {
+        self.timing.unwrap_or(self.preset.timing())
+    }
+}
+
+/// A kind of network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Preset {
+    /// Round trips of a few milliseconds.
+    #[default]
+    OneSite,
+    /// Round trips of up to about 250 ms.
+    Regions,
+}
+
+impl Preset {
+    /// The timing that it stands for.
+    pub fn timing(self) -> Timing {
+        let (idle_interval_ms, leader_timeout_ms, view_timeout_ms) = match self {
+            Self::OneSite => (100, 200, 300),
+            Self::Regions => (200, 600, 900),
+        };
+        Timing { pace_ms: 25, idle_interval_ms, leader_timeout_ms, view_timeout_ms, max_clock_skew_ms: 1000 }
+    }
+}
+
+/// When blocks are made, and when a leader is given up on. Each interval is longer than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timing {
+    /// The least time between blocks.
+    pub pace_ms: u64,
+    /// The time between empty blocks.
+    pub idle_interval_ms: u64,
+    /// How long to wait for a leader's proposal.
+    pub leader_timeout_ms: u64,
+    /// How long to wait for a quorum to take it.
+    pub view_timeout_ms: u64,
+    /// How far a block's timestamp may be ahead of this replica's clock.
+    pub max_clock_skew_ms: u64,
+}
+
+impl Timing {
+    pub(super) fn is_valid(&self) -> bool {
+        let intervals =
+            [0, self.pace_ms, self.idle_interval_ms, self.leader_timeout_ms, self.view_timeout_ms];
+        intervals.is_sorted_by(|a, b| a < b)
+    }
+}
+
+/// Bounds on what clients can make a replica hold. An entry counts as at least 256 bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// Open client connections. A reader or a writer takes one, and a reader one more at its source.
+    pub connections: usize,
+    /// The entries of each class that wait for a block.
+    pub queue_bytes: usize,
+    /// What one author may append in each class, from one IP address.
+    pub author_bytes_per_s: usize,
+    /// Threads that run the admission hook.
+    pub admission_threads: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { connections: 1024, queue_bytes: 16 << 20, author_bytes_per_s: 2 << 20, admission_threads: 4 }
+    }
+}

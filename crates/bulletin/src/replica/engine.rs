@@ -1,0 +1,134 @@
+//! Wires `commonware`'s simplex to this replica, on a runtime that clients never touch.
+
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+
+use commonware_consensus::{
+    marshal::standard::Inline,
+    simplex::{
+        self, SkipBudget,
+        config::{Floor, ForwardPolicy, SkipPolicy},
+        elector::RoundRobin,
+        scheme::ed25519::Scheme,
+    },
+    types::{Epoch, ViewDelta},
+};
+use commonware_cryptography::{Digestible, Sha256, Signer};
+use commonware_p2p::Receiver;
+use commonware_parallel::Sequential;
+use commonware_runtime::{
+    Runner, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+    tokio::{self as runtime, Context as Runtime},
+};
+use commonware_utils::{NZDuration, NZUsize};
+
+use super::{
+    ReplicaError,
+    marshal::{self, Links, Marshal},
+    network::{self, Channel, Network},
+    node::Node,
+    proposer::Proposer,
+    rejoin,
+};
+use crate::{
+    ReplicaKey,
+    block::RawBlock,
+    certificate::{participants, signing_domain},
+};
+
+/// Takes part in consensus until that fails or `stop` resolves.
+pub(super) fn run(
+    node: Arc<Node>,
+    key: ReplicaKey,
+    listen: SocketAddr,
+    stop: impl Future<Output = Result<(), ReplicaError>>,
+) -> Result<(), ReplicaError> {
+    let config = runtime::Config::new()
+        .with_worker_threads(2)
+        .with_storage_directory(node.config.data_dir.join("engine"))
+        .with_connect_timeout(Duration::from_secs(1))
+        // A link that misses this many pings is dead, and is dialled again.
+        .with_read_write_timeout(4 * network::PING_INTERVAL);
+    runtime::Runner::new(config).start(async |runtime| {
+        tokio::select! {
+            Err(error) = take_part(runtime, node, key, listen) => Err(error),
+            outcome = stop => outcome,
+        }
+    })
+}
+
+async fn take_part(
+    runtime: Runtime,
+    node: Arc<Node>,
+    key: ReplicaKey,
+    listen: SocketAddr,
+) -> Result<Infallible, ReplicaError> {
+    let scheme = Scheme::signer(&signing_domain(&node.cluster), participants(&node.cluster)?, key.signer())
+        .ok_or(ReplicaError::NotInCluster)?;
+    let Network { peers, mut votes, mut certificates, missing_certificates, missing_blocks, proposals } =
+        network::start(runtime.child("network"), &node, &key, listen)?;
+    let cache = CacheRef::new(page_size(4096), NZUsize!(1024));
+    let links = Links { me: key.signer().public_key(), peers: peers.clone(), proposals, missing_blocks };
+    let marshal =
+        Marshal::start(runtime.child("marshal"), &node, scheme.clone(), cache.clone(), links).await?;
+    let mailbox = marshal.mailbox.clone();
+
+    let vote = async {
+        tokio::select! {
+            safe = rejoin::wait_until_safe(&node) => safe?,
+            _ = async { tokio::join!(discard(&mut votes), discard(&mut certificates)) } => {
+                return Err(ReplicaError::EngineStopped);
+            }
+        }
+        let floor = match marshal::skip_to_log(&mailbox, &node).await {
+            Some(finalization) => Floor::Finalized(finalization),
+            None => Floor::Genesis(RawBlock::genesis(&node.cluster.namespace).digest()),
+        };
+        let inline =
+            Inline::new(runtime.child("inline"), Proposer::new(node.clone()), mailbox, marshal::one_epoch());
+        let timing = node.config.timing();
+        let view_timeout = Duration::from_millis(timing.view_timeout_ms);
+        let config = simplex::Config {
+            scheme,
+            elector: RoundRobin::<Sha256>::default(),
+            blocker: peers,
+            automaton: inline.clone(),
+            relay: inline.clone(),
+            reporter: inline,
+            strategy: Sequential,
+            partition: "votes".into(),
+            mailbox_size: NZUsize!(1024),
+            epoch: Epoch::zero(),
+            floor,
+            replay_buffer: NZUsize!(1 << 20),
+            write_buffer: NZUsize!(1 << 16),
+            page_cache: cache,
+            leader_timeout: Duration::from_millis(timing.leader_timeout_ms),
+            certification_timeout: view_timeout,
+            timeout_retry: Duration::from_millis(timing.leader_timeout_ms),
+            view_retention: ViewDelta::new(16),
+            // A leader that has been silent for this long loses its turns at once.
+            skip: SkipPolicy::Enabled {
+                timeout: view_timeout + view_timeout / 16,
+                budget: SkipBudget::Participants,
+            },
+            fetch_timeout: NZDuration!(2 * view_timeout),
+            fetch_retry_delay: Duration::from_millis(50),
+            forward: ForwardPolicy::Disabled,
+            track_historical_votes: false,
+        };
+        tracing::info!(height = node.log.height(), "voting");
+        node.status.set_voting(true);
+        let engine = simplex::Engine::new(runtime.child("simplex"), config);
+        let _ = engine.start(votes, certificates, missing_certificates).await;
+        Err(ReplicaError::EngineStopped)
+    };
+    tokio::select! {
+        stopped = vote => stopped,
+        stopped = marshal.deliver(&node) => stopped,
+    }
+}
+
+async fn discard((_, receiver): &mut Channel) {
+    while receiver.recv().await.is_ok() {}
+}

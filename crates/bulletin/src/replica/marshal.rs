@@ -1,0 +1,212 @@
+//! The engine's block store, which turns consensus decisions into a sequence of final blocks.
+//!
+//! It keeps an index of its blocks in memory, so it holds only the recent ones. The [`Log`](super::log)
+//! has them all, and a replica that is far behind catches up as any reader does.
+
+use std::{collections::VecDeque, convert::Infallible, time::Duration};
+
+use commonware_actor::Feedback;
+use commonware_broadcast::buffered;
+use commonware_codec::Encode;
+use commonware_consensus::{
+    Reporter,
+    marshal::{self, Update, core::Actor, resolver::p2p as resolver, standard::Standard},
+    simplex::scheme::ed25519::Scheme,
+    types::{FixedEpocher, Height, ViewDelta},
+};
+use commonware_cryptography::{
+    certificate::{ConstantProvider, Verifier as _},
+    ed25519::PublicKey,
+};
+use commonware_p2p::authenticated::lookup::Oracle;
+use commonware_parallel::Sequential;
+use commonware_runtime::{Supervisor, buffer::paged::CacheRef, tokio::Context as Runtime};
+use commonware_storage::{archive::prunable, translator::EightCap};
+use commonware_utils::{Acknowledgement, NZDuration, NZU64, NZUsize, acknowledgement::Exact};
+use tokio::{sync::mpsc, time::interval};
+
+use super::{ReplicaError, network::Channel, node::Node, proposer::digested};
+use crate::{
+    block::{RawBlock, Record},
+    certificate::Finalization,
+    chain::MAX_UNCERTIFIED_BYTES,
+};
+
+/// How many final blocks the store keeps, to repair other replicas' short gaps.
+const KEPT_BLOCKS: u64 = 1024;
+/// When the log is this far ahead of the store, the store skips to it instead of fetching every block.
+const MAX_LAG_BLOCKS: u64 = 64;
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
+
+type Mailbox = marshal::core::Mailbox<Scheme, Standard<RawBlock>>;
+
+pub(super) struct Marshal {
+    pub mailbox: Mailbox,
+    /// No longer than the store's limit on unacknowledged blocks.
+    finals: mpsc::UnboundedReceiver<(RawBlock, Exact)>,
+}
+
+/// The replica set never changes, so there is one endless epoch.
+pub(super) fn one_epoch() -> FixedEpocher {
+    FixedEpocher::new(NZU64!(u64::MAX))
+}
+
+pub(super) struct Links {
+    pub me: PublicKey,
+    pub peers: Oracle<PublicKey>,
+    pub proposals: Channel,
+    pub missing_blocks: Channel,
+}
+
+impl Marshal {
+    pub async fn start(
+        runtime: Runtime,
+        node: &Node,
+        scheme: Scheme,
+        cache: CacheRef,
+        Links { me, peers, proposals, missing_blocks }: Links,
+    ) -> Result<Self, ReplicaError> {
+        let resolver = resolver::Config {
+            public_key: me.clone(),
+            peer_provider: peers.clone(),
+            blocker: peers.clone(),
+            mailbox_size: NZUsize!(1024),
+            fetch_timeout: NZDuration!(Duration::from_millis(2 * node.config.timing().view_timeout_ms)),
+            fetch_retry_delay: Duration::from_millis(50),
+            priority_requests: false,
+            priority_responses: false,
+        };
+        let resolver = resolver::init(runtime.child("resolver"), resolver, missing_blocks);
+        let broadcast = buffered::Config {
+            public_key: me,
+            mailbox_size: NZUsize!(1024),
+            deque_size: 8,
+            priority: true,
+            codec_config: (),
+            peer_provider: peers,
+            strategy: Sequential,
+        };
+        let (broadcast, buffer) = buffered::Engine::new(runtime.child("broadcast"), broadcast);
+        broadcast.start(proposals);
+
+        let certificates = archive("certificates", &cache, scheme.certificate_codec_config());
+        let certificates = prunable::Archive::init(runtime.child("certificates"), certificates).await;
+        let blocks = prunable::Archive::init(runtime.child("blocks"), archive("blocks", &cache, ())).await;
+        let config = marshal::Config {
+            provider: ConstantProvider::new(scheme),
+            epocher: one_epoch(),
+            start: marshal::Start::Genesis(digested(RawBlock::genesis(&node.cluster.namespace))),
+            partition_prefix: "marshal".into(),
+            mailbox_size: NZUsize!(1024),
+            view_retention: ViewDelta::new(256),
+            prunable_items_per_section: NZU64!(1024),
+            page_cache: cache,
+            replay_buffer: NZUsize!(1 << 20),
+            key_write_buffer: NZUsize!(1 << 16),
+            value_write_buffer: NZUsize!(1 << 20),
+            block_codec_config: (),
+            max_repair: NZUsize!(32),
+            max_pending_acks: NZUsize!(256),
+            strategy: Sequential,
+        };
+        let certificates = certificates.map_err(std::io::Error::other)?;
+        let blocks = blocks.map_err(std::io::Error::other)?;
+        let (actor, mailbox, _) = Actor::<_, Standard<RawBlock>, _, _, _, _, _>::init(
+            runtime.child("actor"),
+            certificates,
+            blocks,
+            config,
+        )
+        .await;
+        let (sender, finals) = mpsc::unbounded_channel();
+        actor.start(Finals(sender), buffer, resolver);
+        Ok(Self { mailbox, finals })
+    }
+
+    /// Moves final blocks into the log. The store keeps each until the log has it on disk.
+    pub async fn deliver(mut self, node: &Node) -> Result<Infallible, ReplicaError> {
+        let mut unacknowledged = VecDeque::<(u64, Exact)>::new();
+        let mut delivered =
+            self.mailbox.get_processed().await.map_or(0, |processed| processed.height().get());
+        let (mut upkeep, mut pruned) = (interval(UPKEEP_INTERVAL), 0);
+        loop {
+            tokio::select! {
+                next = self.finals.recv() => {
+                    let (block, acknowledgement) = next.ok_or(ReplicaError::EngineStopped)?;
+                    delivered = block.height;
+                    unacknowledged.push_back((block.height, acknowledgement));
+                    self.offer(node, block).await?;
+                }
+                _ = upkeep.tick() => {
+                    let durable = node.log.durable_height();
+                    while let Some((_, acknowledgement)) = unacknowledged.pop_front_if(|(h, _)| *h <= durable) {
+                        acknowledgement.acknowledge();
+                    }
+                    if node.status.is_voting() && node.log.height() > delivered + MAX_LAG_BLOCKS {
+                        skip_to_log(&self.mailbox, node).await;
+                    }
+                    if durable.min(delivered) >= pruned + 2 * KEPT_BLOCKS {
+                        pruned = durable.min(delivered) - KEPT_BLOCKS;
+                        self.mailbox.prune(Height::new(pruned));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn offer(&self, node: &Node, block: RawBlock) -> Result<(), ReplicaError> {
+        if block.height != node.log.height() + 1 {
+            return Ok(());
+        }
+        let certificate = self.mailbox.get_finalization(Height::new(block.height)).await.map(|f| f.encode());
+        // The store repairs gaps without their certificates. Readers could not take a long run of
+        // those, so it is left to this replica's own reader, which brings the certificates too.
+        if certificate.is_some() || node.log.uncertified_bytes() < MAX_UNCERTIFIED_BYTES / 2 {
+            node.log.room().await;
+            node.accept(&Record::new(block, certificate))?;
+        }
+        Ok(())
+    }
+}
+
+/// Makes the store go on from the log's newest certificate, and returns that.
+pub(super) async fn skip_to_log(mailbox: &Mailbox, node: &Node) -> Option<Finalization> {
+    let Record { block, certificate, .. } = node.log.certified()?;
+    let finalization = node.verifier.parse(&certificate?)?;
+    if mailbox.get_processed().await.is_none_or(|processed| processed.height().get() < block.height) {
+        // Handing it the block saves a fetch, which no peer might be able to answer.
+        let _ = mailbox.verified(finalization.proposal.round, digested(block)).await;
+        mailbox.set_floor(finalization.clone());
+    }
+    Some(finalization)
+}
+
+fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config<EightCap, C> {
+    prunable::Config {
+        translator: EightCap,
+        metadata_partition: format!("{name}-metadata"),
+        key_partition: format!("{name}-keys"),
+        key_page_cache: cache.clone(),
+        value_partition: format!("{name}-values"),
+        compression: None,
+        codec_config,
+        items_per_section: NZU64!(KEPT_BLOCKS),
+        key_write_buffer: NZUsize!(1 << 16),
+        value_write_buffer: NZUsize!(1 << 20),
+        replay_buffer: NZUsize!(1 << 20),
+    }
+}
+
+#[derive(Clone)]
+struct Finals(mpsc::UnboundedSender<(RawBlock, Exact)>);
+
+impl Reporter for Finals {
+    type Activity = Update<RawBlock>;
+
+    fn report(&mut self, update: Self::Activity) -> Feedback {
+        if let Update::Block(block, acknowledgement) = update {
+            let _ = self.0.send((block.inner().clone(), acknowledgement));
+        }
+        Feedback::Ok
+    }
+}

@@ -1,0 +1,91 @@
+//! The authenticated, encrypted links between replicas.
+
+use std::{net::SocketAddr, num::NonZeroUsize, time::Duration};
+
+use commonware_consensus::{
+    marshal::{self, standard::Standard},
+    simplex::scheme::ed25519::Scheme,
+};
+use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
+use commonware_p2p::{Address, AddressableManager, Ingress, authenticated::lookup};
+use commonware_runtime::{Quota, tokio::Context as Runtime};
+use commonware_stream::{
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
+
+use super::node::Node;
+use crate::{
+    InvalidCluster, ReplicaKey, block::RawBlock, certificate::signing_domain, cluster::split_address,
+};
+
+/// A replica whose clock is wrong must still be able to follow the log.
+const HANDSHAKE_CLOCK_SLACK: Duration = Duration::from_hours(24);
+/// The engine bans a replica that contradicts itself. One that only lost its disk should soon be back.
+const BAN: Duration = Duration::from_secs(10);
+pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) type Channel = (lookup::Sender<PublicKey, Runtime>, lookup::Receiver<PublicKey>);
+
+pub(super) struct Network {
+    pub peers: lookup::Oracle<PublicKey>,
+    pub votes: Channel,
+    pub certificates: Channel,
+    pub missing_certificates: Channel,
+    pub missing_blocks: Channel,
+    pub proposals: Channel,
+}
+
+pub(super) fn start(
+    runtime: Runtime,
+    node: &Node,
+    key: &ReplicaKey,
+    listen: SocketAddr,
+) -> Result<Network, InvalidCluster> {
+    let replicas = NonZeroUsize::new(node.cluster.replicas.len()).ok_or(InvalidCluster::Size(0))?;
+    let sake = Sake {
+        signer: key.signer(),
+        synchrony_bound: HANDSHAKE_CLOCK_SLACK,
+        max_handshake_age: HANDSHAKE_CLOCK_SLACK,
+        version: sake::Version::V1,
+    };
+    let max_payload = marshal::max_payload_size::<Standard<RawBlock>, Scheme>(replicas.get() as u32, &());
+    let mut config = lookup::Config::local(
+        Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1),
+        &signing_domain(&node.cluster),
+        listen,
+        replicas,
+        commonware_p2p::max_message_size(&[max_payload]),
+        NZUsize!(1024),
+    );
+    // A replica is known by its key. Its packets may come from anywhere, as they do behind NAT.
+    config.bypass_ip_check = true;
+    config.tracked_peer_sets = NZUsize!(1);
+    config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(128));
+    config.dial_frequency = Duration::from_millis(50);
+    config.peer_connection_cooldown = Duration::from_millis(250);
+    config.dial_timeout = Duration::from_secs(2);
+    config.handshake_timeout = Duration::from_secs(2);
+    config.ping_frequency = PING_INTERVAL;
+    config.block_duration = BAN;
+
+    let (mut network, mut peers) = lookup::Network::new(runtime, config);
+    let addresses = node.cluster.replicas.iter().map(|replica| address(&replica.peer_address));
+    let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
+    peers.track(0, Map::from_iter_dedup(node.cluster.public_keys()?.into_iter().zip(addresses)));
+    let [votes, certificates, missing_certificates, missing_blocks, proposals] =
+        [0, 1, 2, 3, 4].map(|channel| network.register(channel, Quota::per_second(NZU32!(1024))));
+    network.start();
+    Ok(Network { peers, votes, certificates, missing_certificates, missing_blocks, proposals })
+}
+
+fn address(text: &str) -> Result<Address, InvalidCluster> {
+    if let Ok(socket) = text.parse() {
+        return Ok(Address::Symmetric(socket));
+    }
+    let (host, port) = split_address(text)?;
+    let host = Hostname::new(host).map_err(|_| InvalidCluster::Address(text.to_owned()))?;
+    // The egress address is never looked at, as the IP check is off.
+    Ok(Address::Asymmetric { ingress: Ingress::Dns { host, port }, egress: ([127, 0, 0, 1], port).into() })
+}

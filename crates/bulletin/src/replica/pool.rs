@@ -1,0 +1,161 @@
+//! The entries that wait for a block, and the writers that wait for them. No I/O, and no clock.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    net::IpAddr,
+};
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+
+use super::{Admitted, Class, Limits, Refusal};
+use crate::block::{AppendId, MAX_BODY_BYTES, RawBlock, Tagged};
+
+/// What an entry counts as at least, since its bookkeeping takes about that much.
+const MIN_COST_BYTES: usize = 256;
+/// Between this many and twice as many final appends are remembered, to answer late resends.
+const REMEMBERED_APPENDS: usize = 100_000;
+/// A writer that reconnects leaves an old connection behind, and a liar may repeat its append.
+const MAX_WAITERS: usize = 4;
+
+/// Tells a connection that the append with this tag is final at this height.
+pub(super) type Waiter = mpsc::Sender<(u64, u64)>;
+
+struct Pending {
+    append: Tagged,
+    class: Class,
+    arrival: u64,
+    waiters: Vec<Waiter>,
+}
+
+#[derive(Default)]
+struct Queue {
+    by_arrival: BTreeMap<u64, AppendId>,
+    bytes: usize,
+}
+
+pub(super) struct Pool {
+    limits: Limits,
+    pending: HashMap<AppendId, Pending>,
+    /// Indexed by class.
+    queues: [Queue; 3],
+    arrivals: u64,
+    /// The heights of final appends: the newer generation, and the older.
+    done: [HashMap<AppendId, u64>; 2],
+    /// Keyed by address too, or anyone could use up an author's allowance by replaying its entries.
+    spent: HashMap<(IpAddr, Class, [u8; 32]), usize>,
+    spent_in_second: u64,
+}
+
+fn cost(append: &Tagged) -> usize {
+    append.encoded_len().max(MIN_COST_BYTES)
+}
+
+impl Pool {
+    pub fn new(limits: Limits) -> Self {
+        let (pending, queues, done, spent) = Default::default();
+        Self { limits, pending, queues, arrivals: 0, done, spent, spent_in_second: 0 }
+    }
+
+    /// If the append is already pending or final, sees that `waiter` learns its height.
+    pub fn join(&mut self, id: &AppendId, tag: u64, waiter: &Waiter) -> bool {
+        if let Some(&height) = self.done.iter().find_map(|generation| generation.get(id)) {
+            let _ = waiter.try_send((tag, height));
+            return true;
+        }
+        let Some(Pending { waiters, .. }) = self.pending.get_mut(id) else { return false };
+        waiters.retain(|other| !other.is_closed() && !other.same_channel(waiter));
+        if waiters.len() < MAX_WAITERS {
+            waiters.push(waiter.clone());
+        }
+        true
+    }
+
+    /// Queues an admitted append that came `from` this address in this `second`.
+    pub fn insert(
+        &mut self,
+        (id, append): (AppendId, &Tagged),
+        Admitted { class, author }: Admitted,
+        from: IpAddr,
+        second: u64,
+        waiter: &Waiter,
+    ) -> Result<(), Refusal> {
+        // It may have become final while it was being admitted.
+        if self.join(&id, append.tag, waiter) {
+            return Ok(());
+        }
+        let queue = &mut self.queues[class as usize];
+        if queue.bytes + cost(append) > self.limits.queue_bytes {
+            return Err(Refusal::retry_later("the queue is full"));
+        }
+        if std::mem::replace(&mut self.spent_in_second, second) != second {
+            self.spent.clear();
+        }
+        let spent = self.spent.entry((from, class, author)).or_default();
+        if *spent >= self.limits.author_bytes_per_s {
+            return Err(Refusal::retry_later("the author is over its rate limit"));
+        }
+        *spent += cost(append);
+
+        self.arrivals += 1;
+        queue.bytes += cost(append);
+        queue.by_arrival.insert(self.arrivals, id);
+        // A copy, so that a small entry does not keep a large socket buffer alive.
+        let append = Tagged { tag: append.tag, entry: Bytes::copy_from_slice(&append.entry) };
+        self.pending
+            .insert(id, Pending { append, class, arrival: self.arrivals, waiters: vec![waiter.clone()] });
+        Ok(())
+    }
+
+    /// Whether an entry that calls for a block waits, beside those already `proposed`.
+    pub fn wants_block(&self, proposed: &HashSet<AppendId>) -> bool {
+        [Class::Control, Class::Bulk].into_iter().any(|class| self.waiting(class, proposed).next().is_some())
+    }
+
+    /// The next block's entries, oldest first within each class. They stay pending until final.
+    pub fn select(&self, proposed: &HashSet<AppendId>) -> Vec<Tagged> {
+        let mut queues = [Class::Control, Class::Bulk, Class::Background]
+            .map(|class| self.waiting(class, proposed).peekable());
+        let (mut chosen, mut bytes) = (Vec::new(), 0);
+        // Each turn fills the block up to a mark, so that every class has room whatever the others do.
+        let turns = [(Class::Control, 5), (Class::Background, 6), (Class::Bulk, 8), (Class::Control, 8)];
+        for (class, eighths) in turns {
+            let mark = MAX_BODY_BYTES / 8 * eighths;
+            while let Some(append) = queues[class as usize].next_if(|next| bytes + next.encoded_len() <= mark)
+            {
+                bytes += append.encoded_len();
+                chosen.push(append.clone());
+            }
+        }
+        chosen
+    }
+
+    fn waiting(&self, class: Class, proposed: &HashSet<AppendId>) -> impl Iterator<Item = &Tagged> {
+        let ids = self.queues[class as usize].by_arrival.values();
+        ids.filter(|id| !proposed.contains(*id)).map(|id| &self.pending[id].append)
+    }
+
+    /// Removes a final block's entries, and tells their writers.
+    pub fn finalize(&mut self, block: &RawBlock) {
+        for append in block.appends() {
+            let id = append.id();
+            if self.done[0].len() >= REMEMBERED_APPENDS {
+                self.done.swap(0, 1);
+                self.done[0].clear();
+            }
+            self.done[0].entry(id).or_insert(block.height);
+            let Some(pending) = self.pending.remove(&id) else { continue };
+            let queue = &mut self.queues[pending.class as usize];
+            queue.by_arrival.remove(&pending.arrival);
+            queue.bytes -= cost(&append);
+            for waiter in pending.waiters {
+                // A writer that does not read its answers loses them, and will ask again.
+                let _ = waiter.try_send((append.tag, block.height));
+            }
+        }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queues.iter().map(|queue| queue.bytes).sum()
+    }
+}

@@ -1,0 +1,195 @@
+//! What a replica proposes, when, and what it votes for.
+
+use std::{
+    collections::HashSet,
+    pin::pin,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use commonware_codec::{Buf, EncodeSize, Read, Write};
+use commonware_consensus::{
+    Application, BoundedBlock, Heightable,
+    marshal::ancestry::Ancestry,
+    simplex::{scheme::ed25519::Scheme, types::Context},
+    types::Height,
+};
+use commonware_cryptography::{Digested, Digestible, ed25519::PublicKey, sha256::Digest};
+use commonware_runtime::{BufMut, tokio::Context as Runtime};
+use futures::StreamExt;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::node::Node;
+use crate::{
+    block::{AppendId, BLOCK_OVERHEAD_BYTES, MAX_BODY_BYTES, RawBlock},
+    lock,
+};
+
+/// Entries may run this many blocks ahead of the final log. Beyond that blocks are empty, which
+/// bounds what a reader must hold while it waits for a certificate.
+const MAX_UNFINAL_BLOCKS: u64 = 16;
+/// How old a proposal's timestamp may be, beside the skew: generous, as it may have lain in queues.
+const MAX_PROPOSAL_AGE_MS: u64 = 10_000;
+
+#[derive(Clone)]
+pub(super) struct Proposer {
+    node: Arc<Node>,
+    /// When the last block was proposed or seen. Pacing goes by this, so that no clock's skew enters it.
+    last_block_at: Arc<Mutex<Instant>>,
+}
+
+impl Proposer {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { node, last_block_at: Arc::new(Mutex::new(Instant::now())) }
+    }
+
+    /// Waits out the pace, and then for an entry, for the application, or for the idle interval.
+    async fn wait_for_cause(&self, proposed: &HashSet<AppendId>) {
+        let timing = self.node.config.timing();
+        let (last, pace) = (*lock(&self.last_block_at), Duration::from_millis(timing.pace_ms));
+        let idle_at = last + Duration::from_millis(timing.idle_interval_ms);
+        sleep_until(last + pace).await;
+        loop {
+            let arrived = pin!(self.node.arrived.notified());
+            let left = idle_at.saturating_duration_since(Instant::now());
+            if left.is_zero() || lock(&self.node.pool).wants_block(proposed) || self.node.admission.urgent() {
+                return;
+            }
+            let _ = timeout(left.min(pace), arrived).await;
+        }
+    }
+}
+
+/// The appends in `parent` and its ancestors, down to the final height, where the pool forgets them.
+async fn proposed_above(
+    final_height: u64,
+    parent: &RawBlock,
+    mut ancestors: impl Ancestry<RawBlock>,
+) -> Option<HashSet<AppendId>> {
+    let mut proposed: HashSet<_> = parent.appends().map(|append| append.id()).collect();
+    for _ in final_height + 1..parent.height {
+        proposed.extend(ancestors.next().await?.inner().appends().map(|append| append.id()));
+    }
+    Some(proposed)
+}
+
+/// Time never goes back. It moves ahead only as far as this replica's own clock allows, and a leader
+/// cannot hold it back for long.
+fn is_timely(timestamp_ms: u64, parent_ms: u64, now_ms: u64, max_skew_ms: u64) -> bool {
+    let earliest = parent_ms.max(now_ms.saturating_sub(max_skew_ms + MAX_PROPOSAL_AGE_MS));
+    let latest = parent_ms.max(now_ms + max_skew_ms);
+    (earliest..=latest).contains(&timestamp_ms)
+}
+
+impl Application<Runtime> for Proposer {
+    type SigningScheme = Scheme;
+    type Context = Context<Digest, PublicKey>;
+    type Block = RawBlock;
+    type Input = ();
+
+    async fn propose(
+        &mut self,
+        _: (Runtime, Self::Context),
+        mut ancestry: impl Ancestry<RawBlock>,
+        (): (),
+    ) -> Option<Digested<RawBlock>> {
+        let parent = ancestry.next().await?;
+        let (parent_hash, parent) = (parent.digest().0, parent.inner());
+        let final_height = self.node.log.height();
+        let appends = if parent.height < final_height + MAX_UNFINAL_BLOCKS {
+            let proposed = proposed_above(final_height, parent, ancestry).await?;
+            self.wait_for_cause(&proposed).await;
+            lock(&self.node.pool).select(&proposed)
+        } else {
+            self.wait_for_cause(&HashSet::new()).await;
+            Vec::new()
+        };
+        *lock(&self.last_block_at) = Instant::now();
+        let timestamp_ms = self.node.now_ms().max(parent.timestamp_ms);
+        Some(digested(RawBlock::new(parent.height + 1, timestamp_ms, parent_hash, &appends)))
+    }
+
+    /// The engine has already checked the block's height and parent.
+    async fn verify(&mut self, _: (Runtime, Self::Context), mut ancestry: impl Ancestry<RawBlock>) -> bool {
+        *lock(&self.last_block_at) = Instant::now();
+        let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
+            return false;
+        };
+        let (block, parent) = (block.inner(), parent.inner());
+        let max_skew_ms = self.node.config.timing().max_clock_skew_ms;
+        if !is_timely(block.timestamp_ms, parent.timestamp_ms, self.node.now_ms(), max_skew_ms) {
+            metrics::counter!("bulletin_untimely_proposals_total").increment(1);
+            return false;
+        }
+        if !block.is_empty() {
+            self.node.log.reached(block.height.saturating_sub(MAX_UNFINAL_BLOCKS)).await;
+        }
+        true
+    }
+}
+
+pub(super) fn digested(block: RawBlock) -> Digested<RawBlock> {
+    let digest = block.digest();
+    Digested::precomputed(block, digest)
+}
+
+impl Digestible for RawBlock {
+    type Digest = Digest;
+
+    fn digest(&self) -> Digest {
+        Digest(self.header().hash())
+    }
+}
+
+impl Heightable for RawBlock {
+    fn height(&self) -> Height {
+        Height::new(self.height)
+    }
+}
+
+impl commonware_consensus::Block for RawBlock {
+    fn parent(&self) -> Digest {
+        Digest(self.parent)
+    }
+}
+
+impl BoundedBlock for RawBlock {
+    fn max_encode_size((): &()) -> usize {
+        BLOCK_OVERHEAD_BYTES + MAX_BODY_BYTES
+    }
+}
+
+impl EncodeSize for RawBlock {
+    fn encode_size(&self) -> usize {
+        self.encoded_len()
+    }
+}
+
+impl Write for RawBlock {
+    fn write(&self, buf: &mut impl BufMut) {
+        Self::write(self, buf);
+    }
+}
+
+impl Read for RawBlock {
+    type Cfg = ();
+
+    fn read_cfg(buf: &mut impl Buf, (): &()) -> Result<Self, commonware_codec::Error> {
+        Self::read(buf).map_err(|malformed| commonware_codec::Error::Invalid("block", malformed.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_timely;
+
+    #[test]
+    fn a_timestamp_neither_goes_back_nor_strays_from_the_clock() {
+        let now = 100_000;
+        assert!(is_timely(now + 1000, now - 25, now, 1000));
+        assert!(!is_timely(now + 1001, now - 25, now, 1000));
+        assert!(!is_timely(now - 26, now - 25, now, 1000));
+        assert!(!is_timely(50_000, 50_000, now, 1000), "after an outage the clock must catch up");
+        assert!(is_timely(200_000, 200_000, now, 1000), "a clock that was set back must not stop the log");
+    }
+}

@@ -1,0 +1,86 @@
+//! When a starting replica may vote.
+//!
+//! Its disk may be empty or old, so it may have cast votes that it no longer knows of, and an old disk
+//! cannot be told from a good one. So whenever the others can go on without it, it first appends a
+//! marker, follows the log until that is final, and votes only in later views, which it cannot have
+//! seen before.
+//!
+//! If the log stands still instead, the others need its vote. It then votes on what its disk says; if
+//! that was wrong, it is one of the `f` faulty replicas.
+
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use super::node::Node;
+use crate::{Writer, wire};
+
+/// Present once this disk has been voted from.
+const VOTED_FILE: &str = "voted";
+/// For how many view timeouts the log must stand still: for a disk with votes on it, and for a new one.
+const STANDSTILL_VIEWS: (u32, u32) = (3, 15);
+
+/// What the other replicas said.
+#[derive(Default)]
+struct Survey {
+    answers: usize,
+    any_live: bool,
+    height: u64,
+}
+
+pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
+    let voted_file = node.config.data_dir.join(VOTED_FILE);
+    let has_voted = voted_file.try_exists()?;
+    let view_timeout = Duration::from_millis(node.config.timing().view_timeout_ms);
+
+    // Without the rest of a quorum there is nothing to vote on, nor a way to know what was missed.
+    let others_in_quorum = node.cluster.replicas.len() - node.cluster.max_faulty() - 1;
+    let mut others = survey(node, view_timeout).await;
+    while others.answers < others_in_quorum {
+        sleep(Duration::from_millis(50)).await;
+        others = survey(node, 4 * view_timeout).await;
+    }
+
+    let lost_disk = !has_voted && others.height > 0;
+    let catch_up = async {
+        if (others.any_live || lost_disk)
+            && let Ok(height) = Writer::new(node.cluster.clone()).order(Bytes::new()).await
+        {
+            // A certificate from here on is of a view that had not ended when this process started.
+            while node.log.certified().is_none_or(|record| record.height() < height) {
+                node.log.reached(node.log.height() + 1).await;
+            }
+        }
+        node.log.reached(others.height).await;
+    };
+    let patience = view_timeout * if has_voted { STANDSTILL_VIEWS.0 } else { STANDSTILL_VIEWS.1 };
+    tokio::select! {
+        () = catch_up => {}
+        () = standstill(node, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
+    }
+    if has_voted { Ok(()) } else { service::write_atomically(voted_file, []) }
+}
+
+async fn standstill(node: &Node, patience: Duration) {
+    while timeout(patience, node.log.reached(node.log.height() + 1)).await.is_ok() {}
+}
+
+async fn survey(node: &Node, patience: Duration) -> Survey {
+    let others = node.cluster.replicas.iter().enumerate().filter(|&(index, _)| index != node.me);
+    let ask =
+        async |address| wire::ask_head(&mut wire::connect(address, node.cluster.namespace).await?).await;
+    let heads = join_all(others.map(|(_, replica)| timeout(patience, ask(&replica.client_address)))).await;
+    let mut survey = Survey::default();
+    for head in heads.into_iter().flatten().flatten() {
+        survey.answers += 1;
+        survey.any_live |= head.live;
+        if let Some((header, certificate)) = head.certified
+            && node.verifier.certifies(&certificate, &header.hash())
+        {
+            survey.height = survey.height.max(header.height);
+        }
+    }
+    survey
+}

@@ -1,0 +1,201 @@
+//! The client port: appends, heads and feeds.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::BytesMut;
+use futures::{FutureExt, StreamExt, future::try_join_all};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use super::{Admitted, Class, Refusal, node::Node, pool::Waiter};
+use crate::{
+    block::{AppendId, Malformed, Tagged},
+    lock,
+    wire::{self, Frames, MAX_REQUEST_BYTES, Request, Response},
+};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client that neither sends nor takes anything for this long is dropped. If alive, it reconnects.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How many requests, or about how many bytes of them, a connection has in hand at a time.
+const BATCH: (usize, usize) = (256, 64 << 10);
+/// How many entries one thread admits in a turn. Short turns keep a flood from delaying other clients.
+const ADMISSION_TURN: usize = 16;
+const QUEUED_ANSWERS: usize = 1 << 14;
+
+struct Server {
+    node: Arc<Node>,
+    admission_threads: Semaphore,
+    started: Instant,
+}
+
+pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible {
+    let limits = node.config.limits;
+    let admission_threads = Semaphore::new(limits.admission_threads.max(1));
+    let server = Arc::new(Server { node, admission_threads, started: Instant::now() });
+    let places = Arc::new(Semaphore::new(limits.connections));
+    loop {
+        match (listener.accept().await, places.clone().try_acquire_owned()) {
+            (Ok((stream, from)), Ok(place)) => {
+                tokio::spawn(Session::run(server.clone(), stream, from.ip()).map(|_| drop(place)));
+            }
+            (Ok((stream, _)), Err(_)) => {
+                let frame = Response::Error("too many connections".to_owned()).frame();
+                let _ = stream.into_std().and_then(|mut stream| io::Write::write(&mut stream, &frame));
+            }
+            (Err(error), _) => {
+                tracing::warn!(%error, "cannot accept a client");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+struct Session {
+    server: Arc<Server>,
+    from: IpAddr,
+    frames: Frames,
+    write: OwnedWriteHalf,
+    waiter: Waiter,
+}
+
+impl Session {
+    async fn run(server: Arc<Server>, stream: TcpStream, from: IpAddr) -> io::Result<()> {
+        let (frames, write) = wire::split(stream, MAX_REQUEST_BYTES)?;
+        let (waiter, finals) = mpsc::channel(QUEUED_ANSWERS);
+        let mut session = Self { server, from, frames, write, waiter };
+        match session.converse(finals).await {
+            // An error frame must not land in the middle of a record, so a feed just closes.
+            Ok(from) => session.feed(from).await,
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                metrics::counter!("bulletin_malformed_requests_total").increment(1);
+                session.send([Response::Error(error.to_string())]).await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Answers requests until one asks for a feed, and returns its first height.
+    async fn converse(&mut self, mut finals: mpsc::Receiver<(u64, u64)>) -> io::Result<u64> {
+        let hello = parse(timeout(HELLO_TIMEOUT, self.frames.next()).await?)?;
+        if hello != (Request::Hello { namespace: self.server.node.cluster.namespace }) {
+            return Err(Malformed("expected a hello with this bulletin's namespace").into());
+        }
+        let mut answers = Vec::new();
+        loop {
+            tokio::select! {
+                frame = timeout(IDLE_TIMEOUT, self.frames.next()) => {
+                    if let Some(from) = self.on_requests(parse(frame?)?).await? {
+                        return Ok(from);
+                    }
+                }
+                _ = finals.recv_many(&mut answers, 1024) => {
+                    self.send(answers.drain(..).map(|(tag, height)| Response::Final { tag, height })).await?;
+                }
+            }
+        }
+    }
+
+    /// Handles `first` and the requests that have arrived behind it.
+    async fn on_requests(&mut self, first: Request) -> io::Result<Option<u64>> {
+        let (mut next, mut appends, mut bytes) = (Some(first), Vec::new(), 0);
+        while let Some(Request::Append(append)) = next.take_if(|next| matches!(next, Request::Append(_))) {
+            bytes += append.encoded_len();
+            appends.push(append);
+            if appends.len() < BATCH.0 && bytes < BATCH.1 {
+                next = self
+                    .frames
+                    .next()
+                    .now_or_never()
+                    .flatten()
+                    .map(|frame| parse(Some(frame)))
+                    .transpose()?;
+            }
+        }
+        let refusals = self.on_appends(appends).await?;
+        self.send(refusals).await?;
+        match next {
+            Some(Request::Head) => self.send([Response::Head(Box::new(self.server.node.head()))]).await?,
+            Some(Request::Follow { from }) => return Ok(Some(from)),
+            Some(_) => return Err(Malformed("a second hello").into()),
+            None => {}
+        }
+        Ok(None)
+    }
+
+    /// Admits the appends in parallel, and queues them in their order. Returns the refusals.
+    async fn on_appends(&self, appends: Vec<Tagged>) -> io::Result<Vec<Response>> {
+        if appends.is_empty() {
+            return Ok(Vec::new());
+        }
+        let node = &self.server.node;
+        let mut appends: Vec<_> = appends.into_iter().map(|append| (append.id(), append)).collect();
+        {
+            let mut pool = lock(&node.pool);
+            appends.retain(|(id, append)| !pool.join(id, append.tag, &self.waiter));
+        }
+        let verdicts = try_join_all(appends.chunks(ADMISSION_TURN).map(|turn| self.admit(turn))).await?;
+
+        let second = self.server.started.elapsed().as_secs();
+        let mut refusals = Vec::new();
+        let mut pool = lock(&node.pool);
+        for ((id, append), verdict) in appends.iter().zip(verdicts.into_iter().flatten()) {
+            let insert = |admitted| pool.insert((*id, append), admitted, self.from, second, &self.waiter);
+            if let Err(refusal) = verdict.and_then(insert) {
+                metrics::counter!("bulletin_refused_entries_total").increment(1);
+                refusals.push(Response::Refused { tag: append.tag, refusal });
+            }
+        }
+        node.arrived.notify_waiters();
+        Ok(refusals)
+    }
+
+    async fn admit(&self, turn: &[(AppendId, Tagged)]) -> io::Result<Vec<Result<Admitted, Refusal>>> {
+        let _thread = self.server.admission_threads.acquire().await;
+        let (admission, turn) = (self.server.node.admission.clone(), turn.to_vec());
+        let admit = move |(_, append): (AppendId, Tagged)| match append.entry.is_empty() {
+            // Anyone can send a marker, so it must not take the place of a control entry.
+            true => Ok(Admitted { class: Class::Background, author: [0; 32] }),
+            false => admission.admit(&append.entry),
+        };
+        Ok(spawn_blocking(move || turn.into_iter().map(admit).collect()).await?)
+    }
+
+    async fn feed(&mut self, from: u64) -> io::Result<()> {
+        let (log, write) = (&self.server.node.log, &mut self.write);
+        let copy = async {
+            let mut offset = timeout(IDLE_TIMEOUT, log.offset_of(from)).await??;
+            loop {
+                let chunk = log.read(offset).await?;
+                timeout(IDLE_TIMEOUT, write.write_all(&chunk)).await??;
+                offset += chunk.len() as u64;
+            }
+        };
+        tokio::select! {
+            error = copy => error,
+            // The reader has hung up.
+            _ = self.frames.next() => Ok(()),
+        }
+    }
+
+    async fn send(&mut self, responses: impl IntoIterator<Item = Response>) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        responses.into_iter().for_each(|response| bytes.extend_from_slice(&response.frame()));
+        timeout(IDLE_TIMEOUT, self.write.write_all(&bytes)).await?
+    }
+}
+
+fn parse(frame: Option<io::Result<BytesMut>>) -> io::Result<Request> {
+    Ok(Request::parse(frame.ok_or(io::ErrorKind::UnexpectedEof)??.freeze())?)
+}

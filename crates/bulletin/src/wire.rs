@@ -1,0 +1,235 @@
+//! What clients and replicas say to each other: frames of a `u32` length, a kind and its fields.
+
+use std::{io, time::Duration};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::StreamExt;
+use tokio::{
+    io::AsyncWriteExt,
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+
+use crate::{
+    Refusal,
+    block::{
+        BLOCK_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, Hash, Header, MAX_BODY_BYTES, MAX_ENTRY_BYTES, Malformed,
+        RawBlock, Record, Tagged, take_hash,
+    },
+    certificate::MAX_CERTIFICATE_BYTES,
+};
+
+pub(crate) const MAX_REQUEST_BYTES: usize = 1 + ENTRY_OVERHEAD_BYTES + MAX_ENTRY_BYTES;
+pub(crate) const MAX_RESPONSE_BYTES: usize =
+    1 + BLOCK_OVERHEAD_BYTES + MAX_BODY_BYTES + MAX_CERTIFICATE_BYTES;
+const MAX_REASON_BYTES: usize = 200;
+const VERSION: u8 = 1;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// From a client to a replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Request {
+    /// Opens every connection.
+    Hello {
+        namespace: Hash,
+    },
+    Append(Tagged),
+    Head,
+    /// Turns the connection into a feed of every record from this height on.
+    Follow {
+        from: u64,
+    },
+}
+
+/// From a replica to a client.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Response {
+    Record(Box<Record>),
+    Head(Box<Head>),
+    Final {
+        tag: u64,
+        height: u64,
+    },
+    Refused {
+        tag: u64,
+        refusal: Refusal,
+    },
+    /// Why the replica is closing the connection.
+    Error(String),
+}
+
+/// How far a replica's log goes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Head {
+    /// The replica says that it has just seen consensus extend its log.
+    pub live: bool,
+    /// Its newest block that has a certificate.
+    pub certified: Option<(Header, Bytes)>,
+}
+
+impl Request {
+    pub fn frame(&self) -> Bytes {
+        frame(|buf| match self {
+            Self::Hello { namespace } => {
+                buf.put_slice(&[0x01, VERSION]);
+                buf.put_slice(namespace);
+            }
+            Self::Append(append) => {
+                buf.put_u8(0x02);
+                append.write(buf);
+            }
+            Self::Head => buf.put_u8(0x03),
+            Self::Follow { from } => {
+                buf.put_u8(0x04);
+                buf.put_u64(*from);
+            }
+        })
+    }
+
+    pub fn parse(mut buf: Bytes) -> Result<Self, Malformed> {
+        let request = match buf.try_get_u8()? {
+            0x01 if buf.try_get_u8()? == VERSION => Self::Hello { namespace: take_hash(&mut buf)? },
+            0x02 => Self::Append(Tagged::read(&mut buf)?),
+            0x03 => Self::Head,
+            0x04 => Self::Follow { from: buf.try_get_u64()? },
+            _ => return Err(Malformed("unknown request or version")),
+        };
+        if buf.is_empty() { Ok(request) } else { Err(Malformed("bytes after the last field")) }
+    }
+}
+
+impl Record {
+    pub fn frame(&self) -> Bytes {
+        frame(|buf| {
+            let certificate = self.certificate.as_deref().unwrap_or_default();
+            buf.reserve(1 + self.block.encoded_len() + certificate.len());
+            buf.put_u8(0x81);
+            self.block.write(buf);
+            buf.put_slice(certificate);
+        })
+    }
+}
+
+impl Response {
+    pub fn frame(&self) -> Bytes {
+        match self {
+            Self::Record(record) => record.frame(),
+            Self::Head(head) => frame(|buf| {
+                buf.put_slice(&[0x82, head.live.into()]);
+                if let Some((header, certificate)) = &head.certified {
+                    header.write(buf);
+                    buf.put_slice(certificate);
+                }
+            }),
+            Self::Final { tag, height } => frame(|buf| {
+                buf.put_u8(0x83);
+                buf.put_u64(*tag);
+                buf.put_u64(*height);
+            }),
+            Self::Refused { tag, refusal } => frame(|buf| {
+                buf.put_u8(0x84);
+                buf.put_u64(*tag);
+                buf.put_u8(refusal.permanent.into());
+                buf.put_slice(clip(refusal.reason.as_bytes()));
+            }),
+            Self::Error(reason) => frame(|buf| {
+                buf.put_u8(0x85);
+                buf.put_slice(clip(reason.as_bytes()));
+            }),
+        }
+    }
+
+    pub fn parse(mut buf: Bytes) -> Result<Self, Malformed> {
+        Ok(match buf.try_get_u8()? {
+            0x81 => {
+                let block = RawBlock::read(&mut buf)?;
+                Self::Record(Box::new(Record::new(block, certificate(buf)?)))
+            }
+            0x82 => {
+                let live = buf.try_get_u8()? != 0;
+                let header = if buf.is_empty() { None } else { Some(Header::read(&mut buf)?) };
+                Self::Head(Box::new(Head { live, certified: header.zip(certificate(buf)?) }))
+            }
+            0x83 => Self::Final { tag: buf.try_get_u64()?, height: buf.try_get_u64()? },
+            0x84 => {
+                let (tag, permanent) = (buf.try_get_u64()?, buf.try_get_u8()? != 0);
+                Self::Refused { tag, refusal: Refusal { permanent, reason: printable(&buf) } }
+            }
+            0x85 => Self::Error(printable(&buf)),
+            _ => return Err(Malformed("unknown response")),
+        })
+    }
+
+    /// The error for a response that its request does not call for.
+    pub fn unexpected(self) -> io::Error {
+        match self {
+            Self::Error(reason) => io::Error::other(reason),
+            _ => Malformed("a response of the wrong kind").into(),
+        }
+    }
+}
+
+impl From<Malformed> for io::Error {
+    fn from(error: Malformed) -> Self {
+        Self::new(io::ErrorKind::InvalidData, error)
+    }
+}
+
+fn frame(write: impl FnOnce(&mut BytesMut)) -> Bytes {
+    let mut buf = BytesMut::with_capacity(64);
+    buf.put_u32(0);
+    write(&mut buf);
+    let length = (buf.len() - 4) as u32;
+    buf[..4].copy_from_slice(&length.to_be_bytes());
+    buf.freeze()
+}
+
+fn certificate(rest: Bytes) -> Result<Option<Bytes>, Malformed> {
+    if rest.len() > MAX_CERTIFICATE_BYTES {
+        return Err(Malformed("an oversized certificate"));
+    }
+    Ok(Some(rest).filter(|rest| !rest.is_empty()))
+}
+
+fn clip(reason: &[u8]) -> &[u8] {
+    &reason[..reason.len().min(MAX_REASON_BYTES)]
+}
+
+/// A replica's words end up in logs and terminals.
+fn printable(reason: &[u8]) -> String {
+    String::from_utf8_lossy(clip(reason)).replace(char::is_control, " ")
+}
+
+pub(crate) type Frames = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
+
+pub(crate) fn split(stream: TcpStream, max_frame_bytes: usize) -> io::Result<(Frames, OwnedWriteHalf)> {
+    stream.set_nodelay(true)?;
+    let (read, write) = stream.into_split();
+    Ok((LengthDelimitedCodec::builder().max_frame_length(max_frame_bytes).new_read(read), write))
+}
+
+/// Opens a client's connection to a replica.
+pub(crate) async fn connect(address: &str, namespace: Hash) -> io::Result<(Frames, OwnedWriteHalf)> {
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let (frames, mut write) = split(stream, MAX_RESPONSE_BYTES)?;
+    write.write_all(&Request::Hello { namespace }.frame()).await?;
+    Ok((frames, write))
+}
+
+/// The next response. Cancel-safe.
+pub(crate) async fn receive(frames: &mut Frames) -> io::Result<Response> {
+    let frame = frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+    Ok(Response::parse(frame.freeze())?)
+}
+
+/// Asks how far a replica's log goes.
+pub(crate) async fn ask_head((frames, write): &mut (Frames, OwnedWriteHalf)) -> io::Result<Head> {
+    write.write_all(&Request::Head.frame()).await?;
+    match receive(frames).await? {
+        Response::Head(head) => Ok(*head),
+        other => Err(other.unexpected()),
+    }
+}

@@ -1,0 +1,53 @@
+//! The whole interface, against replicas that share the test's process.
+
+use std::{sync::Arc, time::Duration};
+
+use bulletin::{
+    AdmitAll, Cluster, Config, Reader, Replica, ReplicaInfo, ReplicaKey, Writer, block_at, export,
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn appends_are_read_fetched_and_exported() {
+    let (folder, ports) = (tempfile::tempdir().unwrap(), service::free_ports(8).unwrap());
+    let keys: Vec<_> = (0..4).map(|_| ReplicaKey::generate(&mut rand::thread_rng())).collect();
+    let info = |(i, key): (usize, &ReplicaKey)| ReplicaInfo {
+        name: format!("b{i}"),
+        key: key.public(),
+        peer_address: format!("localhost:{}", ports.address(2 * i).port()),
+        client_address: ports.address(2 * i + 1).to_string(),
+    };
+    let cluster = Cluster { namespace: [7; 32], replicas: keys.iter().enumerate().map(info).collect() };
+    let start = |(i, key): (usize, ReplicaKey)| {
+        let config = Config::new(folder.path().join(i.to_string()));
+        Replica::start(config, cluster.clone(), key, Arc::new(AdmitAll)).unwrap()
+    };
+    let _replicas: Vec<_> = keys.into_iter().enumerate().map(start).collect();
+
+    let scenario = async {
+        let writer = Writer::new(cluster.clone());
+        let first = writer.append("twice").await.unwrap();
+        let second = writer.append("twice").await.unwrap();
+        assert!(second > first, "the same bytes are ordered again");
+        let last = writer.append(vec![1; bulletin::MAX_ENTRY_BYTES]).await.unwrap();
+        assert!(writer.append(vec![1; bulletin::MAX_ENTRY_BYTES + 1]).await.is_err());
+
+        let mut reader = Reader::new(cluster.clone(), None);
+        let mut blocks = Vec::new();
+        while blocks.len() < last as usize || !reader.is_caught_up() {
+            blocks.push(reader.next().await.unwrap());
+        }
+        let block = |height: u64| &blocks[height as usize - 1];
+        assert_eq!(block(first).entries, ["twice"]);
+        assert_eq!(block(second).entries, ["twice"]);
+        assert_eq!(block_at(cluster.clone(), second).await.unwrap(), *block(second));
+        let mut resumed = Reader::new(cluster.clone(), Some((first, block(first).hash)));
+        assert_eq!(resumed.next().await.unwrap(), *block(first + 1));
+        assert!(Reader::live_height(cluster.clone()).await >= last);
+
+        let file = folder.path().join("export");
+        export::write(&cluster, 1..=last, &file).await.unwrap();
+        let exported: Vec<_> = export::read(&cluster, &file).unwrap().map(Result::unwrap).collect();
+        assert_eq!(exported, blocks[..last as usize]);
+    };
+    tokio::time::timeout(Duration::from_secs(120), scenario).await.unwrap();
+}

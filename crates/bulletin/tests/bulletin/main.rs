@@ -1,0 +1,3 @@
+//! The bulletin, tested from outside.
+
+mod in_process;
