@@ -1,0 +1,65 @@
+//! Files that only their owner can read, and that appear whole or not at all.
+
+use std::fs::File;
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+use crate::Problem;
+
+/// Room for 16,000 encryption keys.
+const MAX_BYTES: u64 = 1 << 20;
+
+pub(crate) fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, Problem> {
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(Problem::Exposed(mode));
+    }
+    let mut bytes = Zeroizing::new(Vec::with_capacity(metadata.len().min(MAX_BYTES) as usize + 1));
+    file.take(MAX_BYTES).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<(), Problem> {
+    match draft(path, bytes)?.persist_noclobber(path) {
+        Ok(_) => Ok(folder(path)?.sync_all()?),
+        Err(refusal) if refusal.error.kind() == ErrorKind::AlreadyExists => Err(Problem::Exists),
+        Err(refusal) => Err(refusal.error.into()),
+    }
+}
+
+/// Replaces a file by what `change` makes of it. Writers take turns, so that neither loses the other's key.
+pub(crate) fn update<T>(
+    path: &Path,
+    change: impl FnOnce(&[u8]) -> Result<(Vec<u8>, T), Problem>,
+) -> Result<T, Problem> {
+    // Replace the file itself, not a link to it.
+    let path = &path.canonicalize()?;
+    let folder = folder(path)?;
+    folder.lock()?;
+    let (bytes, outcome) = change(&read(path)?)?;
+    draft(path, &bytes)?.persist(path).map_err(|refusal| refusal.error)?;
+    folder.sync_all()?;
+    Ok(outcome)
+}
+
+/// A durable file beside `path`, which has mode 0600 from its first moment.
+fn draft(path: &Path, bytes: &[u8]) -> Result<NamedTempFile, Problem> {
+    let mut draft = NamedTempFile::new_in(parent(path))?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    Ok(draft)
+}
+
+fn folder(path: &Path) -> std::io::Result<File> {
+    File::open(parent(path))
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
