@@ -1,0 +1,197 @@
+//! P2, and what liars and sleepers can do to a ceremony.
+
+use federation::{
+    CeremonyId, Epoch, Event, MemberIndex, Params, Statement,
+    ceremony::{AbortReason, Exclusion, Phase},
+};
+use threshold::keygen::{Dealing, misbehave};
+
+use crate::world::World;
+
+/// Members 0 to 6 are dealing: t is 5, and `min_ready` 6. A member's seat is its index.
+fn dealing() -> World {
+    let mut world = World::small();
+    world.vote(world.rotation(0..7));
+    world
+}
+
+fn deal_bad_share(world: &mut World, dealer: u16, victim: u16) {
+    let ceremony = world.ceremony();
+    let dealing =
+        misbehave::bad_shares(&ceremony.context, MemberIndex(dealer), &[MemberIndex(victim)], &mut world.rng);
+    world.say(dealer.into(), Statement::Dealing { ceremony: ceremony.id, dealing });
+}
+
+fn active(world: &World) -> Epoch {
+    world.state.active().unwrap().epoch
+}
+
+#[test]
+fn a_key_needs_both_the_group_signature_and_min_ready_proofs() {
+    for signature_first in [true, false] {
+        let mut world = dealing();
+        world.play_phase();
+        world.play_phase();
+        (0..5).for_each(|seat| world.prove(MemberIndex(seat), seat.into()));
+        if signature_first {
+            world.prove_key()
+        } else {
+            world.prove(MemberIndex(5), 5)
+        }
+        world.step();
+        assert_eq!(active(&world), Epoch(0));
+        if signature_first {
+            world.prove(MemberIndex(5), 5)
+        } else {
+            world.prove_key()
+        }
+        world.step();
+        assert_eq!(active(&world), Epoch(1));
+    }
+}
+
+/// A key rotated in that some signers lacked.
+#[test]
+fn sbtc_1285_borrowed_proofs_and_other_signatures_prove_nothing() {
+    let mut world = dealing();
+    world.play_phase();
+    world.play_phase();
+    let (ceremony, observation) = (world.ceremony().id, world.observation());
+    let signature = world.sign_together([9; 32]).unwrap();
+    world.say(0, Statement::KeyProof { ceremony, signature });
+    (0..7).for_each(|member| {
+        world.say(member, Statement::ShareProof { ceremony, observation, proof: signature })
+    });
+    assert!(world.step().is_empty());
+}
+
+#[test]
+fn silent_and_lying_dealers_are_excluded_and_stay_shareholders() {
+    let mut world = dealing();
+    deal_bad_share(&mut world, 1, 4);
+    world.members[6].up = false;
+    world.play_phase();
+    world.members[6].up = true;
+    world.finish_ceremony();
+    let ceremony = world.ceremony();
+    assert_eq!(
+        ceremony.excluded,
+        [(MemberIndex(1), Exclusion::BadShare), (MemberIndex(6), Exclusion::Silent)].into()
+    );
+    assert_eq!((active(&world), ceremony.ready.len()), (Epoch(1), 7));
+}
+
+/// A refactor dropped the check on the commitment's length.
+#[test]
+fn chainflip_3248_a_dealing_of_the_wrong_degree_is_its_dealers_only_one() {
+    for commitments in [0, 4, 6] {
+        let mut world = dealing();
+        let ceremony = world.ceremony();
+        let dealing = misbehave::wrong_degree(&ceremony.context, MemberIndex(2), commitments, &mut world.rng);
+        world.say(2, Statement::Dealing { ceremony: ceremony.id, dealing });
+        world.finish_ceremony();
+        assert_eq!(world.ceremony().excluded, [(MemberIndex(2), Exclusion::InvalidDealing)].into());
+    }
+}
+
+#[test]
+fn the_threshold_is_never_lowered() {
+    let mut world = dealing();
+    (0..3).for_each(|dealer| deal_bad_share(&mut world, dealer, 5));
+    world.finish_ceremony();
+    let Phase::Aborted { reason, failed } = &world.ceremony().phase else {
+        panic!("four dealers are too few")
+    };
+    assert_eq!((*reason, &failed[..]), (AbortReason::TooFewDealers, &[0, 1, 2].map(MemberIndex)[..]));
+    assert_eq!(active(&world), Epoch(0));
+}
+
+#[test]
+fn too_few_ready_members_abort_and_the_old_committee_carries_on() {
+    let mut world = dealing();
+    (world.members[5].up, world.members[6].up) = (false, false);
+    world.finish_ceremony();
+    let Some(Event::CeremonyAborted { reason, failed, .. }) = world.events.last() else {
+        panic!("five are too few")
+    };
+    assert_eq!((*reason, &failed[..]), (AbortReason::TooFewReady, &["s5".to_owned(), "s6".to_owned()][..]));
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+}
+
+#[test]
+fn a_false_complaint_is_recorded_against_its_author() {
+    let mut world = dealing();
+    world.play_phase();
+    let ceremony = world.ceremony();
+    let (target, secret) = (&ceremony.dealings[&MemberIndex(0)], &world.members[3].encryption);
+    let complaint = misbehave::false_complaint(target, MemberIndex(3), secret, &mut world.rng);
+    world.say(3, Statement::Verdict { ceremony: ceremony.id, complaints: vec![complaint] });
+    world.finish_ceremony();
+    assert_eq!(
+        (world.ceremony().dealings.len(), &world.ceremony().false_complainers),
+        (7, &[MemberIndex(3)].into())
+    );
+}
+
+#[test]
+fn a_late_complaint_restarts_proving_under_the_same_deadline() {
+    let mut world = dealing();
+    deal_bad_share(&mut world, 1, 6);
+    world.play_phase();
+    world.members[6].up = false;
+    world.play_phase();
+    let first = world.ceremony();
+    world.prove(MemberIndex(0), 0);
+    world.wait(2_000);
+    world.give_verdict(MemberIndex(6), 6);
+    world.step();
+    let second = world.ceremony();
+    assert_ne!(first.key().unwrap().output_key(), second.key().unwrap().output_key());
+    assert_eq!((second.deadline(), second.ready.len()), (first.deadline(), 0));
+    assert_eq!(world.state.watched_keys().len(), 3, "the abandoned key is watched too");
+    world.finish_ceremony();
+    assert_eq!(active(&world), Epoch(1));
+}
+
+#[test]
+fn a_true_complaint_after_activation_raises_the_alarm_once() {
+    let mut world = dealing();
+    deal_bad_share(&mut world, 1, 6);
+    world.members[6].up = false;
+    world.finish_ceremony();
+    let key = world.state.active().unwrap().group_key;
+    world.give_verdict(MemberIndex(6), 6);
+    world.give_verdict(MemberIndex(6), 6);
+    world.step();
+    assert_eq!(world.count(|event| matches!(event, Event::RotateNow { .. })), 1);
+    assert_eq!(world.state.active().unwrap().group_key, key);
+}
+
+#[test]
+fn no_deadline_passes_because_the_log_was_down() {
+    let mut world = dealing();
+    world.step_by(3_600_000);
+    assert!(matches!(world.ceremony().phase, Phase::Dealing { .. }));
+}
+
+#[test]
+fn outsiders_and_old_ceremonies_have_no_say() {
+    let mut world = dealing();
+    let dealing = Dealing::deal(&world.ceremony().context, MemberIndex(0), &mut world.rng).to_bytes();
+    world.say(9, Statement::Dealing { ceremony: CeremonyId(1), dealing: dealing.clone() });
+    world.say(0, Statement::Dealing { ceremony: CeremonyId(0), dealing });
+    assert!(world.step().is_empty());
+}
+
+#[test]
+fn founding_waits_for_its_members_and_tries_again() {
+    let mut world = World::unfounded(Params::default(), 0);
+    world.wait(60_000);
+    assert_eq!(world.ceremony().id, CeremonyId(0));
+    world.members[3].up = false;
+    world.finish_ceremony();
+    assert_eq!((world.ceremony().id, world.state.active().is_none()), (CeremonyId(1), true));
+    world.members[3].up = true;
+    world.finish_ceremony();
+    assert_eq!(active(&world), Epoch(0));
+}

@@ -1,0 +1,87 @@
+//! Only a threshold of today's custodians decides, and only once.
+
+use std::sync::Arc;
+
+use federation::{
+    CeremonyId, Committee, Epoch, Event, Statement,
+    committee::BadCommittee,
+    governance::{Action, Objection},
+};
+
+use crate::world::World;
+
+/// A coordinator could start key generation at will.
+#[test]
+fn sbtc_1114_signers_strangers_and_repeats_start_no_ceremony() {
+    let mut world = World::small();
+    let motion = world.motion(world.rotation(4..8));
+    for member in 0..4 {
+        world.say(member, Statement::Propose(motion.clone()));
+        world.custodian_says(member + 4, Statement::Propose(motion.clone()));
+        world.custodian_says(member % 2, Statement::Propose(motion.clone()));
+    }
+    world.step();
+    assert!(world.state.running_ceremony().is_none());
+    world.custodian_says(2, Statement::Approve(motion.id()));
+    world.step();
+    assert_eq!(world.state.running_ceremony().unwrap().id, CeremonyId(1));
+}
+
+/// Rotations overlapped.
+#[test]
+fn chainflip_5211_one_ceremony_at_a_time_and_its_start_voids_other_approvals() {
+    let mut world = World::small();
+    let other = world.motion(world.rotation(8..12));
+    (0..2).for_each(|member| world.custodian_says(member, Statement::Propose(other.clone())));
+    world.vote(world.rotation(4..8));
+    assert_eq!(
+        world.state.check_motion(&world.motion(world.rotation(8..12))),
+        Err(Objection::CeremonyRunning)
+    );
+    world.vote(Action::Abort);
+    (0..4).for_each(|member| world.custodian_says(member, Statement::Propose(other.clone())));
+    world.step();
+    assert!(world.state.running_ceremony().is_none());
+    world.rotate(8..12);
+    assert_eq!((world.ceremony().id, world.ceremony().epoch), (CeremonyId(2), Epoch(1)));
+}
+
+#[test]
+fn approvals_expire() {
+    let mut world = World::small();
+    let motion = world.motion(world.rotation(4..8));
+    (0..2).for_each(|member| world.custodian_says(member, Statement::Propose(motion.clone())));
+    world.step();
+    world.custodian_says(2, Statement::Propose(motion.clone()));
+    assert!(matches!(world.step_by(600_000)[..], [Event::MotionFailed { .. }]));
+}
+
+#[test]
+fn retired_custodians_have_no_vote() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    let motion = world.motion(world.rotation(0..4));
+    (0..4).for_each(|member| world.custodian_says(member, Statement::Propose(motion.clone())));
+    world.step();
+    assert_eq!(world.state.open_motions().count(), 0);
+}
+
+#[test]
+fn unsound_committees_cannot_be_proposed() {
+    let world = World::small();
+    let cards =
+        |indices: &[usize]| indices.iter().map(|i| world.members[*i].card.clone()).collect::<Vec<_>>();
+    let mut stolen = cards(&[0, 1, 2]);
+    stolen[2].encryption = world.members[3].card.encryption;
+    let cases = [
+        (Committee::new(cards(&[]), None, None), BadCommittee::Size(0)),
+        (Committee::new(cards(&[0, 1, 2]), Some(2), None), BadCommittee::Threshold { least: 3, size: 3 }),
+        (Committee::new(cards(&[0, 1, 2, 3]), None, Some(2)), BadCommittee::MinReady),
+        (Committee::new(cards(&[0, 1, 1]), None, None), BadCommittee::Repeated("s1".into())),
+        (Committee::new(stolen, None, None), BadCommittee::Possession("s2".into())),
+    ];
+    for (committee, fault) in cases {
+        let motion = world.motion(Action::Rotate { parent: Epoch(0), committee: Arc::new(committee) });
+        assert_eq!(world.state.check_motion(&motion), Err(fault.into()));
+    }
+}

@@ -1,0 +1,12 @@
+//! The state machine alone, among ideal members and an ideal ledger. `world` checks the books, P1 and the
+//! order of payouts after every block of every test.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod ceremony;
+mod deposits;
+mod governance;
+mod members;
+mod planner;
+mod withdrawals;
+mod world;

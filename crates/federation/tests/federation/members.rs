@@ -1,0 +1,217 @@
+//! What ideal members and custodians say.
+
+use std::sync::Arc;
+
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{
+    Card, Committee, Height, MemberIndex, Statement,
+    ceremony::{Ceremony, Phase},
+    governance::{Action, Motion},
+    settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Summary, scan},
+};
+use rand_chacha::ChaCha20Rng;
+use threshold::{
+    Secret,
+    keygen::{Dealing, Share},
+    signing::{self, Session},
+};
+
+use crate::world::World;
+
+pub struct Member {
+    pub card: Card,
+    pub identity: Secret,
+    pub encryption: Secret,
+    pub custodian: Secret,
+    /// A member that is down says nothing.
+    pub up: bool,
+}
+
+impl Member {
+    pub fn new(index: usize, rng: &mut ChaCha20Rng) -> Self {
+        let [identity, encryption, custodian] = [(); 3].map(|()| Secret::generate(rng));
+        let card = Card::new(&format!("s{index}"), "host:1", &identity, &encryption, &custodian);
+        Self { card, identity, encryption, custodian, up: true }
+    }
+}
+
+impl World {
+    pub fn say(&mut self, member: usize, statement: Statement) {
+        self.outbox.push(statement.seal(self.state.id(), &self.members[member].identity));
+    }
+
+    pub fn custodian_says(&mut self, member: usize, statement: Statement) {
+        self.outbox.push(statement.seal(self.state.id(), &self.members[member].custodian));
+    }
+
+    pub fn ceremony(&self) -> Arc<Ceremony> {
+        Arc::clone(self.state.newest_ceremony())
+    }
+
+    /// The members of `committee` that are up: their seats, and their places in `members`.
+    fn seats(&self, committee: &Committee) -> Vec<(MemberIndex, usize)> {
+        let seat =
+            |(index, member): (usize, &Member)| Some((committee.member(&member.card.identity)?, index));
+        self.members.iter().enumerate().filter(|(_, member)| member.up).filter_map(seat).collect()
+    }
+
+    pub fn motion(&self, action: Action) -> Motion {
+        Motion { ceremony: self.ceremony().id, expires: self.now + 600_000, action }
+    }
+
+    pub fn rotation(&self, members: impl IntoIterator<Item = usize>) -> Action {
+        let cards = members.into_iter().map(|index| self.members[index].card.clone()).collect();
+        let committee = Arc::new(Committee::new(cards, None, None));
+        Action::Rotate { parent: self.state.active().unwrap().epoch, committee }
+    }
+
+    /// A threshold of custodians votes for it.
+    pub fn vote(&mut self, action: Action) {
+        let (motion, committee) = (self.motion(action), Arc::clone(&self.state.active().unwrap().committee));
+        let voters =
+            (0..self.members.len()).filter(|i| committee.member(&self.members[*i].card.identity).is_some());
+        for voter in voters.take(committee.quorum()).collect::<Vec<_>>() {
+            self.custodian_says(voter, Statement::Propose(motion.clone()));
+        }
+        self.step();
+    }
+
+    pub fn rotate(&mut self, members: impl IntoIterator<Item = usize>) {
+        self.vote(self.rotation(members));
+        self.finish_ceremony();
+    }
+
+    pub fn finish_ceremony(&mut self) {
+        let id = self.ceremony().id;
+        while self.state.ceremony(id).unwrap().is_running() {
+            self.play_phase();
+        }
+    }
+
+    /// Every member that is up does its part of the current phase. If that does not end it, the deadline does.
+    pub fn play_phase(&mut self) {
+        let ceremony = self.ceremony();
+        for (seat, member) in
+            self.seats(&ceremony.committee).into_iter().filter(|(seat, _)| ceremony.awaits(*seat))
+        {
+            match ceremony.phase {
+                Phase::Dealing { .. } => self.deal(seat, member),
+                Phase::Verdicts { .. } => self.give_verdict(seat, member),
+                _ => self.prove(seat, member),
+            }
+        }
+        if matches!(ceremony.phase, Phase::Proving { .. }) {
+            self.prove_key();
+        }
+        let phase = std::mem::discriminant(&ceremony.phase);
+        self.step();
+        while std::mem::discriminant(&self.state.ceremony(ceremony.id).unwrap().phase) == phase {
+            self.step_by(250);
+        }
+    }
+
+    pub fn deal(&mut self, seat: MemberIndex, member: usize) {
+        let ceremony = self.ceremony();
+        let dealing = Dealing::deal(&ceremony.context, seat, &mut self.rng).to_bytes();
+        self.say(member, Statement::Dealing { ceremony: ceremony.id, dealing });
+    }
+
+    pub fn give_verdict(&mut self, seat: MemberIndex, member: usize) {
+        let (ceremony, secret) = (self.ceremony(), &self.members[member].encryption);
+        let inspect =
+            |dealing: &Dealing| dealing.inspect(&ceremony.context, seat, secret, &mut self.rng).err();
+        let complaints = ceremony.counted().into_iter().filter_map(inspect).collect();
+        self.say(member, Statement::Verdict { ceremony: ceremony.id, complaints });
+    }
+
+    fn share(&self, seat: MemberIndex, member: usize) -> Share {
+        let ceremony = self.ceremony();
+        Share::derive(&ceremony.context, &ceremony.counted(), seat, &self.members[member].encryption).unwrap()
+    }
+
+    pub fn prove(&mut self, seat: MemberIndex, member: usize) {
+        let (ceremony, observation) = (self.ceremony(), self.observation());
+        let proof =
+            self.share(seat, member).prove(ceremony.key().unwrap(), &observation.to_bytes(), &mut self.rng);
+        self.say(member, Statement::ShareProof { ceremony: ceremony.id, observation, proof });
+    }
+
+    pub fn prove_key(&mut self) {
+        let ceremony = self.ceremony();
+        if let Some(signature) = self.sign_together(ceremony.key().unwrap().proving_message()) {
+            let poster = self.seats(&ceremony.committee)[0].1;
+            self.say(poster, Statement::KeyProof { ceremony: ceremony.id, signature });
+        }
+    }
+
+    pub fn sign_together(&mut self, message: [u8; 32]) -> Option<Signature> {
+        let ceremony = self.ceremony();
+        let (key, seats) = (ceremony.key().unwrap(), self.seats(&ceremony.committee));
+        let seats = seats.get(..ceremony.committee.quorum())?;
+        let (secret, public): (Vec<_>, Vec<_>) =
+            seats.iter().map(|_| signing::nonces(1, &mut self.rng)).unzip();
+        let public = seats.iter().map(|(seat, _)| *seat).zip(public).collect();
+        let mut session = Session::start(key, vec![message], public).unwrap();
+        for (&(seat, member), nonces) in seats.iter().zip(secret) {
+            let answer = signing::sign(&self.share(seat, member), key, session.request(), &[message], nonces);
+            session.receive(seat, answer.unwrap()).unwrap();
+        }
+        Some(session.finish().unwrap()[0])
+    }
+
+    pub fn observation(&self) -> Observation {
+        Observation { tip: self.tip(), fee_rate: self.market }
+    }
+
+    fn scan(&self, height: Height) -> (Summary, Vec<Chunk>) {
+        scan(&self.chain[height.0 as usize - 1], height, self.state.watched_keys().map(|watched| watched.key))
+    }
+
+    pub fn honest_report(&self) -> Report {
+        let state = &self.state;
+        let deep = (self.tip().0 + 1).saturating_sub(state.params().confirmation_depth);
+        let heights = (state.agreed_height().0 + 1..=deep).take(MAX_REPORT_BLOCKS);
+        let ours = self
+            .chain
+            .get((state.agreed_height().0 as usize).wrapping_sub(1))
+            .map(|block| block.block_hash());
+        let unsigned = state
+            .vault()
+            .flights()
+            .find(|f| f.holds_back_payouts() && self.unsigned.contains(&f.planned.signer));
+        Report {
+            position: state.position(),
+            observation: self.observation(),
+            relayed: unsigned.map_or(state.vault().next_number(), |flight| flight.planned.number),
+            watched_keys: state.watched_keys().len() as u64,
+            blocks: heights.map(|height| self.scan(Height(height)).0).collect(),
+            lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
+        }
+    }
+
+    /// Puts every member's report in the next block.
+    pub fn post_reports(&mut self) {
+        let report = self.honest_report();
+        for member in 0..self.members.len() {
+            if self.members[member].up && self.state.is_serving(&self.members[member].card.identity) {
+                self.say(member, Statement::Report(report.clone()));
+            }
+        }
+    }
+
+    pub fn post_chunks(&mut self) {
+        let mut heights: Vec<Height> = self.state.wanted_chunks().map(|(block, _)| block.height).collect();
+        heights.dedup();
+        for chunk in heights.into_iter().flat_map(|height| self.scan(height).1).collect::<Vec<_>>() {
+            self.say(0, Statement::Chunk(chunk));
+        }
+    }
+
+    /// One round of reports, and of the chunks that they call for.
+    pub fn report(&mut self) {
+        self.post_reports();
+        self.step();
+        self.post_chunks();
+        self.step();
+    }
+}

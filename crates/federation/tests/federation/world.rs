@@ -1,0 +1,278 @@
+//! A log, a ledger and some depositors around one state machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{
+    Amount, Block, BlockHash, CompactTarget, Network, OutPoint, ScriptBuf, Transaction, TxIn, TxMerkleNode,
+    TxOut, Txid, WPubkeyHash, absolute::LockTime, block, hashes::Hash, secp256k1::schnorr::Signature,
+    transaction,
+};
+use federation::{
+    Committee, Entry, Epoch, Event, FeeRate, Genesis, Height, Key, Params, Planned, Request, RequestId,
+    Sequence, State, Timestamp,
+    accounts::Accounts,
+    genesis::{BalancesFile, Charter, Replica},
+    settlement::Memo,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use threshold::Secret;
+
+use crate::members::Member;
+
+pub const BTC: u64 = 100_000_000;
+pub const STEP_MS: u64 = 25;
+
+pub fn sats(amount: u64) -> Amount {
+    Amount::from_sat(amount)
+}
+
+pub fn recipient() -> ScriptBuf {
+    ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array([7; 20]))
+}
+
+pub struct World {
+    pub state: State,
+    pub rng: ChaCha20Rng,
+    pub now: Timestamp,
+    /// Everyone who is or may become a member. The first four found the federation.
+    pub members: Vec<Member>,
+    /// Holds the whole opening balance.
+    pub depositor: Secret,
+    /// Entries for the next block of the log.
+    pub outbox: Vec<Vec<u8>>,
+    pub events: Vec<Event>,
+    /// Block 1 is first.
+    pub chain: Vec<Block>,
+    /// Transactions with the fee rate that they pay, and the epoch that must sign them.
+    pub mempool: Vec<(Transaction, u64, Option<Epoch>)>,
+    pub market: FeeRate,
+    /// Epochs whose transactions never get signed.
+    pub unsigned: BTreeSet<Epoch>,
+    spent: BTreeSet<OutPoint>,
+    made: BTreeMap<OutPoint, TxOut>,
+    next_paid: Sequence,
+}
+
+impl World {
+    /// A federation at genesis, whose depositor is owed `opening`.
+    pub fn unfounded(params: Params, opening: u64) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let members: Vec<Member> = (0..12).map(|index| Member::new(index, &mut rng)).collect();
+        let depositor = Secret::generate(&mut rng);
+        let (balances, file) =
+            BalancesFile::encode("b", vec![(depositor.public().into(), sats(opening))]).unwrap();
+        let accounts = Accounts::opening(&balances, &file[..]).unwrap();
+        let replica = Replica {
+            name: "b1".into(),
+            key: [1; 32],
+            peer_address: "p:1".into(),
+            client_address: "c:1".into(),
+        };
+        let committee = Committee::new(members[..4].iter().map(|m| m.card.clone()).collect(), None, None);
+        let charter = Charter {
+            network: Network::Regtest,
+            params,
+            balances: Some(balances),
+            replicas: vec![replica],
+            committee,
+        };
+        Self {
+            state: State::new(&Genesis::parse(&charter.to_toml()).unwrap(), accounts),
+            rng,
+            now: Timestamp(1_800_000_000_000),
+            members,
+            depositor,
+            outbox: Vec::new(),
+            events: Vec::new(),
+            chain: Vec::new(),
+            mempool: Vec::new(),
+            market: FeeRate(1),
+            unsigned: BTreeSet::new(),
+            spent: BTreeSet::new(),
+            made: BTreeMap::new(),
+            next_paid: Sequence(0),
+        }
+    }
+
+    /// A founded federation with these coins settled. The depositor is owed nine tenths of them.
+    pub fn funded(params: Params, coins: &[u64]) -> Self {
+        let mut world = Self::unfounded(params, coins.iter().sum::<u64>() / 10 * 9);
+        world.finish_ceremony();
+        world.pay(&world.address(0), coins, Some(Memo::Reserve));
+        world.settle();
+        world.settle();
+        world
+    }
+
+    /// Forty coins too small to split.
+    pub fn small() -> Self {
+        Self::funded(Params::default(), &[150_000; 40])
+    }
+
+    pub fn account(&self) -> Key {
+        self.depositor.public().into()
+    }
+
+    pub fn balance(&self, account: Key) -> u64 {
+        self.state.accounts().balance(&account).unwrap_or_default().to_sat()
+    }
+
+    pub fn address(&self, epoch: u64) -> ScriptBuf {
+        self.state.epoch(Epoch(epoch)).unwrap().group_key.script()
+    }
+
+    /// Applies one block of the log, `ms` after the last, and returns its events.
+    pub fn step_by(&mut self, ms: u64) -> Vec<Event> {
+        self.now = self.now + ms;
+        let outbox = std::mem::take(&mut self.outbox);
+        let entries: Vec<Entry> =
+            outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
+        let events = self.state.apply(self.now, &entries);
+        assert!(self.state.books().balance(), "{:#?}", self.state.books());
+        for event in &events {
+            if let Event::Planned { transaction } = event {
+                self.take(transaction);
+            }
+        }
+        self.events.extend(events.iter().cloned());
+        events
+    }
+
+    pub fn step(&mut self) -> Vec<Event> {
+        self.step_by(STEP_MS)
+    }
+
+    /// Lets time pass with nobody speaking.
+    pub fn wait(&mut self, ms: u64) {
+        for _ in 0..ms.div_ceil(250) {
+            self.step_by(250);
+        }
+    }
+
+    /// Checks a planned transaction as the ledger would, and puts it in the mempool.
+    fn take(&mut self, planned: &Planned) {
+        let signed = planned.signed(&vec![Signature::from_slice(&[1; 64]).unwrap(); planned.inputs.len()]);
+        assert_eq!((signed.compute_txid(), signed.vsize() as u64), (planned.txid, planned.vbytes));
+        for coin in &planned.inputs {
+            assert!(self.spent.insert(coin.outpoint), "P1: {} is spent twice", coin.outpoint);
+            assert_eq!(
+                self.made[&coin.outpoint],
+                TxOut { value: coin.amount, script_pubkey: planned.signer_key.script() }
+            );
+        }
+        for payment in &planned.payments {
+            assert_eq!(payment.sequence, self.next_paid, "P4: payouts keep acceptance order");
+            self.next_paid = payment.sequence + 1;
+        }
+        assert!(signed.output.iter().all(|output| output.value >= output.script_pubkey.minimal_non_dust()));
+        self.broadcast(signed, planned.fee.to_sat() / planned.vbytes, Some(planned.signer));
+    }
+
+    fn broadcast(&mut self, transaction: Transaction, rate: u64, signer: Option<Epoch>) {
+        let txid = transaction.compute_txid();
+        self.made.extend((0..).map(|vout| OutPoint::new(txid, vout)).zip(transaction.output.iter().cloned()));
+        self.mempool.push((transaction, rate, signer));
+    }
+
+    /// Someone broadcasts a transaction with these outputs.
+    pub fn send(&mut self, output: Vec<TxOut>) -> Txid {
+        let previous_output = OutPoint::new(Txid::from_byte_array(self.rng.r#gen()), 0);
+        let input = vec![TxIn { previous_output, ..TxIn::default() }];
+        let transaction =
+            Transaction { version: transaction::Version::TWO, lock_time: LockTime::ZERO, input, output };
+        let txid = transaction.compute_txid();
+        self.broadcast(transaction, u64::MAX, None);
+        txid
+    }
+
+    pub fn pay(&mut self, script: &ScriptBuf, amounts: &[u64], memo: Option<Memo>) -> OutPoint {
+        let coins =
+            amounts.iter().map(|amount| TxOut { value: sats(*amount), script_pubkey: script.clone() });
+        let memo = memo.map(|memo| TxOut { value: Amount::ZERO, script_pubkey: memo.script() });
+        OutPoint::new(self.send(coins.chain(memo).collect()), 0)
+    }
+
+    pub fn tip(&self) -> Height {
+        Height(self.chain.len() as u64)
+    }
+
+    /// Mines all that is signed and pays the market rate, or has a child that does.
+    pub fn mine(&mut self) {
+        let ready = |(_, rate, signer): &(_, u64, Option<Epoch>)| {
+            *rate >= self.market.0 && signer.is_none_or(|epoch| !self.unsigned.contains(&epoch))
+        };
+        let spends = self.mempool.iter().filter(|entry| ready(entry)).flat_map(|(tx, ..)| &tx.input);
+        let parents: BTreeSet<Txid> = spends.map(|input| input.previous_output.txid).collect();
+        let (mined, waiting): (Vec<_>, Vec<_>) = self
+            .mempool
+            .iter()
+            .cloned()
+            .partition(|entry| ready(entry) || parents.contains(&entry.0.compute_txid()));
+        self.mempool = waiting;
+        self.mine_these(mined.into_iter().map(|(transaction, ..)| transaction).collect());
+    }
+
+    pub fn mine_these(&mut self, txdata: Vec<Transaction>) {
+        let header = block::Header {
+            version: block::Version::TWO,
+            prev_blockhash: self.chain.last().map_or(BlockHash::all_zeros(), Block::block_hash),
+            merkle_root: TxMerkleNode::all_zeros(),
+            time: 0,
+            bits: CompactTarget::default(),
+            nonce: self.rng.r#gen(),
+        };
+        self.chain.push(Block { header, txdata });
+    }
+
+    /// Takes the last `depth` blocks off the chain, and returns their transactions.
+    pub fn reorganise(&mut self, depth: usize) -> Vec<Transaction> {
+        self.chain.split_off(self.chain.len() - depth).into_iter().flat_map(|block| block.txdata).collect()
+    }
+
+    /// Mines blocks one at a time, and lets the members report each.
+    pub fn advance(&mut self, blocks: u64) {
+        for _ in 0..blocks {
+            self.mine();
+            self.report();
+        }
+    }
+
+    /// Advances until what is in the mempool now has settled.
+    pub fn settle(&mut self) {
+        self.advance(self.state.params().confirmation_depth);
+    }
+
+    pub fn request(&mut self, amount: u64) -> Request {
+        let id = RequestId::new(self.now, self.rng.r#gen());
+        Request { account: self.account(), id, amount: sats(amount), script: recipient() }
+    }
+
+    pub fn post(&mut self, request: &Request) {
+        let signature = self.depositor.sign(&request.message(self.state.id()).0);
+        self.outbox.push(request.seal(&signature));
+    }
+
+    /// The event that a request causes, if any.
+    pub fn ask(&mut self, request: &Request) -> Option<Event> {
+        self.post(request);
+        let decision =
+            |e: &Event| matches!(e, Event::Accepted { .. } | Event::Refused { .. } | Event::Deferred { .. });
+        self.step().into_iter().find(decision)
+    }
+
+    pub fn withdraw(&mut self, amount: u64) -> Event {
+        let request = self.request(amount);
+        self.ask(&request).unwrap()
+    }
+
+    pub fn planned(&self) -> impl DoubleEndedIterator<Item = &Planned> {
+        self.events
+            .iter()
+            .filter_map(|e| if let Event::Planned { transaction } = e { Some(&**transaction) } else { None })
+    }
+
+    pub fn count(&self, test: impl Fn(&Event) -> bool) -> usize {
+        self.events.iter().filter(|event| test(event)).count()
+    }
+}
