@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, SignedAmount};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Epoch, State};
 
 /// Some coins.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tally {
     /// How many.
     pub count: u64,
     /// Their sum.
+    #[schema(value_type = u64)]
     pub amount: Amount,
 }
 
@@ -24,7 +26,7 @@ impl Tally {
 }
 
 /// One epoch's coins, by state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holdings {
     /// Settled, and given to no transaction.
     pub free: Tally,

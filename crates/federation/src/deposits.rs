@@ -3,6 +3,7 @@
 use bitcoin::{Amount, OutPoint};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     Epoch, Event, Height, Key, KeyId, State,
@@ -30,7 +31,7 @@ pub struct Deposit {
 }
 
 /// Why a deposit was not credited.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldReason {
     /// It paid an old address after the grace window.

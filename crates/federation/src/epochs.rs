@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     CeremonyId, Committee, Epoch, Event, Height, Key, KeyId, Position, State, Timestamp, ceremony::Ceremony,
@@ -34,7 +35,7 @@ pub struct EpochRecord {
 }
 
 /// Where an epoch is in its life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EpochState {
     /// Deposits and change go to it.

@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use bitcoin::{Amount, ScriptBuf};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 use uuid::Uuid;
 
 use crate::{Digest, Key, Params, Timestamp};
@@ -12,8 +13,9 @@ use crate::{Digest, Key, Params, Timestamp};
 const MAX_SCRIPT_LEN: usize = 42;
 
 /// A UUIDv7. It carries the request's time, and ids sort by that time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "Uuid", into = "Uuid")]
+#[schema(value_type = String, format = "uuid")]
 pub struct RequestId(Uuid);
 
 /// An id that is not a UUIDv7.

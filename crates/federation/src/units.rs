@@ -7,11 +7,13 @@ use bitcoin::{
     secp256k1::{XOnlyPublicKey, schnorr::Signature},
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
 
 macro_rules! number {
     ($($(#[$doc:meta])* $name:ident;)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(ToSchema)]
         #[serde(transparent)]
         pub struct $name(pub u64);
 
@@ -71,7 +73,8 @@ impl FeeRate {
 macro_rules! bytes32 {
     ($($(#[$doc:meta])* $name:ident;)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+        #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
         pub struct $name(pub [u8; 32]);
 
         impl fmt::Display for $name {

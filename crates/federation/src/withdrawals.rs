@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, Script};
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     Event, Key, PlanNumber, Request, RequestId, Sequence, State,
@@ -22,7 +23,7 @@ pub const MAX_CLOCK_LEAD_MS: u64 = 2_000;
 const MAX_UNSETTLED: u64 = 500_000;
 
 /// Why a request will never be paid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
@@ -39,7 +40,7 @@ pub enum Refusal {
 }
 
 /// Why a request is left undecided.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Deferral {

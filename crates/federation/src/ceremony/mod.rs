@@ -12,6 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use threshold::keygen::{Context, Dealing, GroupKey};
+use utoipa::ToSchema;
 
 use crate::{
     CeremonyId, Committee, Epoch, Key, KeyId, MemberIndex, Position, State, Statement, Uptime,
@@ -60,7 +61,7 @@ pub enum Phase {
 }
 
 /// Why a dealer is not counted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Exclusion {
     /// It did not deal in time.
@@ -72,7 +73,7 @@ pub enum Exclusion {
 }
 
 /// Why a ceremony ended without a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
     /// The custodians voted for it.

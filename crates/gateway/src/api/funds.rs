@@ -1,0 +1,154 @@
+//! Balances, deposits, coins and transactions.
+
+use bitcoin::{Amount, SignedAmount, Txid};
+use federation::{
+    Epoch, FeeRate, Height, Key, PlanNumber, Position,
+    books::{Holdings, Tally},
+    deposits::HoldReason,
+    epochs::EpochState,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// A depositor's account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// Its key.
+    pub account: Key,
+    /// What it may withdraw, fees included. It is 0 for an unknown account.
+    #[schema(value_type = u64)]
+    pub balance: Amount,
+}
+
+/// What became of a deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DepositStatus {
+    /// Its account has it: at once, or after the custodians released it.
+    Credited,
+    /// It waits for the custodians.
+    Held,
+}
+
+/// A payment to one of the federation's addresses, in a settled block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deposit {
+    /// Its transaction.
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// Its output.
+    pub vout: u32,
+    /// Its value.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// The account in its memo, or the one that it was released to.
+    pub account: Option<Key>,
+    /// The epoch of the address that it paid.
+    pub epoch: Epoch,
+    /// The height of its block.
+    pub height: Height,
+    /// What became of it.
+    pub status: DepositStatus,
+    /// Why it is held.
+    pub reason: Option<HoldReason>,
+    /// Whether it is held, and the custodians could release it now.
+    pub releasable: bool,
+    /// Whether it was held before it was credited.
+    pub released: bool,
+}
+
+/// Which deposits to list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DepositQuery {
+    /// The `next` of the page before.
+    pub after: Option<String>,
+    /// Lists only those with this status.
+    pub status: Option<DepositStatus>,
+    /// The most items to give: 1,000 by default, and never more.
+    pub limit: Option<u32>,
+}
+
+/// What the federation has against what it owes: `assets = liabilities + reserve`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Reserves {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The coins, by epoch and state. The fees of transactions in flight are already taken off.
+    pub coins: Vec<EpochCoins>,
+    /// Their sum.
+    #[schema(value_type = u64)]
+    pub assets: Amount,
+    /// Depositors' balances.
+    #[schema(value_type = u64)]
+    pub balances: Amount,
+    /// Withdrawals that are accepted and not settled.
+    pub unsettled: Tally,
+    /// Held deposits.
+    pub held: Tally,
+    /// The sum of those three.
+    #[schema(value_type = u64)]
+    pub liabilities: Amount,
+    /// What is the federation's own, and pays ledger fees. Below zero, the balances are not covered.
+    #[serde(with = "bitcoin::amount::serde::as_sat")]
+    #[schema(value_type = i64)]
+    pub reserve: SignedAmount,
+    /// Withdrawals are refused rather than take the reserve below this.
+    #[schema(value_type = u64)]
+    pub reserve_floor: Amount,
+    /// About what it would cost to sweep every coin to a new key at today's fee rate.
+    #[schema(value_type = u64)]
+    pub sweep_cost: Amount,
+    /// Whether the equation holds. Its two sides are kept apart.
+    pub balanced: bool,
+}
+
+/// The coins under one epoch's key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EpochCoins {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Its state. Null if it has not been activated.
+    pub state: Option<EpochState>,
+    /// Its coins, by state.
+    #[serde(flatten)]
+    pub holdings: Holdings,
+}
+
+/// A transaction that is planned and not settled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Transaction {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// Its place in planning order.
+    pub number: PlanNumber,
+    /// `payout`, `sweep`, `split`, `child` or `move`.
+    pub purpose: String,
+    /// The epoch whose coins it spends.
+    pub signer: Epoch,
+    /// The epoch that gets its change.
+    pub destination: Epoch,
+    /// How many coins it spends.
+    pub inputs: u64,
+    /// The withdrawals that it pays.
+    pub payments: Tally,
+    /// What it pays the miner.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
+    /// The same for each virtual byte, rounded down.
+    pub fee_rate: FeeRate,
+    /// Its size once signed.
+    pub vbytes: u64,
+    /// How long ago it was planned.
+    pub age_ms: u64,
+    /// Whether it is a payout that most members have seen their ledger node take.
+    pub broadcast: bool,
+    /// Whether the custodians have let later payouts pass it.
+    pub passed: bool,
+    /// Its fee-paying child.
+    #[schema(value_type = Option<String>)]
+    pub child: Option<Txid>,
+}

@@ -1,0 +1,151 @@
+//! How the federation and its members are doing.
+
+use bitcoin::{Amount, Network};
+use federation::{
+    CeremonyId, Digest, Epoch, FeeRate, Height, Key, Params, Position, Sequence, Timestamp,
+    epochs::EpochState, withdrawals::Deferral,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Rotation, Sweep};
+
+/// The federation at a glance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The hash of the genesis file.
+    pub federation_id: Digest,
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The time of that position.
+    pub time: Timestamp,
+    /// False while this gateway lags or hears nothing from the log. Do not use `deposit_address` then.
+    pub caught_up: bool,
+    /// The ledger's network.
+    #[schema(value_type = String)]
+    pub network: Network,
+    /// The active epoch. Null until the founding ceremony has ended.
+    pub epoch: Option<Epoch>,
+    /// Its address.
+    pub deposit_address: Option<String>,
+    /// The last settled block.
+    pub settled_height: Height,
+    /// The median of the members' tips.
+    pub tip: Height,
+    /// The median of the members' fee estimates.
+    pub fee_rate: FeeRate,
+    /// What an account pays for each withdrawal.
+    #[schema(value_type = u64)]
+    pub withdrawal_fee: Amount,
+    /// Whether a deep reorganisation has stopped crediting and acceptance.
+    pub halted: bool,
+    /// Why no request is being accepted just now.
+    pub deferral: Option<Deferral>,
+    /// How many withdrawals have been accepted.
+    pub next_sequence: Sequence,
+    /// The newest ceremony, which a motion must name.
+    pub ceremony: CeremonyId,
+    /// The rotation under way.
+    pub rotation: Option<Rotation>,
+    /// The old epochs that have not retired, oldest first.
+    pub sweeps: Vec<Sweep>,
+    /// The genesis parameters.
+    #[schema(value_type = Object)]
+    pub params: Params,
+}
+
+/// The signers, and the keys that depend on them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Members {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// Every signer that has been in an epoch, or is in the running ceremony.
+    pub items: Vec<Member>,
+    /// Every key that has not retired, oldest first.
+    pub keys: Vec<KeyMargin>,
+}
+
+/// One signer, as the log knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Member {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The name on its newest card.
+    pub name: String,
+    /// The key that signs its entries.
+    pub identity: Key,
+    /// Where other signers reach it.
+    pub endpoint: String,
+    /// The unretired epochs that it is a member of.
+    pub epochs: Vec<Epoch>,
+    /// Those in which it has proven its share.
+    pub proven: Vec<Epoch>,
+    /// Whether it is in the running ceremony.
+    pub in_ceremony: bool,
+    /// Whether it has reported within `presence_ms`.
+    pub present: bool,
+    /// How long ago it last reported.
+    pub last_report_age_ms: Option<u64>,
+    /// The height of its ledger node then.
+    pub tip: Option<Height>,
+    /// Its log position then.
+    pub log_position: Option<Position>,
+    /// Whether it may be switched off.
+    pub switch_off: SwitchOff,
+    /// Why, in a sentence.
+    pub switch_off_reason: String,
+}
+
+/// Whether a signer may be switched off, if all the others stay as they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SwitchOff {
+    /// Yes: every epoch that it was in has retired.
+    ForGood,
+    /// For maintenance: its keys can sign without it, but it must come back.
+    Briefly,
+    /// No: a key or a ceremony depends on it.
+    No,
+}
+
+/// How close a key is to being unable to sign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyMargin {
+    /// The key's epoch.
+    pub epoch: Epoch,
+    /// Where that is in its life.
+    pub state: EpochState,
+    /// How many members it has.
+    pub members: u16,
+    /// How many it takes to sign.
+    pub threshold: u16,
+    /// How many have proven their share and are present.
+    pub able: u16,
+    /// How many more failures it can stand. Below zero, it cannot sign.
+    pub margin: i32,
+    /// The members that are not able.
+    pub missing: Vec<String>,
+}
+
+/// Something that an operator should look at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alarm {
+    /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `key_frozen`, `rotate_now`, `reserve_low`,
+    /// `payouts_behind`, `coins_orphaned`, `no_margin`, `settlement_behind`, `ceremony_aborted`, `members_absent`
+    /// or `deposits_held`.
+    pub code: String,
+    /// How urgent it is.
+    pub severity: Severity,
+    /// What is wrong, in a sentence.
+    pub message: String,
+}
+
+/// How urgent an alarm is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Money has stopped moving, or is at risk.
+    Critical,
+    /// It can wait for working hours.
+    Warning,
+}

@@ -1,0 +1,57 @@
+//! What the API takes and gives. The server, the client and the OpenAPI schema all use these types.
+//!
+//! Amounts are satoshis, and times are Unix milliseconds on the log's clock.
+
+mod funds;
+mod health;
+mod problem;
+mod rotation;
+mod withdrawals;
+
+pub use federation::epochs::EpochState;
+use federation::{Position, Timestamp};
+pub use funds::*;
+pub use health::*;
+pub use problem::*;
+pub use rotation::*;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+pub use withdrawals::*;
+
+/// A whole list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct List<T> {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The items.
+    pub items: Vec<T>,
+}
+
+/// Part of a long list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// Empty only at the end of the list.
+    pub items: Vec<T>,
+    /// The `after` of the next page. It means the same to every gateway.
+    pub next: String,
+}
+
+/// One of the state machine's events.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// The block of the log that caused it.
+    pub position: Position,
+    /// Its place among that block's events.
+    pub index: u32,
+    /// That block's time.
+    pub time: Timestamp,
+    /// What happened, such as `accepted` or `deposit_held`.
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// The other fields, which depend on the type.
+    #[serde(flatten)]
+    #[schema(ignore)]
+    pub fields: serde_json::Map<String, serde_json::Value>,
+}

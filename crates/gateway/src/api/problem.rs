@@ -1,0 +1,30 @@
+//! Errors, as RFC 9457 has them.
+
+use federation::Position;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The body of every answer that is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{detail} ({status} {code})")]
+pub struct Problem {
+    /// Always `about:blank`: go by `code`.
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// The HTTP status, in words.
+    pub title: String,
+    /// The HTTP status.
+    pub status: u16,
+    /// A stable name for what went wrong.
+    ///
+    /// - 400: `malformed`, `too_large`, `bad_address`, `bad_signature`, `unknown_account`
+    /// - 404 and 405: `not_found`, `method_not_allowed`
+    /// - 409: `id_conflict`
+    /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `insufficient_liquidity`, `reserve_low`, `expired`
+    /// - 503: `catching_up`, `busy`, `undecided`, `founding`, `halted`, `overloaded`, `future_id`, `coins_in_flight`
+    pub code: String,
+    /// The same for people. Its wording may change.
+    pub detail: String,
+    /// The log position that this answer reflects.
+    pub position: Position,
+}

@@ -1,0 +1,154 @@
+//! Asking for a withdrawal, and following it.
+
+use bitcoin::{Address, Amount, Txid, secp256k1::schnorr::Signature};
+use federation::{
+    Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp, withdrawals::Refusal,
+};
+use serde::{Deserialize, Serialize};
+use threshold::Secret;
+use utoipa::{IntoParams, ToSchema};
+
+/// A signed request. Keep it until it is decided: sending the same one again is always safe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SignedRequest {
+    /// The account that pays, and signs.
+    pub account: Key,
+    /// A UUIDv7. The request expires `request_lifetime_s` after the time in it.
+    pub id: RequestId,
+    /// The recipient.
+    pub address: String,
+    /// Exactly what the recipient gets. The account also pays the withdrawal fee.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// BIP 340, on the hash tagged `ledgerline/withdrawal/v1` of
+    /// `federation_id ‖ account ‖ id ‖ amount (8 bytes, big-endian) ‖ scriptPubKey`.
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    pub signature: Signature,
+}
+
+impl SignedRequest {
+    /// Signs a request with a fresh id, which carries the present time.
+    pub fn new(federation: &Digest, account: &Secret, address: &Address, amount: Amount) -> Self {
+        let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
+        Self::with_id(federation, account, id, address, amount)
+    }
+
+    /// Signs a request with this id.
+    pub fn with_id(
+        federation: &Digest,
+        secret: &Secret,
+        id: RequestId,
+        address: &Address,
+        amount: Amount,
+    ) -> Self {
+        let account = Key::from(secret.public());
+        let message = Request { account, id, amount, script: address.script_pubkey() }.message(federation);
+        Self { account, id, address: address.to_string(), amount, signature: secret.sign(&message.0) }
+    }
+}
+
+/// A request is accepted, for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Accepted {
+    /// Always `accepted`, however far the payment has come since.
+    pub status: WithdrawalStatus,
+    /// Its place in the order of payment.
+    pub sequence: Sequence,
+    /// The request's account.
+    pub account: Key,
+    /// The request's id.
+    pub id: RequestId,
+    /// Where on the log it was accepted.
+    pub position: Position,
+}
+
+/// How far a withdrawal has come. It never goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WithdrawalStatus {
+    /// It will be paid.
+    Accepted,
+    /// Most members have seen their ledger node take its payout.
+    Broadcast,
+    /// Its payout is in a settled block.
+    Settled,
+    /// It will never be paid.
+    Refused,
+}
+
+/// A decided request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Withdrawal {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The request's account.
+    pub account: Key,
+    /// The request's id.
+    pub id: RequestId,
+    /// The recipient. Null for a script, put on the log directly, that has no address.
+    pub address: Option<String>,
+    /// What the recipient gets.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// How far it has come.
+    pub status: WithdrawalStatus,
+    /// Its place in the order of payment, unless it was refused.
+    pub sequence: Option<Sequence>,
+    /// Why it was refused.
+    pub reason: Option<Refusal>,
+    /// Its payout, once that is planned.
+    #[schema(value_type = Option<String>)]
+    pub txid: Option<Txid>,
+    /// Its output there.
+    pub vout: Option<u32>,
+    /// The payout's block, once that is settled.
+    pub height: Option<Height>,
+    /// Where on the log it was decided.
+    pub decided_at: Position,
+    /// When that was.
+    pub decided_time: Timestamp,
+}
+
+/// Which withdrawals to list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WithdrawalQuery {
+    /// Lists this account's, refused ones too, by id. Without it, all accepted ones are listed, by sequence.
+    pub account: Option<Key>,
+    /// The `next` of the page before.
+    pub after: Option<String>,
+    /// Lists from the newest backwards.
+    pub newest_first: Option<bool>,
+    /// The most items to give: 100 by default, and never more than 1,000.
+    pub limit: Option<u32>,
+}
+
+/// How long recent withdrawals waited, on the log's clock: from the block that accepted one to the block by which
+/// most members had reported that the ledger took its payout. So a wait includes the delay of those reports, and
+/// leaves out the request's way to the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Waits {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// Accepted withdrawals that are still waiting.
+    pub waiting: u64,
+    /// How long the oldest of them has waited.
+    pub oldest_waiting_ms: u64,
+    /// The seconds of the last ten minutes in which waits ended, oldest first.
+    pub items: Vec<WaitSecond>,
+}
+
+/// The waits that ended in one second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaitSecond {
+    /// When the second began.
+    pub time: Timestamp,
+    /// How many there were.
+    pub count: u64,
+    /// Their median.
+    pub p50_ms: u64,
+    /// Their 99th percentile.
+    pub p99_ms: u64,
+    /// The longest.
+    pub max_ms: u64,
+}
