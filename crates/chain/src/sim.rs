@@ -16,7 +16,7 @@ pub struct Submission {
     pub unix_us: u64,
     /// Who submitted it.
     pub user: String,
-    /// The transaction's id. All zeros if the bytes are not a transaction.
+    /// The transaction's id.
     pub txid: Txid,
     /// The bytes that were submitted.
     pub hex: String,

@@ -1,6 +1,7 @@
 //! The `custody` command: parses, wires, prints. Each subcommand has a module of its own.
 
 mod bench;
+mod ledger;
 
 use std::process::ExitCode;
 
@@ -16,6 +17,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run the stand-in for a Bitcoin node.
+    Ledger(ledger::Args),
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Command),
@@ -23,6 +26,7 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Ledger(args) => ledger::run(args),
         Command::Bench(command) => bench::run(command),
     }
 }

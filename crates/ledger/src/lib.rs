@@ -1,0 +1,15 @@
+//! A stand-in for a Bitcoin node: real transactions and blocks, Core's mempool rules and Core's JSON-RPC, but
+//! with blocks as fast as a test wants them. `docs/ledger.md` lists where it differs from Core.
+//!
+//! - [`model`] is the ledger itself. It does no I/O and reads no clock, so a simulator can drive it directly.
+//! - `store` keeps the chain and the record of submissions on disk.
+//! - [`Server`] puts the two behind JSON-RPC, and keeps everything slow outside the ledger's lock.
+
+mod config;
+pub mod model;
+mod server;
+mod store;
+
+pub use config::{BlockTiming, Config};
+pub use model::{Ledger, Wallet};
+pub use server::Server;

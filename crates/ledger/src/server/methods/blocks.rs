@@ -1,0 +1,144 @@
+//! Reading the chain.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::{Address, BlockHash, Network, OutPoint, Script};
+use bytes::Bytes;
+use chain::{RpcError, code};
+use serde_json::{Value, json};
+
+use super::{Answer, btc, charge};
+use crate::model::{Block, Blockchain};
+use crate::server::node::Node;
+use crate::server::params::{self, Params, error};
+
+/// Regtest's, which never changes.
+const DIFFICULTY: f64 = 4.656542373906925e-10;
+
+pub fn info(node: &Node) -> Value {
+    let mut info = node.with(|ledger| {
+        work_and_time(ledger.chain(), ledger.chain().tip(), |tip| {
+            json!({
+                "chain": "regtest", "blocks": tip.height, "headers": tip.height, "bestblockhash": tip.hash(),
+                "verificationprogress": 1, "initialblockdownload": false, "pruned": false, "warnings": [],
+            })
+        })
+    });
+    info["size_on_disk"] = node.size_on_disk().into();
+    info
+}
+
+pub fn hash_at(node: &Node, params: Params) -> Answer {
+    let height: i64 = params.required("height")?;
+    let hash = node.with(|ledger| Some(ledger.chain().at(height.try_into().ok()?)?.hash()));
+    hash.map(|hash| json!(hash)).ok_or_else(|| error(code::INVALID_PARAMETER, "Block height out of range"))
+}
+
+pub fn header(node: &Node, params: Params) -> Answer {
+    let block = find(node, &params)?;
+    if params.optional("verbose")? == Some(false) {
+        return Ok(serialize_hex(&block.header).into());
+    }
+    Ok(node.with(|ledger| describe_header(ledger.chain(), &block)))
+}
+
+fn describe_header(chain: &Blockchain, block: &Block) -> Value {
+    let confirmations = chain.confirmations(block);
+    let mut header = work_and_time(chain, block, |block| {
+        let version = block.header.version.to_consensus();
+        json!({
+            "hash": block.hash(), "confirmations": confirmations.map_or(-1, i64::from), "height": block.height,
+            "version": version, "versionHex": format!("{version:08x}"), "merkleroot": block.header.merkle_root,
+            "nonce": block.header.nonce, "nTx": block.transaction_count(),
+        })
+    });
+    if block.height > 0 {
+        header["previousblockhash"] = json!(block.header.prev_blockhash);
+    }
+    if let Some(next) = confirmations.and(chain.at(block.height + 1)) {
+        header["nextblockhash"] = json!(next.hash());
+    }
+    header
+}
+
+/// Adds the fields that a header and the chain's summary share.
+fn work_and_time(chain: &Blockchain, block: &Block, others: impl FnOnce(&Block) -> Value) -> Value {
+    let mut fields = others(block);
+    fields["time"] = block.header.time.into();
+    fields["mediantime"] = chain.median_time_of(block).into();
+    fields["bits"] = format!("{:08x}", block.header.bits.to_consensus()).into();
+    fields["target"] = const_hex::encode(block.header.target().to_be_bytes()).into();
+    fields["difficulty"] = DIFFICULTY.into();
+    fields["chainwork"] = format!("{:064x}", 2 * (u64::from(block.height) + 1)).into();
+    fields
+}
+
+pub async fn block(node: &Node, params: Params<'_>) -> Result<Bytes, RpcError> {
+    let block = find(node, &params)?;
+    let verbosity = params.optional::<&serde_json::value::RawValue>("verbosity")?;
+    if !matches!(verbosity.map(|json| json.get()), Some("0" | "false")) {
+        return Err(error(code::INVALID_PARAMETER, "The stand-in ledger serves only verbosity 0"));
+    }
+    let encode = || charge(node, [b"\"", const_hex::encode(block.encode()).as_bytes(), b"\""].concat());
+    node.block_cache
+        .slot(block.hash())
+        .get_or_try_init(|| async { tokio::task::block_in_place(encode) })
+        .await
+        .cloned()
+}
+
+pub fn find(node: &Node, params: &Params) -> Result<Arc<Block>, RpcError> {
+    let hash = params.hash("blockhash")?;
+    node.with(|ledger| ledger.chain().block(hash).cloned())
+        .ok_or_else(|| error(code::NOT_FOUND, "Block not found"))
+}
+
+pub async fn wait(node: &Node, params: Params<'_>) -> Answer {
+    let timeout = match params.optional::<i32>("timeout")?.unwrap_or(0) {
+        ..0 => return Err(error(code::MISC, "Negative timeout")),
+        0 => Duration::MAX,
+        milliseconds => Duration::from_millis(milliseconds as u64),
+    };
+    let known: BlockHash = match params.optional::<String>("current_tip")? {
+        Some(hex) => params::hash("current_tip", &hex)?,
+        None => node.tip().0,
+    };
+    let mut tips = node.tips.subscribe();
+    let _changed = tokio::time::timeout(timeout, tips.wait_for(|tip| tip.0 != known)).await.is_ok();
+    let (hash, height) = node.tip();
+    Ok(json!({ "hash": hash, "height": height }))
+}
+
+pub fn coin(node: &Node, params: Params) -> Answer {
+    let outpoint = OutPoint::new(params.hash("txid")?, params.required("n")?);
+    let include_mempool = params.optional("include_mempool")?.unwrap_or(true);
+    Ok(node.with(|ledger| {
+        let tip = ledger.chain().tip();
+        ledger.coin(outpoint, include_mempool).map_or(Value::Null, |coin| {
+            json!({
+                "bestblock": tip.hash(), "confirmations": tip.height + 1 - coin.height,
+                "value": btc(coin.value.to_sat()), "scriptPubKey": describe_script(coin.script),
+                "coinbase": coin.is_coinbase,
+            })
+        })
+    }))
+}
+
+fn describe_script(script: &Script) -> Value {
+    let kinds = [
+        (script.is_p2tr(), "witness_v1_taproot"),
+        (script.is_p2wpkh(), "witness_v0_keyhash"),
+        (script.is_p2wsh(), "witness_v0_scripthash"),
+        (script.is_witness_program(), "witness_unknown"),
+        (script.is_p2pkh(), "pubkeyhash"),
+        (script.is_p2sh(), "scripthash"),
+    ];
+    let kind = kinds.into_iter().find(|kind| kind.0).map_or("nonstandard", |kind| kind.1);
+    let mut description = json!({ "hex": script, "type": kind });
+    if let Ok(address) = Address::from_script(script, Network::Regtest) {
+        description["address"] = json!(address);
+    }
+    description
+}

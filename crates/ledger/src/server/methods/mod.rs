@@ -1,0 +1,80 @@
+//! Every method, with its parameters' names. The answers have Core's shapes.
+
+mod blocks;
+mod mempool;
+mod mining;
+mod sim;
+mod submit;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chain::{RpcError, code};
+use serde_json::Value;
+use serde_json::value::RawValue;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::node::Node;
+use super::params::{Params, error};
+use crate::model::Change;
+
+type Answer = Result<Value, RpcError>;
+
+/// One HTTP request's sender.
+pub struct Caller {
+    pub node: Arc<Node>,
+    pub user: String,
+    /// The request's memory stays counted for as long as anything works on it.
+    pub _share: OwnedSemaphorePermit,
+}
+
+/// Returns the result as JSON.
+pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -> Result<Bytes, RpcError> {
+    let node = &*caller.node;
+    let takes = |names| Params::new(json, names);
+    let result = match method {
+        "getblockchaininfo" => takes(&[]).map(|_| blocks::info(node)),
+        "getblockcount" => takes(&[]).map(|_| node.tip().1.into()),
+        "getbestblockhash" => takes(&[]).map(|_| node.tip().0.to_string().into()),
+        "getblockhash" => blocks::hash_at(node, takes(&["height"])?),
+        "getblockheader" => blocks::header(node, takes(&["blockhash", "verbose"])?),
+        "getblock" => return blocks::block(node, takes(&["blockhash", "verbosity"])?).await,
+        "waitfornewblock" => blocks::wait(node, takes(&["timeout", "current_tip"])?).await,
+        "gettxout" => blocks::coin(node, takes(&["txid", "n", "include_mempool"])?),
+
+        "sendrawtransaction" => {
+            submit::send(caller, takes(&["hexstring", "maxfeerate", "maxburnamount"])?).await
+        }
+        "submitpackage" => submit::package(caller, takes(&["package", "maxfeerate", "maxburnamount"])?).await,
+        "testmempoolaccept" => submit::test(node, takes(&["rawtxs", "maxfeerate"])?).await,
+
+        "getrawmempool" => mempool::list(node, takes(&["verbose"])?),
+        "getmempoolentry" => mempool::entry(node, takes(&["txid"])?),
+        "getmempoolinfo" => takes(&[]).map(|_| mempool::info(node)),
+        "estimatesmartfee" => mempool::estimate(node, takes(&["conf_target", "estimate_mode"])?),
+
+        "generatetoaddress" => mining::from_mempool(node, takes(&["nblocks", "address", "maxtries"])?).await,
+        "generateblock" => mining::from_list(caller, takes(&["output", "transactions", "submit"])?).await,
+        "invalidateblock" => mining::reorganise(node, takes(&["blockhash"])?, Change::Invalidate).await,
+        "reconsiderblock" => mining::reorganise(node, takes(&["blockhash"])?, Change::Reconsider).await,
+
+        "sim_pay" => sim::pay(node, takes(&["outputs", "broadcast"])?).await,
+        "sim_mining" => sim::mining(node, takes(&["interval_ms"])?).await,
+        "sim_evict" => sim::evict(node, takes(&["txids"])?).await,
+        "sim_fee_market" => sim::fee_market(node, takes(&["sat_per_vbyte", "share"])?),
+        "sim_submissions" => return sim::submissions(node, takes(&["from", "limit"])?).await,
+
+        _ => Err(error(code::METHOD_NOT_FOUND, "Method not found")),
+    };
+    charge(node, result?.to_string().into_bytes())
+}
+
+/// Counts an answer against the budget until its reader has taken it.
+fn charge(node: &Node, json: Vec<u8>) -> Result<Bytes, RpcError> {
+    node.answers.charge(json).ok_or_else(|| error(code::MISC, "Too many answers are waiting to be read"))
+}
+
+/// Satoshis as Core gives them. The shortest decimal that reads back as this float is the exact amount.
+fn btc(satoshis: u64) -> f64 {
+    satoshis as f64 / 1e8
+}

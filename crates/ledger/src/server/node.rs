@@ -1,0 +1,204 @@
+//! The ledger behind its lock, with its files.
+//!
+//! A payout must not wait for anything slow, so the lock is never held while signatures are verified, a block is
+//! built or encoded, or a file is written. Locks are taken in the order `chain`, `record`, `ledger`.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, ScriptBuf, Txid};
+use metrics::{counter, describe_counter, describe_gauge, describe_histogram, gauge, histogram};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use service::{DataDir, now_us};
+use tokio::sync::{Mutex as Queue, MutexGuard, oneshot, watch};
+use tokio::task::block_in_place;
+
+use super::block_cache::BlockCache;
+use super::budget::Budget;
+use crate::Config;
+use crate::model::{Block, Change, Ledger, Tx, Unverified};
+use crate::store::{self, ChainFile, Record, Syncer};
+
+/// More inputs than this are a sweep's, and are verified in the background.
+const MAX_URGENT_INPUTS: usize = 64;
+const TURNS: usize = 4_096;
+const ANSWER_BUDGET_BYTES: usize = 512 << 20;
+
+pub struct Node {
+    ledger: Mutex<Ledger>,
+    record: Mutex<Record>,
+    record_syncer: Syncer,
+    /// Whoever holds this is the only one who changes the chain.
+    chain: Queue<ChainFile>,
+    /// Low-priority threads. They take no lock, so starving them holds up no one else.
+    background: rayon::ThreadPool,
+    /// By txid, so that copies of one sweep that come at once are verified once.
+    turns: Vec<Queue<()>>,
+    pub tips: watch::Sender<(BlockHash, u32)>,
+    pub block_interval_ms: watch::Sender<u64>,
+    pub block_cache: BlockCache,
+    pub answers: Budget,
+    folder: DataDir,
+}
+
+impl Node {
+    pub fn open(config: &Config) -> anyhow::Result<Self> {
+        describe_metrics();
+        let folder = DataDir::lock(&config.data_dir)?;
+        let (ledger, chain, record) = store::open(&folder, config.limits())?;
+        let background = rayon::ThreadPoolBuilder::new()
+            .thread_name(|_| "background".into())
+            .start_handler(|_| service::lower_thread_priority());
+        Ok(Self {
+            tips: watch::Sender::new(tip_of(&ledger)),
+            ledger: Mutex::new(ledger),
+            record_syncer: record.syncer(),
+            record: Mutex::new(record),
+            chain: Queue::new(chain),
+            background: background.build()?,
+            turns: (0..TURNS).map(|_| Queue::new(())).collect(),
+            block_interval_ms: watch::Sender::new(config.block_interval_ms),
+            block_cache: BlockCache::default(),
+            answers: Budget::new(ANSWER_BUDGET_BYTES),
+            folder,
+        })
+    }
+
+    /// Runs something short under the lock.
+    pub fn with<T>(&self, action: impl FnOnce(&mut Ledger) -> T) -> T {
+        let mut ledger = self.ledger.lock();
+        let start = Instant::now();
+        let result = action(&mut ledger);
+        drop(ledger);
+        histogram!("ledger_lock_held_seconds").record(start.elapsed());
+        result
+    }
+
+    pub fn tip(&self) -> (BlockHash, u32) {
+        *self.tips.borrow()
+    }
+
+    /// Verifies the signatures of `txs` outside the lock, and then calls `decide` under it, with the time.
+    /// Returns once the verdicts are in the record.
+    pub async fn judge<T>(&self, txs: &[Arc<Tx>], mut decide: impl FnMut(&mut Ledger, u64) -> T) -> T {
+        let is_sweep = txs.iter().map(|tx| tx.input.len()).sum::<usize>() > MAX_URGENT_INPUTS;
+        let _turn = if is_sweep { Some(self.turn(txs[0].txid).await) } else { None };
+        // A parent may come while we verify, and bring more to verify. Each round settles at least one.
+        loop {
+            let attempt = self.with(|ledger| match ledger.unverified(txs) {
+                work if work.is_empty() => Ok(decide(ledger, now_us())),
+                work => Err(work),
+            });
+            match attempt {
+                Ok(decision) => {
+                    block_in_place(|| self.write_record());
+                    return decision;
+                }
+                Err(work) if is_sweep => {
+                    self.in_background(|| work.into_par_iter().for_each(Unverified::verify)).await
+                }
+                Err(work) => block_in_place(|| work.into_iter().for_each(Unverified::verify)),
+            }
+        }
+    }
+
+    async fn turn(&self, txid: Txid) -> MutexGuard<'_, ()> {
+        let [first, second, ..] = txid.to_byte_array();
+        self.turns[usize::from(u16::from_le_bytes([first, second])) % TURNS].lock().await
+    }
+
+    /// Runs `work`, which must take no lock, on a low-priority thread.
+    pub async fn in_background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.background.spawn(move || drop(sender.send(work())));
+        receiver.await.expect("the pool outlives its node's calls")
+    }
+
+    /// Verdicts are taken under the record's lock, so they reach the file in the order in which they were made.
+    fn write_record(&self) {
+        let start = Instant::now();
+        let mut record = self.record.lock();
+        for submission in self.with(Ledger::take_submissions) {
+            let verdict = if submission.verdict.is_ok() { "accepted" } else { "rejected" };
+            counter!("ledger_submissions_total", "verdict" => verdict).increment(1);
+            record.append(submission).expect("the record must be writable");
+        }
+        histogram!("ledger_record_write_seconds").record(start.elapsed());
+    }
+
+    pub fn sync_record(&self) {
+        self.write_record();
+        self.record_syncer.sync().expect("the record must be writable");
+    }
+
+    pub fn submissions(
+        &self,
+        from: u64,
+    ) -> impl Iterator<Item = anyhow::Result<chain::sim::Submission>> + use<> {
+        self.record.lock().rows(from)
+    }
+
+    pub fn size_on_disk(&self) -> u64 {
+        store::chain_bytes(&self.folder)
+    }
+
+    /// Waits until no one else is changing the chain.
+    pub async fn writer(&self) -> Writer<'_> {
+        Writer { node: self, file: self.chain.lock().await }
+    }
+}
+
+/// The right to change the chain. Its methods block until the disk has the change.
+pub struct Writer<'a> {
+    node: &'a Node,
+    file: MutexGuard<'a, ChainFile>,
+}
+
+impl Writer<'_> {
+    pub fn mine(&mut self, reward: ScriptBuf) -> Arc<Block> {
+        let block = block_in_place(|| self.node.with(|ledger| ledger.draft(now_us())).fill().seal(reward));
+        self.commit(&Change::Extend(block.clone()));
+        block
+    }
+
+    /// Makes the change durable, and only then visible.
+    pub fn commit(&mut self, change: &Change) {
+        block_in_place(|| {
+            // Even after a power cut, the record says who submitted each mined transaction.
+            self.node.sync_record();
+            self.file.append(change).expect("the chain must be writable");
+            let (tip, waiting) = self.node.with(|ledger| {
+                ledger.apply(change, now_us());
+                (tip_of(ledger), ledger.mempool().count())
+            });
+            self.node.tips.send_replace(tip);
+            gauge!("ledger_height").set(tip.1);
+            gauge!("ledger_mempool_transactions").set(waiting as f64);
+        });
+    }
+
+    pub fn evict(&mut self, txids: Option<&[Txid]>) -> Vec<Txid> {
+        block_in_place(|| {
+            let dropped = Vec::from_iter(self.node.with(|ledger| ledger.evict(txids)));
+            self.file.note_evicted(dropped.clone()).expect("the chain must be writable");
+            dropped
+        })
+    }
+}
+
+fn tip_of(ledger: &Ledger) -> (BlockHash, u32) {
+    (ledger.chain().tip().hash(), ledger.chain().height())
+}
+
+fn describe_metrics() {
+    describe_gauge!("ledger_height", "The height of the best chain.");
+    describe_gauge!("ledger_mempool_transactions", "Transactions that the last block left waiting.");
+    describe_counter!("ledger_submissions_total", "Verdicts on submitted transactions.");
+    describe_histogram!("ledger_lock_held_seconds", "How long each holder of the ledger's lock kept it.");
+    describe_histogram!(
+        "ledger_record_write_seconds",
+        "How long an answer waited for the record to be written."
+    );
+}
