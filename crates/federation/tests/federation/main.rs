@@ -5,6 +5,7 @@
 
 mod ceremony;
 mod deposits;
+mod format;
 mod governance;
 mod members;
 mod planner;

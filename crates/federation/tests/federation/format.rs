@@ -1,0 +1,51 @@
+//! Pins the bytes that `docs/protocol.md` describes. Other people's auditors depend on them.
+
+use bitcoin::{BlockHash, OutPoint, Txid, hashes::Hash, secp256k1::schnorr::Signature};
+use federation::{
+    CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Statement, Timestamp,
+    governance::{Action, Motion},
+    settlement::{Chunk, Memo, Observation, Output, Report, Summary},
+};
+
+use crate::world::sats;
+
+#[test]
+fn statements_are_encoded_as_documented() {
+    let run = |byte: &str, count| byte.repeat(count);
+    let outpoint = OutPoint::new(Txid::from_byte_array([0xaa; 32]), 300);
+    let observation = Observation { tip: Height(128), fee_rate: FeeRate(2) };
+    let action = Action::Release { deposit: outpoint, account: Key([0xbb; 32]) };
+    let memo = Some(Memo::Account(Key([0xbb; 32])));
+    let output = Output { outpoint, amount: sats(1_000), key: KeyId(1), memo, coinbase: false };
+    let hash = BlockHash::from_byte_array([0xcc; 32]);
+    let blocks = vec![Summary { height: Height(9), hash, parent: hash, chunks: vec![Digest([0xdd; 32])] }];
+    let report = Report {
+        position: Position(5),
+        observation,
+        relayed: PlanNumber(6),
+        watched_keys: 1,
+        blocks,
+        lost: None,
+    };
+    let proof = Signature::from_slice(&[0xee; 64]).unwrap();
+    let (aa, bb, cc, dd, ee) = (run("aa", 32), run("bb", 32), run("cc", 32), run("dd", 32), run("ee", 64));
+    let cases = [
+        (
+            Statement::Propose(Motion { ceremony: CeremonyId(1), expires: Timestamp(2), action }),
+            format!("00 01 02 03 20{aa} ac02 {bb}"),
+        ),
+        (
+            Statement::ShareProof { ceremony: CeremonyId(1), observation, proof },
+            format!("04 01 8001 02 40{ee}"),
+        ),
+        (Statement::Report(report), format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00")),
+        (
+            Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),
+            format!("07 09 01 20{aa} ac02 e807 01 01 01{bb} 00"),
+        ),
+    ];
+    let author = threshold::Secret::from_bytes(&[1; 32]).unwrap();
+    for (statement, expected) in cases {
+        assert_eq!(hex::encode(&statement.seal(&Digest([0; 32]), &author)[97..]), expected.replace(' ', ""));
+    }
+}
