@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use threshold::{Secret, keygen::Complaint};
 
 use crate::{
-    CeremonyId, Digest, Key, Request,
+    CeremonyId, Checkpoint, Digest, Key, Request,
     governance::Motion,
     settlement::{Chunk, Observation, Report},
 };
@@ -54,6 +54,8 @@ pub enum Statement {
     Report(Report),
     /// Part of what an agreed block holds for us.
     Chunk(Chunk),
+    /// A member has taken this snapshot.
+    Checkpoint(Checkpoint),
 }
 
 impl Statement {
@@ -74,6 +76,11 @@ impl Request {
     pub fn seal(&self, signature: &Signature) -> Vec<u8> {
         frame(Kind::Request, &self.account, signature, &self.body())
     }
+}
+
+/// Whether these bytes claim to be a statement other than a report or a chunk, by the variant's number.
+pub(crate) fn concerns_succession(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&(Kind::Statement as u8)) && !matches!(bytes.get(97), None | Some(6 | 7))
 }
 
 fn frame(kind: Kind, author: &Key, signature: &Signature, body: &[u8]) -> Vec<u8> {

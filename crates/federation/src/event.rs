@@ -6,7 +6,7 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 use serde::Serialize;
 
 use crate::{
-    CeremonyId, Digest, Epoch, Height, Key, Planned, Request, Sequence,
+    CeremonyId, Checkpoint, Digest, Epoch, Height, Key, Planned, Request, Sequence,
     ceremony::{AbortReason, Exclusion},
     deposits::{Deposit, HoldReason},
     vault::Coin,
@@ -84,4 +84,7 @@ pub enum Event {
     PayoutPassed { txid: Txid },
     /// A coin is worth less than its fee. It is left under the old key, and charged to the reserve.
     CoinLeft { epoch: Epoch, coin: Coin },
+
+    /// A threshold of members has taken the same snapshot, so a wiped node may start from it.
+    CheckpointSigned { checkpoint: Checkpoint },
 }

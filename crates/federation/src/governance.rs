@@ -44,6 +44,12 @@ pub enum Action {
     Pass { txid: Txid },
 }
 
+impl Action {
+    fn is_about_rotation(&self) -> bool {
+        matches!(self, Self::Rotate { .. } | Self::Abort)
+    }
+}
+
 impl Motion {
     /// What approvals name it by.
     pub fn id(&self) -> Digest {
@@ -72,7 +78,7 @@ pub enum Objection {
     Expired,
     #[error("a motion must expire within 30 days")]
     TooLong,
-    #[error("its custodian already has {MAX_OPEN_PER_CUSTODIAN} open motions")]
+    #[error("its custodian already has {MAX_OPEN_PER_CUSTODIAN} open motions of this kind")]
     TooMany,
     #[error("the motion is stale: its parent, epoch {0}, is not the active epoch")]
     Parent(Epoch),
@@ -163,7 +169,10 @@ impl State {
             return;
         }
         if !self.motions.open.contains_key(&id) {
-            let open = self.motions.open.values().filter(|open| open.proposer == proposer).count();
+            // Counted apart, so that no motion about money can change a rotation: see [`crate::succession`].
+            let alike = |other: &Action| other.is_about_rotation() == motion.action.is_about_rotation();
+            let open = self.motions.open.values();
+            let open = open.filter(|open| open.proposer == proposer && alike(&open.motion.action)).count();
             let verdict = if open < MAX_OPEN_PER_CUSTODIAN {
                 self.check_motion(motion)
             } else {

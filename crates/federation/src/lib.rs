@@ -17,6 +17,7 @@
 pub mod accounts;
 pub mod books;
 pub mod ceremony;
+pub mod checkpoints;
 pub mod committee;
 pub mod deposits;
 pub mod entry;
@@ -29,12 +30,14 @@ pub mod planner;
 pub mod request;
 pub mod settlement;
 pub mod state;
+pub mod succession;
 pub mod transaction;
 pub mod units;
 pub mod vault;
 pub mod withdrawals;
 
 pub use bitcoin::{Amount, SignedAmount};
+pub use checkpoints::Checkpoint;
 pub use committee::{Card, Committee};
 pub use entry::{Body, Entry, Statement};
 pub use event::Event;

@@ -47,6 +47,8 @@ pub struct Params {
     pub max_backlog: u64,
     /// The planner aims for a pool of about this many coins.
     pub pool_coins: u64,
+    /// Blocks and entries between two snapshots, which is what a restart replays.
+    pub snapshot_interval: u64,
 }
 
 impl Default for Params {
@@ -71,6 +73,7 @@ impl Default for Params {
             max_backlog_ms: 10_000,
             max_backlog: 40_000,
             pool_coins: 2_000,
+            snapshot_interval: 100_000,
         }
     }
 }
@@ -109,6 +112,7 @@ impl Params {
             ("presence_ms", self.presence_ms, 1_000, DAY_MS),
             ("max_backlog_ms", self.max_backlog_ms, 1_000, DAY_MS),
             ("max_backlog", self.max_backlog, 1, 10_000_000),
+            ("snapshot_interval", self.snapshot_interval, 10, 1 << 40),
             ("pool_coins", self.pool_coins, 20, 100_000),
         ];
         match ranges.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Body, Digest, Entry, Event, Genesis, Key, Params, Position, Statement, Timestamp, Uptime,
-    accounts::Accounts, books::signed, ceremony::Ceremony, deposits::HeldDeposits, entry::Kind,
-    epochs::Epochs, governance::Motions, planner::Planner, settlement::Settlement, vault::Vault,
+    accounts::Accounts, books::signed, ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits,
+    entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, settlement::Settlement, vault::Vault,
     withdrawals::Withdrawals,
 };
 
@@ -35,6 +35,7 @@ pub struct State {
     pub(crate) withdrawals: Withdrawals,
     pub(crate) vault: Vault,
     pub(crate) planner: Planner,
+    pub(crate) checkpoints: Checkpoints,
     /// Our coins less all that we owe. It starts below zero, until the opening balances are covered.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     pub(crate) reserve: SignedAmount,
@@ -69,6 +70,7 @@ impl State {
             withdrawals: Withdrawals::default(),
             vault: Vault::default(),
             planner: Planner::new(&charter.params),
+            checkpoints: Checkpoints::default(),
             events: Vec::new(),
         };
         state.start_ceremony(Arc::new(charter.committee.clone()));
@@ -81,7 +83,9 @@ impl State {
         self.advance_clocks(time);
         self.forget_expired_requests();
         self.forget_expired_motions();
+        let mut count = 0;
         for entry in entries {
+            count += 1;
             match entry.body() {
                 Body::Request(request) => self.decide(request),
                 Body::Statement(statement) => self.hear(entry.author(), statement),
@@ -91,6 +95,7 @@ impl State {
         self.settle();
         self.plan();
         self.measure_backlog();
+        self.count_toward_snapshot(count);
         std::mem::take(&mut self.events)
     }
 
@@ -106,6 +111,7 @@ impl State {
             Statement::KeyProof { ceremony, signature } => self.take_key_proof(author, *ceremony, signature),
             Statement::Report(report) => self.take_report(author, report),
             Statement::Chunk(chunk) => self.take_chunk(chunk),
+            Statement::Checkpoint(checkpoint) => self.take_checkpoint(author, *checkpoint),
         }
     }
 
@@ -187,6 +193,9 @@ impl State {
             Body::Statement(Statement::Approve(motion)) => self.has_approved(author, motion),
             Body::Statement(Statement::Report(report)) => self.is_stale_report(author, report),
             Body::Statement(Statement::Chunk(chunk)) => chunk.height <= self.settled_height(),
+            Body::Statement(Statement::Checkpoint(checkpoint)) => {
+                self.is_stale_checkpoint(author, checkpoint)
+            }
             Body::Statement(statement) => self.is_stale_in_ceremony(author, statement),
         }
     }

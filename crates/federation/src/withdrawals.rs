@@ -80,6 +80,12 @@ pub(crate) struct Withdrawals {
     backlogged: bool,
 }
 
+impl Withdrawals {
+    pub(crate) fn remembered(&self) -> u64 {
+        self.decided.len() as u64
+    }
+}
+
 impl State {
     /// How many withdrawals have been accepted, which is the next one's sequence number.
     pub fn next_sequence(&self) -> Sequence {

@@ -1,0 +1,98 @@
+//! Where snapshots are taken, and which of them the committee has signed.
+
+use std::{fmt, str::FromStr};
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Event, Key, Position, State};
+
+/// Remembered requests make snapshots large. With more than this many for each entry of the interval, it stretches.
+const REQUESTS_PER_ENTRY: u64 = 16;
+
+/// Names one snapshot. As text it is `position-bytes-digest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The last block that it reflects.
+    pub position: Position,
+    /// Its length, which bounds what a liar can make a node download.
+    pub bytes: u64,
+    /// Its SHA-256 hash.
+    pub digest: Digest,
+}
+
+/// Text that does not name a checkpoint.
+#[derive(Debug, thiserror::Error)]
+#[error("a checkpoint is written position-bytes-digest")]
+pub struct BadCheckpoint;
+
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.position, self.bytes, self.digest)
+    }
+}
+
+impl FromStr for Checkpoint {
+    type Err = BadCheckpoint;
+    fn from_str(text: &str) -> Result<Self, BadCheckpoint> {
+        let parse = || {
+            let (position, rest) = text.split_once('-')?;
+            let (bytes, digest) = rest.split_once('-')?;
+            let position = Position(position.parse().ok()?);
+            Some(Self { position, bytes: bytes.parse().ok()?, digest: digest.parse().ok()? })
+        };
+        parse().ok_or(BadCheckpoint)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoints {
+    /// Blocks and entries since the last snapshot: what a restart would replay.
+    work: u64,
+    /// Each member's newest vote.
+    votes: OrdMap<Key, Checkpoint>,
+    signed: Option<Checkpoint>,
+}
+
+impl State {
+    /// Whether every node takes a snapshot of this very state.
+    pub fn is_snapshot_due(&self) -> bool {
+        self.checkpoints.work == 0 && self.position > Position(0)
+    }
+
+    /// The newest checkpoint that a threshold of members signed while their epoch was the active one.
+    pub fn signed_checkpoint(&self) -> Option<Checkpoint> {
+        self.checkpoints.signed
+    }
+
+    pub(crate) fn count_toward_snapshot(&mut self, entries: u64) {
+        let interval = self.params.snapshot_interval.max(self.withdrawals.remembered() / REQUESTS_PER_ENTRY);
+        // A handover has better uses for the processors, but one that is stuck must not stop snapshots.
+        let handover = self.running_ceremony().is_some()
+            || self.epochs().rev().nth(1).is_some_and(|old| old.retired_time.is_none());
+        let work = self.checkpoints.work + 1 + entries;
+        self.checkpoints.work = if work < interval * if handover { 2 } else { 1 } { work } else { 0 };
+    }
+
+    /// Only the active committee is heard: a retired one has nothing left to lose by signing a lie.
+    pub(crate) fn take_checkpoint(&mut self, author: &Key, checkpoint: Checkpoint) {
+        let Some(committee) = self.active().map(|active| active.committee.clone()) else { return };
+        let heard = committee.member(author).is_some() && checkpoint.position < self.position;
+        if !heard || self.is_stale_checkpoint(author, &checkpoint) {
+            return;
+        }
+        let votes = &mut self.checkpoints.votes;
+        votes.insert(*author, checkpoint);
+        let agreed = committee.members.iter().filter(|card| votes.get(&card.identity) == Some(&checkpoint));
+        if agreed.count() >= committee.quorum() {
+            votes.clear();
+            self.checkpoints.signed = Some(checkpoint);
+            self.emit(Event::CheckpointSigned { checkpoint });
+        }
+    }
+
+    pub(crate) fn is_stale_checkpoint(&self, author: &Key, checkpoint: &Checkpoint) -> bool {
+        let Checkpoints { votes, signed, .. } = &self.checkpoints;
+        votes.get(author).into_iter().chain(signed).any(|known| known.position >= checkpoint.position)
+    }
+}

@@ -1,0 +1,38 @@
+//! Who was in charge at each position of the log, worked out without the money.
+//!
+//! Rotations depend on no request and no ledger block. So the state machine, fed only motions, ceremonies and
+//! checkpoints, activates the same committees at the same positions as when it is fed everything. A wiped node
+//! learns in this way which checkpoints were signed by a committee that was active *at the time*, for the price
+//! of a few hundred signature checks a rotation.
+
+use crate::{
+    Entry, Genesis, Key, Position, State, Timestamp, accounts::Accounts, checkpoints::Checkpoint,
+    entry::concerns_succession,
+};
+
+/// The line of committees from genesis on. Its state is true in nothing else, so it stays hidden.
+pub struct Succession(State);
+
+impl Succession {
+    /// Starts at position 0.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self(State::new(genesis, Accounts::default()))
+    }
+
+    /// Applies the next block of the log, as it stands there.
+    pub fn apply(&mut self, time: Timestamp, entries: &[impl AsRef<[u8]>]) {
+        let relevant = entries.iter().map(AsRef::as_ref).filter(|bytes| concerns_succession(bytes));
+        let opened: Vec<_> = relevant.filter_map(|bytes| Entry::open(bytes, self.0.id()).ok()).collect();
+        self.0.apply(time, &opened);
+    }
+
+    /// Where this key was activated, if it was.
+    pub fn activation_of(&self, group_key: &Key) -> Option<Position> {
+        self.0.epochs().find(|record| record.group_key == *group_key).map(|record| record.activated_at)
+    }
+
+    /// See [`State::signed_checkpoint`].
+    pub fn signed_checkpoint(&self) -> Option<Checkpoint> {
+        self.0.signed_checkpoint()
+    }
+}
