@@ -8,6 +8,7 @@ mod curve;
 mod dleq;
 mod hash;
 pub mod keygen;
+mod multiscalar;
 mod secret;
 pub mod signing;
 mod tweak;

@@ -5,7 +5,7 @@ use secp256k1::schnorr;
 use super::equation::{Binder, Equation};
 use super::nonce::AggregateNonce;
 use super::signer_set::SignerSet;
-use super::{Answer, Error, PublicNonce, Request};
+use super::{Answer, Error, PublicNonce, Request, hints};
 use crate::curve::Point;
 use crate::keygen::GroupKey;
 use crate::tweak::TweakedKey;
@@ -52,10 +52,10 @@ impl Session {
 
         let sum = |index: usize| AggregateNonce::sum(seats.iter().map(|seat| &seat.nonces[index]));
         let nonces: Vec<_> = (0..messages.len()).map(sum).collect();
-        let binder = Binder::new(&key.output, &signers);
-        let equations =
-            nonces.iter().zip(&messages).map(|(sum, message)| binder.equation(sum, message)).collect();
-        let request = Request { signers: signers.members().to_vec(), nonces };
+        let equations = Binder::new(&key.output, &signers).equations(&nonces, &messages, &[]);
+        let worth_hinting = messages.len() >= hints::MIN_BATCH;
+        let hints = equations.iter().filter(|_| worth_hinting).map(|equation| equation.r).collect();
+        let request = Request { signers: signers.members().to_vec(), nonces, hints };
         Ok(Self { key: key.output, signers, seats, messages, equations, request })
     }
 

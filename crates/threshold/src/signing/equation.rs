@@ -1,4 +1,6 @@
-//! BIP 445's equations, for one message at a time. Letters follow the BIP.
+//! BIP 445's equations. Letters follow the BIP.
+
+use std::iter::zip;
 
 use k256::elliptic_curve::ops::LinearCombination;
 use k256::{ProjectivePoint, Scalar};
@@ -6,7 +8,7 @@ use secp256k1::schnorr;
 
 use super::nonce::AggregateNonce;
 use super::signer_set::SignerSet;
-use super::{PublicNonce, SecretNonce};
+use super::{PublicNonce, SecretNonce, hints};
 use crate::curve::{Point, SecretScalar, negate_if};
 use crate::hash::Hasher;
 use crate::tweak::TweakedKey;
@@ -24,7 +26,7 @@ pub(super) struct Equation {
     /// The nonce coefficient. It ties the nonce to the signers, the key and the message.
     b: Scalar,
     /// The signature's nonce point.
-    r: Point,
+    pub r: Point,
     /// BIP 340's challenge.
     e: Scalar,
 }
@@ -39,14 +41,33 @@ impl Binder {
         }
     }
 
-    /// `GetSessionValues`.
-    pub fn equation(&self, nonce: &AggregateNonce, message: &[u8]) -> Equation {
-        let [r1, r2] = nonce.compressed();
-        let b = self.coefficient.clone().with(r1).with(r2).with(self.key).with(message).scalar();
-        // Only a liar brings about infinity. The BIP carries on with the generator, so that blame finds it.
-        let r = nonce.bind(&b).unwrap_or_else(Point::generator);
-        let e = self.challenge.clone().with(r.x()).with(self.key).with(message).scalar();
-        Equation { b, r, e }
+    /// `GetSessionValues` for each message. The result is the same whatever `hints` holds.
+    pub fn equations(
+        &self,
+        nonces: &[AggregateNonce],
+        messages: &[impl AsRef<[u8]>],
+        hints: &[Point],
+    ) -> Vec<Equation> {
+        let coefficients: Vec<_> =
+            zip(nonces, messages).map(|(nonce, message)| self.coefficient(nonce, message.as_ref())).collect();
+        let points = if hints.len() >= hints::MIN_BATCH && hints::are_right(hints, nonces, &coefficients) {
+            hints.to_vec()
+        } else {
+            // Only a liar brings about infinity. The BIP carries on with the generator, so that blame finds it.
+            zip(nonces, &coefficients)
+                .map(|(nonce, b)| nonce.bind(b).unwrap_or_else(Point::generator))
+                .collect()
+        };
+        let equation = |((b, r), message): ((_, Point), _)| Equation {
+            b,
+            r,
+            e: self.challenge.clone().with(r.x()).with(self.key).with(message).scalar(),
+        };
+        zip(coefficients, points).zip(messages).map(equation).collect()
+    }
+
+    fn coefficient(&self, nonce: &AggregateNonce, message: &[u8]) -> Scalar {
+        self.coefficient.clone().with(nonce.compressed().as_flattened()).with(self.key).with(message).scalar()
     }
 }
 

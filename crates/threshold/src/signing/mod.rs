@@ -13,6 +13,7 @@
 
 mod coordinator;
 mod equation;
+mod hints;
 mod nonce;
 mod signer;
 mod signer_set;
@@ -24,13 +25,15 @@ pub use signer::sign;
 
 use self::nonce::AggregateNonce;
 use crate::MemberIndex;
-use crate::curve::PublicScalar;
+use crate::curve::{Point, PublicScalar};
 
 /// What a coordinator sends to every signer of a session. It holds neither the messages nor the key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     signers: Vec<MemberIndex>,
     nonces: Vec<AggregateNonce>,
+    /// Each message's nonce point, or none of them. They only save the signer time, and are never trusted.
+    hints: Vec<Point>,
 }
 
 impl Request {

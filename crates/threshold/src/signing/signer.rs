@@ -29,11 +29,10 @@ pub fn sign(
         return Err(Error::WrongCount(share.member));
     }
 
-    let binder = Binder::new(&key.output, &signers);
-    let equations =
-        request.nonces.iter().zip(messages).map(|(nonce, message)| binder.equation(nonce, message));
+    let equations = Binder::new(&key.output, &signers).equations(&request.nonces, messages, &request.hints);
     let weight = signers.weight(share.member) * key.output.share_sign();
     let weighted_share = SecretScalar::new(weight * share.scalar.expose());
-    let partials = equations.zip(nonces).map(|(equation, nonce)| equation.sign(nonce, &weighted_share));
+    let partials =
+        equations.iter().zip(nonces).map(|(equation, nonce)| equation.sign(nonce, &weighted_share));
     Ok(Answer(partials.map(PublicScalar).collect()))
 }

@@ -1,0 +1,50 @@
+//! Checking a batch of nonce points is cheaper than computing them.
+//!
+//! Every signer needs `R = R1 + b·R2` for every message. The coordinator has worked these out already, and sends
+//! them along as hints. A signer that signed under a wrong `R` would give away its share, so it checks them all,
+//! with one random combination: `Σ w·(R1 - R) + Σ (w·b)·R2 = 0`.
+
+use k256::elliptic_curve::BatchNormalize;
+use k256::{AffinePoint, ProjectivePoint, Scalar};
+
+use super::nonce::AggregateNonce;
+use crate::curve::Point;
+use crate::hash::Hasher;
+use crate::multiscalar::sum_of_products;
+
+/// Below this many messages, computing each point is as fast.
+pub(super) const MIN_BATCH: usize = 48;
+
+/// Whether every hint is its nonce, bound with its coefficient. Wrong ones pass with a chance of 2^-128.
+pub(super) fn are_right(hints: &[Point], nonces: &[AggregateNonce], coefficients: &[Scalar]) -> bool {
+    if hints.len() != nonces.len() || coefficients.len() != nonces.len() {
+        return false;
+    }
+    let affine = |half: Option<Point>| half.map_or(AffinePoint::IDENTITY, Point::to_affine);
+    let gap = |(nonce, hint): (&AggregateNonce, &Point)| -hint.to_projective() + affine(nonce.0[0]);
+    let gaps: Vec<_> = nonces.iter().zip(hints).map(gap).collect();
+    let gaps = ProjectivePoint::batch_normalize_vartime(gaps.as_slice());
+
+    let mut terms = Vec::with_capacity(2 * hints.len());
+    for (index, weight) in weights(hints, nonces, coefficients).enumerate() {
+        terms.push((gaps[index], weight));
+        terms.push((affine(nonces[index].0[1]), weight * coefficients[index]));
+    }
+    sum_of_products(&terms) == ProjectivePoint::IDENTITY
+}
+
+/// 128-bit weights, hashed from all that they test, so that the coordinator cannot fit its hints to them.
+fn weights(
+    hints: &[Point],
+    nonces: &[AggregateNonce],
+    coefficients: &[Scalar],
+) -> impl Iterator<Item = Scalar> {
+    let mut seed = Hasher::new("ledgerline/signing/hints/v1");
+    for ((hint, nonce), b) in hints.iter().zip(nonces).zip(coefficients) {
+        seed = seed.with(hint.compressed()).with(nonce.compressed().as_flattened()).with(b.to_bytes());
+    }
+    (0..hints.len() as u64).map(move |index| {
+        let hash = seed.clone().with(index.to_be_bytes()).finish();
+        Scalar::from(u128::from_be_bytes(std::array::from_fn(|i| hash[i])))
+    })
+}
