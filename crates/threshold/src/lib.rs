@@ -12,6 +12,8 @@ mod multiscalar;
 mod secret;
 pub mod signing;
 mod tweak;
+#[cfg(test)]
+mod vectors;
 mod wire;
 
 use std::fmt;

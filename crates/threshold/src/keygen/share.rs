@@ -7,14 +7,14 @@ use secp256k1::schnorr;
 
 use super::group_key::Transcript;
 use super::{Context, Dealing, DeriveError, GroupKey};
-use crate::curve::SecretScalar;
+use crate::curve::{Point, SecretScalar};
 use crate::{MemberIndex, Secret};
 
 /// One member's share of one key. It wipes itself, prints as nothing, and cannot be cloned or serialised.
 pub struct Share {
     pub(crate) member: MemberIndex,
-    pub(crate) transcript_hash: [u8; 32],
     pub(crate) scalar: SecretScalar,
+    verification_share: Point,
 }
 
 impl Share {
@@ -39,9 +39,11 @@ impl Share {
                 dealings.iter().find(|dealing| !dealing.has_good_share(me, dealing.shared_point(secret)));
             return Err(bad.map_or(DeriveError::Degenerate, |bad| DeriveError::BadShare(bad.dealer())));
         }
-        let scalar = SecretScalar::new(transcript.offset + sum.expose());
-        scalar.public().ok_or(DeriveError::Degenerate)?;
-        Ok(Self { member: me, transcript_hash: transcript.hash, scalar })
+        Self::new(me, SecretScalar::new(transcript.offset + sum.expose())).ok_or(DeriveError::Degenerate)
+    }
+
+    pub(crate) fn new(member: MemberIndex, scalar: SecretScalar) -> Option<Self> {
+        Some(Self { member, verification_share: scalar.public()?, scalar })
     }
 
     /// Whose share it is.
@@ -51,7 +53,7 @@ impl Share {
 
     /// Whether this is a share of `key`.
     pub fn belongs_to(&self, key: &GroupKey) -> bool {
-        self.transcript_hash == key.transcript_hash()
+        key.verification_share(self.member) == Some(self.verification_share)
     }
 
     /// Proves that the member holds this share, and vouches for `extra` with it.

@@ -90,7 +90,8 @@ impl Session {
     /// The signatures, in the messages' order, each verified by libsecp256k1 under the output key.
     ///
     /// Partial signatures are checked only if their sum fails. [`Error::Liars`] then names every signer that
-    /// lied about the first message to fail, and never an honest one.
+    /// lied about the first message to fail, and never an honest one that had the same messages and nonces
+    /// in mind as the coordinator.
     pub fn finish(&self) -> Result<Vec<schnorr::Signature>, Error> {
         let answers =
             self.seats.iter().map(|seat| seat.answer.as_ref().ok_or(Error::Unanswered(seat.member)));

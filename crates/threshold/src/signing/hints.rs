@@ -48,3 +48,52 @@ fn weights(
         Scalar::from(u128::from_be_bytes(std::array::from_fn(|i| hash[i])))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::signing::nonces;
+
+    fn batch() -> (Vec<Point>, Vec<AggregateNonce>, Vec<Scalar>) {
+        let (_, public) = nonces(MIN_BATCH, &mut rand::thread_rng());
+        let mut nonces: Vec<_> = public.iter().map(|nonce| AggregateNonce(nonce.0.map(Some))).collect();
+        (nonces[1].0[0], nonces[2].0[1]) = (None, None);
+        let coefficient = |index: usize| Hasher::new("test").with(index.to_be_bytes()).scalar();
+        let coefficients: Vec<_> = (0..MIN_BATCH).map(coefficient).collect();
+        let hints = nonces.iter().zip(&coefficients).map(|(nonce, b)| nonce.bind(b).unwrap()).collect();
+        (hints, nonces, coefficients)
+    }
+
+    fn moved(point: Point, by: ProjectivePoint) -> Point {
+        Point::from_affine(&(point.to_projective() + by).to_affine()).unwrap()
+    }
+
+    #[test]
+    fn right_hints_pass() {
+        let (hints, nonces, coefficients) = batch();
+        assert!(are_right(&hints, &nonces, &coefficients));
+        assert!(!are_right(&hints[..MIN_BATCH - 1], &nonces, &coefficients));
+    }
+
+    #[test]
+    fn one_negated_hint_fails_wherever_it_is() {
+        let (hints, nonces, coefficients) = batch();
+        for index in 0..MIN_BATCH {
+            let mut hints = hints.clone();
+            hints[index] = hints[index].times(&-Scalar::ONE).unwrap();
+            assert!(!are_right(&hints, &nonces, &coefficients));
+        }
+    }
+
+    #[test]
+    fn errors_made_to_cancel_fail() {
+        let (hints, nonces, coefficients) = batch();
+        let honest_weights: Vec<_> = weights(&hints, &nonces, &coefficients).collect();
+        for [first, second] in [[Scalar::ONE; 2], [honest_weights[5], honest_weights[4]]] {
+            let mut hints = hints.clone();
+            hints[4] = moved(hints[4], ProjectivePoint::GENERATOR * first);
+            hints[5] = moved(hints[5], ProjectivePoint::GENERATOR * -second);
+            assert!(!are_right(&hints, &nonces, &coefficients));
+        }
+    }
+}

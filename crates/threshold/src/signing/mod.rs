@@ -17,6 +17,8 @@ mod hints;
 mod nonce;
 mod signer;
 mod signer_set;
+#[cfg(test)]
+mod vectors;
 
 pub use coordinator::Session;
 pub use nonce::{PublicNonce, SecretNonce, nonces};

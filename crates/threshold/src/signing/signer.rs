@@ -17,11 +17,11 @@ pub fn sign(
     messages: &[[u8; 32]],
     nonces: Vec<SecretNonce>,
 ) -> Result<Answer, Error> {
+    let signers = SignerSet::new(key, &request.signers)?;
+    signers.position(share.member)?;
     if !share.belongs_to(key) {
         return Err(Error::WrongKey);
     }
-    let signers = SignerSet::new(key, &request.signers)?;
-    signers.position(share.member)?;
     if request.nonces.len() != messages.len() {
         return Err(Error::BadRequest);
     }

@@ -5,7 +5,7 @@ use rand_chacha::ChaCha20Rng;
 use secp256k1::schnorr;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use threshold::keygen::{Context, Dealing, GroupKey, Share};
+use threshold::keygen::{Complaint, Context, Dealing, DealingError, GroupKey, Share};
 use threshold::signing::{self, Answer, SecretNonce, Session};
 use threshold::{MemberIndex, Secret};
 
@@ -32,6 +32,15 @@ impl Ceremony {
             Dealing::check(&bytes, &self.context, dealer).expect("an honest dealing")
         };
         dealers.iter().map(deal).collect()
+    }
+
+    pub fn check(&self, bytes: &[u8], dealer: MemberIndex) -> Result<Dealing, DealingError> {
+        Dealing::check(bytes, &self.context, dealer)
+    }
+
+    #[allow(clippy::result_large_err)]
+    pub fn inspect(&mut self, dealing: &Dealing, me: MemberIndex) -> Result<(), Complaint> {
+        dealing.inspect(&self.context, me, &self.secrets[usize::from(me)], &mut self.rng)
     }
 
     /// The key that `dealings` give, with the shares of `signers`.

@@ -1,4 +1,7 @@
 //! The crate as its callers see it.
 
 mod committee;
+mod keygen_attacks;
 mod properties;
+mod second_auditor;
+mod signing_attacks;
