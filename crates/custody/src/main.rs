@@ -1,7 +1,10 @@
 //! The `custody` command: parses, wires, prints. Each subcommand has a module of its own.
 
+mod audit;
 mod bench;
+mod bulletin;
 mod ledger;
+mod log;
 
 use std::process::ExitCode;
 
@@ -19,6 +22,13 @@ struct Cli {
 enum Command {
     /// Run the stand-in for a Bitcoin node.
     Ledger(ledger::Args),
+    /// Run one replica of the bulletin.
+    Bulletin(bulletin::Args),
+    /// Work with the bulletin's log.
+    #[command(subcommand)]
+    Log(log::Command),
+    /// Replay the log, with no secrets, and check every key, coin and balance.
+    Audit(audit::Args),
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Command),
@@ -27,6 +37,9 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Ledger(args) => ledger::run(args),
+        Command::Bulletin(args) => bulletin::run(args),
+        Command::Log(command) => log::run(command),
+        Command::Audit(args) => audit::run(args),
         Command::Bench(command) => bench::run(command),
     }
 }

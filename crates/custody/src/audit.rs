@@ -1,0 +1,59 @@
+//! `custody audit`.
+
+use std::path::PathBuf;
+
+use follower::{Federation, audit::Report};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The federation's genesis file. The opening balances must lie beside it.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// A file from `custody log export` [default: the live log]
+    #[arg(long, value_name = "FILE")]
+    log: Option<PathBuf>,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main(worker_threads = 2)]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let federation = Federation::load(args.genesis)?;
+    let report = match args.log {
+        Some(file) => follower::audit::export(&federation, &file)?,
+        None => follower::audit::live(&federation).await?,
+    };
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print(&report);
+    }
+    report.failure.map_or(Ok(()), |failure| Err(failure.into()))
+}
+
+fn print(Report { ok, federation_id, position, epochs, counts, books, .. }: &Report) {
+    println!("Federation {federation_id}, up to position {position}");
+    for epoch in epochs {
+        let state = format!("{:?}", epoch.state).to_lowercase();
+        let quorum = format!("{}-of-{}", epoch.threshold, epoch.members.len());
+        println!("  epoch {:<3} {state:<8} {quorum:<10} {}", epoch.epoch, epoch.address);
+    }
+    println!(
+        "  {} deposits, {} withdrawals, {} transactions, {} signed checkpoints",
+        counts.deposits, counts.withdrawals, counts.transactions, counts.checkpoints
+    );
+    println!(
+        "  coins {} = balances {} + unsettled {} + held {} + reserve {} (satoshis)",
+        books.assets().to_sat(),
+        books.balances.to_sat(),
+        books.unsettled.amount.to_sat(),
+        books.held.amount.to_sat(),
+        books.reserve.to_sat()
+    );
+    if *ok {
+        println!(
+            "Passed: every key follows from its transcript, no coin is planned twice, and the books balance."
+        );
+    }
+}

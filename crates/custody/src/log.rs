@@ -1,0 +1,41 @@
+//! `custody log`.
+
+use std::path::PathBuf;
+
+use federation::Position;
+use follower::Federation;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Save the log with its certificates, for an audit that needs no network.
+    Export {
+        /// The federation's genesis file.
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+        /// Where to save it.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// The last position to save [default: the log's present end]
+        #[arg(long, value_name = "POSITION", value_parser = clap::value_parser!(u64).range(1..))]
+        until: Option<u64>,
+        /// Print the result as JSON.
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[tokio::main(worker_threads = 2)]
+pub async fn run(Command::Export { genesis, out, until, json }: Command) -> anyhow::Result<()> {
+    let federation = Federation::load(genesis)?;
+    let position = federation.export(until.map(Position), &out).await?;
+    let (id, bytes, out) = (federation.genesis.id, out.metadata()?.len(), out.to_string_lossy());
+    if json {
+        println!(
+            "{}",
+            serde_json::json!({ "federation_id": id, "position": position, "out": out, "bytes": bytes })
+        );
+    } else {
+        println!("Saved positions 1 to {position} in {out} ({bytes} bytes).");
+    }
+    Ok(())
+}

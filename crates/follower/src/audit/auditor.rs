@@ -1,0 +1,150 @@
+//! The checks. Each keeps its own record, apart from the state machine's, so that a bug there shows here.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
+
+use bitcoin::{Amount, OutPoint, ScriptBuf};
+use bulletin::Block;
+use federation::{Checkpoint, Entry, Epoch, Event, Key, Planned, Position, Sequence, State, Timestamp};
+use serde::Serialize;
+use threshold::keygen::GroupKey;
+
+use super::Failure;
+use crate::snapshots::Snapshot;
+
+/// What a log holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counts {
+    /// Well-signed entries.
+    pub entries: u64,
+    /// Other bytes, which a lying replica let in and which had no effect.
+    pub junk_entries: u64,
+    /// Deposits credited to an account.
+    pub deposits: u64,
+    /// Withdrawals accepted.
+    pub withdrawals: u64,
+    /// Transactions planned.
+    pub transactions: u64,
+    /// Snapshots that the committee signed.
+    pub checkpoints: u64,
+}
+
+/// Applies blocks, and checks what each caused.
+pub struct Auditor {
+    state: Arc<State>,
+    counts: Counts,
+    spent: HashSet<OutPoint>,
+    /// Accepted withdrawals that no payout holds yet.
+    unpaid: BTreeMap<Sequence, (Amount, ScriptBuf)>,
+    snapshots: BTreeMap<Position, Checkpoint>,
+}
+
+type Check = Result<(), String>;
+
+fn require(holds: bool, problem: impl FnOnce() -> String) -> Check {
+    if holds { Ok(()) } else { Err(problem()) }
+}
+
+impl Auditor {
+    /// Starts from the state at position 0.
+    pub fn new(opening: State) -> Self {
+        Self {
+            state: Arc::new(opening),
+            counts: Counts::default(),
+            spent: HashSet::new(),
+            unpaid: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
+        }
+    }
+
+    /// The state after the last block.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// What has been seen so far.
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    /// Applies the next block, whose well-signed entries these are.
+    pub fn apply(&mut self, block: &Block, entries: &[Entry]) -> Result<(), Failure> {
+        let position = self.state.position().0 + 1;
+        if block.height != position {
+            return Err(Failure::at(position, "this block is missing"));
+        }
+        self.counts.entries += entries.len() as u64;
+        self.counts.junk_entries += (block.entries.len() - entries.len()) as u64;
+        let events = Arc::make_mut(&mut self.state).apply(Timestamp(block.timestamp_ms), entries);
+        if self.state.is_snapshot_due() {
+            let (checkpoint, _) = Snapshot { state: Arc::clone(&self.state), hash: block.hash }.encode();
+            self.snapshots.insert(checkpoint.position, checkpoint);
+        }
+        self.check(&events).map_err(|reason| Failure::at(position, reason))
+    }
+
+    /// Adds up every account and coin afresh, which is too slow to do at each block.
+    pub fn finish(&self) -> Result<(), Failure> {
+        let sound = self.state.recount() && self.state.books().balance();
+        require(sound, || "the books differ from a recount of accounts and coins".into())
+            .map_err(|reason| Failure::at(self.state.position().0, reason))
+    }
+
+    fn check(&mut self, events: &[Event]) -> Check {
+        for event in events {
+            match event {
+                Event::Activated { epoch, group_key, .. } => self.check_key(*epoch, group_key)?,
+                Event::DepositCredited { .. } => self.counts.deposits += 1,
+                Event::Accepted { request, sequence } => {
+                    let next = self.counts.withdrawals;
+                    require(sequence.0 == next, || {
+                        format!("withdrawal {sequence} is accepted in place of {next}")
+                    })?;
+                    self.unpaid.insert(*sequence, (request.amount, request.script.clone()));
+                    self.counts.withdrawals += 1;
+                }
+                Event::Planned { transaction } => self.check_transaction(transaction)?,
+                Event::CheckpointSigned { checkpoint } => {
+                    let own = self.snapshots.get(&checkpoint.position);
+                    require(own == Some(checkpoint), || {
+                        format!("the committee signed a false snapshot, {checkpoint}")
+                    })?;
+                    self.counts.checkpoints += 1;
+                }
+                _ => {}
+            }
+        }
+        // Money never moves without an event.
+        require(events.is_empty() || self.state.books().balance(), || "the books do not balance".into())
+    }
+
+    /// P2: the key follows from a threshold of dealings, and a threshold of members has proven its share.
+    fn check_key(&self, epoch: Epoch, group_key: &Key) -> Check {
+        let ceremony = self.state.epoch(epoch).and_then(|record| self.state.ceremony(record.ceremony));
+        let sound = ceremony.is_some_and(|ceremony| {
+            let derived = GroupKey::derive(&ceremony.context, &ceremony.counted());
+            derived.is_ok_and(|key| Key::from(key.output_key()) == *group_key)
+                && ceremony.dealings.len().min(ceremony.ready.len()) >= ceremony.committee.quorum()
+        });
+        require(sound, || format!("the key of epoch {epoch} does not follow from its transcript"))
+    }
+
+    /// P1: no coin is planned twice. P4: payouts hold the accepted withdrawals, exactly and in order.
+    fn check_transaction(&mut self, transaction: &Planned) -> Check {
+        self.counts.transactions += 1;
+        for coin in &transaction.inputs {
+            require(self.spent.insert(coin.outpoint), || format!("coin {} is planned twice", coin.outpoint))?;
+        }
+        for payment in &transaction.payments {
+            let paid = (payment.sequence, (payment.amount, payment.script.clone()));
+            require(self.unpaid.pop_first() == Some(paid), || {
+                format!("withdrawal {} is paid out of order, or not as it was accepted", payment.sequence)
+            })?;
+        }
+        let spent: Amount = transaction.inputs.iter().map(|coin| coin.amount).sum();
+        let made = transaction.paid() + transaction.change.iter().copied().sum() + transaction.fee;
+        require(spent == made, || format!("transaction {} does not add up", transaction.txid))
+    }
+}

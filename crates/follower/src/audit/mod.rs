@@ -1,0 +1,123 @@
+//! The audit: anyone can replay the log, with no secrets, and see that it keeps the federation's promises.
+//!
+//! Every certificate, hash and signature is verified, and every key is derived afresh from its dealings. The
+//! [`Auditor`] then checks what the state machine did, from the outside.
+
+mod auditor;
+
+use std::path::Path;
+
+use bulletin::{Block, Reader, export};
+use federation::{Digest, Position, books::Books};
+use serde::Serialize;
+
+pub use self::auditor::{Auditor, Counts};
+use crate::{EpochView, Error, Federation, config::patiently, open::Run};
+
+/// What an audit found. All but `failure` describes the log up to `position`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Whether the whole log passed.
+    pub ok: bool,
+    /// The first thing that did not.
+    pub failure: Option<Failure>,
+    /// The federation's id.
+    pub federation_id: Digest,
+    /// The last block that was applied.
+    pub position: Position,
+    /// Every activated epoch, as the gateway shows it.
+    pub epochs: Vec<EpochView>,
+    /// What the log holds.
+    pub counts: Counts,
+    /// Coins against debts.
+    pub books: Books,
+}
+
+/// Where a log fails, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("the log fails at position {position}: {reason}")]
+pub struct Failure {
+    /// All before it passed.
+    pub position: Position,
+    /// What is wrong there.
+    pub reason: String,
+}
+
+impl Failure {
+    fn at(position: u64, reason: impl ToString) -> Self {
+        Self { position: Position(position), reason: reason.to_string() }
+    }
+}
+
+/// Audits the live log, as far as it goes now.
+pub async fn live(federation: &Federation) -> Result<Report, Error> {
+    let end = federation.live_position().await?;
+    let (federation, runtime) = (federation.clone(), tokio::runtime::Handle::current());
+    let mut reader = Reader::new(federation.cluster.clone(), None);
+    let audit = move || {
+        let mut silence = Ok(());
+        let blocks = (0..end.0).map_while(|_| match runtime.block_on(patiently(reader.next())) {
+            Ok(block) => Some(block.map_err(|fork| Failure::at(fork.height, fork))),
+            Err(error) => {
+                silence = Err(error);
+                None
+            }
+        });
+        let report = replay(&federation, blocks);
+        silence.and(report)
+    };
+    tokio::task::spawn_blocking(audit).await.unwrap_or(Err(Error::Stopped))
+}
+
+/// Audits a file that `custody log export` wrote. It blocks, and needs no network.
+pub fn export(federation: &Federation, path: &Path) -> Result<Report, Error> {
+    let failure = |error| match error {
+        export::Error::Bad { height, reason } => Failure::at(height, reason),
+        other => Failure::at(1, other),
+    };
+    match export::read(&federation.cluster, path) {
+        Ok(blocks) => replay(federation, blocks.map(|block| block.map_err(failure))),
+        Err(export::Error::Io(error)) => Err(Error::file(path, error)),
+        Err(error) => replay(federation, [Err(failure(error))].into_iter()),
+    }
+}
+
+fn replay(
+    federation: &Federation,
+    blocks: impl Iterator<Item = Result<Block, Failure>>,
+) -> Result<Report, Error> {
+    let mut auditor = Auditor::new(federation.opening_state()?);
+    let failure = feed(&mut auditor, blocks).and_then(|()| auditor.finish()).err();
+    let state = auditor.state();
+    Ok(Report {
+        ok: failure.is_none(),
+        failure,
+        federation_id: *state.id(),
+        position: state.position(),
+        epochs: EpochView::all(state),
+        counts: auditor.counts(),
+        books: state.books(),
+    })
+}
+
+/// Applies every block before the first bad one, since one of those may fail first.
+fn feed(
+    auditor: &mut Auditor,
+    mut blocks: impl Iterator<Item = Result<Block, Failure>>,
+) -> Result<(), Failure> {
+    loop {
+        let (mut run, mut end) = (Run::default(), None);
+        while end.is_none() && !run.is_full() {
+            match blocks.next().transpose() {
+                Ok(Some(block)) => run.push(block),
+                last => end = Some(last.map(drop)),
+            }
+        }
+        run.open(auditor.state().id())
+            .iter()
+            .try_for_each(|(block, entries)| auditor.apply(block, entries))?;
+        if let Some(end) = end {
+            return end;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Why a follower cannot start, or has stopped.
+
+use std::{fmt::Display, io, path::PathBuf};
+
+use bulletin::Fork;
+use federation::{Checkpoint, Position};
+
+/// Every one of these ends the node.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("{}: {problem}", file.display())]
+    File { file: PathBuf, problem: String },
+    #[error("the genesis file lists no replica named {0:?}")]
+    UnknownReplica(String),
+    #[error(transparent)]
+    Cluster(#[from] bulletin::InvalidCluster),
+    #[error(transparent)]
+    Fork(#[from] Fork),
+    #[error("the bulletin does not answer, or its log stands still")]
+    Unreachable,
+    #[error("the log ends at position {end}, before {wanted}")]
+    NotYetFinal { wanted: Position, end: Position },
+    #[error(
+        "this node's state differs from checkpoint {0}, which the committee signed; \
+         its snapshots are deleted, so that a restart rebuilds it"
+    )]
+    Diverged(Checkpoint),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the follower has stopped")]
+    Stopped,
+}
+
+impl Error {
+    pub(crate) fn file(file: impl Into<PathBuf>, problem: impl Display) -> Self {
+        Self::File { file: file.into(), problem: problem.to_string() }
+    }
+}

@@ -1,0 +1,167 @@
+//! What a node holds: where it starts, and one update for each block from there on.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use bulletin::{Hash, Reader};
+use federation::{Event, Position, State};
+use threshold::Secret;
+use tokio::sync::mpsc;
+
+use crate::{
+    Error, Federation,
+    anchor::{Anchor, AnchorFile, Guard},
+    machine::Machine,
+    snapshots::{self, Snapshot, Store, Taker},
+};
+
+/// How far the state machine may run ahead of the node's duties.
+const QUEUED_UPDATES: usize = 64;
+
+/// What kind of node follows.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Holds the snapshots and the anchor. The caller has locked it. Without it, nothing is written.
+    pub data_dir: Option<PathBuf>,
+    /// Whether to keep a signer's [anchor](crate::anchor), which needs `data_dir`.
+    pub anchored: bool,
+    /// A member's identity key, which signs each snapshot's checkpoint on the log.
+    pub identity: Option<Arc<Secret>>,
+    /// For a node that needs every event after this position.
+    pub no_later_than: Option<Position>,
+}
+
+/// One block, applied.
+#[derive(Clone)]
+pub struct Update {
+    /// The state after it.
+    pub state: Arc<State>,
+    /// The block's hash.
+    pub hash: Hash,
+    /// What it caused.
+    pub events: Vec<Event>,
+    /// Whether this is the present, and not history. Until it is, a node must not vote, report or answer.
+    pub caught_up: bool,
+    /// Whether a durable anchor covers all that this state has to sign. Never true without an anchor.
+    pub may_sign: bool,
+}
+
+/// How far a [`Follower`] is, for other tasks to ask.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    reader: bulletin::Progress,
+    caught_up: Arc<AtomicBool>,
+}
+
+impl Progress {
+    /// Whether the last update was the present, and still is. It turns false by itself when the node is cut off.
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up.load(Ordering::Relaxed) && self.reader.is_caught_up()
+    }
+
+    /// The last position known to be final.
+    pub fn head(&self) -> Position {
+        Position(self.reader.head())
+    }
+}
+
+/// Applies the log to the state machine, on a thread of its own. Dropping it stops that.
+pub struct Follower {
+    state: Arc<State>,
+    updates: mpsc::Receiver<Result<Update, Error>>,
+    progress: Progress,
+}
+
+impl Follower {
+    /// Finds a state to start from. It waits for the bulletin only if it has to fetch a snapshot.
+    pub async fn start(federation: &Federation, options: Options) -> Result<Self, Error> {
+        describe_metrics();
+        options.data_dir.iter().try_for_each(|dir| federation.claim(dir))?;
+        let store = options.data_dir.as_deref().map(Store::open).transpose()?;
+        let anchor_path =
+            options.anchored.then(|| options.data_dir.as_ref().expect("an anchor needs a folder"));
+        let (file, anchor) =
+            anchor_path.map(|dir| AnchorFile::open(&dir.join("anchor"))).transpose()?.unzip();
+        let anchor = anchor.flatten();
+
+        let limit = options.no_later_than.unwrap_or(Position(u64::MAX));
+        let Snapshot { state, hash } = snapshots::starting_point(federation, store.clone(), limit).await?;
+        let position = state.position();
+        if let Some(anchor) = anchor.filter(|anchor| anchor.position <= position) {
+            check_extends(federation, anchor, Anchor { position, hash }).await?;
+        }
+        tracing::info!(%position, "following the log");
+
+        let reader = Reader::new(federation.cluster.clone(), Some((position.0, hash)));
+        let progress = Progress { reader: reader.progress(), caught_up: Arc::default() };
+        let (output, updates) = mpsc::channel(QUEUED_UPDATES);
+        let taker = store.map(|store| Taker::start(store, federation, options.identity, output.downgrade()));
+        let machine = Machine {
+            state: Arc::clone(&state),
+            reader,
+            anchor: file.map(|file| (Guard::new(anchor), file)),
+            taker: taker.transpose()?,
+            output,
+        };
+        thread::Builder::new().name("follower".into()).spawn(|| machine.run())?;
+        Ok(Self { state, updates, progress })
+    }
+
+    /// The update for the next block, however long that takes. An error is fatal. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Update, Error> {
+        let mut update = self.updates.recv().await.unwrap_or(Err(Error::Stopped)).inspect_err(|_| {
+            self.progress.caught_up.store(false, Ordering::Relaxed);
+            self.updates.close();
+        })?;
+        // It may have waited in the queue while this process was paused.
+        update.caught_up &= self.progress.reader.is_caught_up();
+        self.progress.caught_up.store(update.caught_up, Ordering::Relaxed);
+        self.state = Arc::clone(&update.state);
+        Ok(update)
+    }
+
+    /// The state of the last update, or the one that it started from. No events before that are replayed.
+    pub fn state(&self) -> Arc<State> {
+        Arc::clone(&self.state)
+    }
+
+    /// A handle for other tasks.
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
+    }
+}
+
+/// A fetched snapshot must not carry a signer over its anchor on to another branch.
+async fn check_extends(federation: &Federation, anchor: Anchor, later: Anchor) -> Result<(), Error> {
+    let mut hash = anchor.hash;
+    if anchor.position < later.position {
+        let mut reader = Reader::new(federation.cluster.clone(), Some((anchor.position.0, anchor.hash)));
+        for _ in anchor.position.0..later.position.0 {
+            hash = reader.next().await?.hash;
+        }
+    }
+    Ok(later.check(hash)?)
+}
+
+fn describe_metrics() {
+    use metrics::{describe_counter, describe_gauge, describe_histogram};
+    describe_gauge!("follower_position", "The last block of the log that was applied.");
+    describe_gauge!("follower_start_position", "The position that this process started from.");
+    describe_gauge!("follower_snapshot_position", "The position of the last snapshot taken.");
+    describe_gauge!("follower_snapshot_bytes", "The size of the last snapshot taken.");
+    describe_histogram!("follower_anchor_seconds", "Time taken to make the anchor durable.");
+    describe_counter!(
+        "follower_junk_entries_total",
+        "Entries on the log that were malformed or badly signed."
+    );
+    describe_counter!(
+        "follower_damaged_snapshots_total",
+        "Snapshots that failed their checksum, and were deleted."
+    );
+}

@@ -1,0 +1,31 @@
+//! The bulletin's log, applied to the state machine. Signers, gateways and replicas each run a [`Follower`].
+//!
+//! ```text
+//! replicas ─► reader ─► open ─► apply ─► anchor ─► Update ─► the node's duties
+//!                                          └─► snapshots ─► disk, and a checkpoint on the log
+//! ```
+//!
+//! A node starts from its own newest sound snapshot; else from one that it fetches, under the [`Trust`] that its
+//! operator names; else from genesis. It replays the rest. A fork or a failed write is fatal.
+//! `docs/recovery.md` says why this is safe.
+
+pub mod anchor;
+pub mod audit;
+mod config;
+mod error;
+mod export;
+mod follower;
+mod machine;
+mod open;
+pub mod replica;
+pub mod snapshots;
+mod view;
+
+pub use bulletin::{Fork, Hash, Refused, Writer};
+
+pub use crate::{
+    config::{Config, Federation, Recovery, Trust},
+    error::Error,
+    follower::{Follower, Options, Progress, Update},
+    view::EpochView,
+};

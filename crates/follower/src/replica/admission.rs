@@ -1,0 +1,41 @@
+//! What the bulletin lets on to the log: well-signed entries, from keys that the federation knows.
+
+use std::sync::Arc;
+
+use bulletin::{Admission, Admitted, Class, Refusal};
+use federation::{Body, Entry, State, Statement};
+use tokio::sync::watch;
+
+/// Judges by the newest state that the replica's own follower has, which may lag the log.
+pub(super) struct Hook(pub watch::Receiver<Option<Arc<State>>>);
+
+impl Admission for Hook {
+    fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
+        let state = self.0.borrow().clone();
+        admit(&*state.ok_or_else(|| Refusal::retry_later("the replica is starting"))?, entry)
+    }
+
+    fn urgent(&self) -> bool {
+        self.0.borrow().as_ref().is_some_and(|state| state.is_urgent())
+    }
+}
+
+/// Whether a replica with this state takes an entry. The cheap checks come first.
+pub fn admit(state: &State, bytes: &[u8]) -> Result<Admitted, Refusal> {
+    let (kind, author) = Entry::claim(bytes).map_err(|bad| Refusal::permanent(bad.to_string()))?;
+    if !state.knows(kind, &author) {
+        // The block that introduces this key may be one that we have yet to apply.
+        return Err(Refusal::retry_later("the federation does not know the entry's author"));
+    }
+    let entry = Entry::open(bytes, state.id()).map_err(|bad| Refusal::permanent(bad.to_string()))?;
+    if state.is_stale(&entry) {
+        return Err(Refusal::permanent("the entry can no longer have any effect"));
+    }
+    let class = match entry.body() {
+        Body::Request(_) => Class::Bulk,
+        // A report with no block to vote for is a heartbeat, and can wait for the next block of an idle log.
+        Body::Statement(Statement::Report(report)) if report.blocks.is_empty() => Class::Background,
+        Body::Statement(_) => Class::Control,
+    };
+    Ok(Admitted { class, author: author.0 })
+}

@@ -1,0 +1,160 @@
+//! `custody bulletin`: a replica, and a follower that tells it which entries to admit.
+//!
+//! The replica does not wait for its follower, which needs a running bulletin to get anywhere.
+
+mod admission;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+pub use bulletin::{Limits, Preset};
+use bulletin::{Replica, ReplicaError, Status};
+use federation::State;
+use keys::KeyFile;
+use serde::{Deserialize, Serialize};
+use service::{DataDir, Probes, config::resolve};
+use tokio::sync::watch;
+
+use self::admission::Hook;
+pub use self::admission::admit;
+use crate::{Federation, Follower, Options, snapshots};
+
+const READINESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What `custody bulletin --config FILE` reads. Relative paths start at that file's folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The encrypted file with the replica's key.
+    pub key_file: PathBuf,
+    /// The file that holds the key file's passphrase.
+    pub passphrase_file: Option<PathBuf>,
+    /// The log, the replica's votes, and snapshots.
+    pub data_dir: PathBuf,
+    /// Where other replicas connect.
+    pub peer_listen: SocketAddr,
+    /// Where readers and writers connect.
+    pub client_listen: SocketAddr,
+    /// Where `/metrics`, `/healthz`, `/readyz` and `/snapshots` are served.
+    pub metrics: SocketAddr,
+    /// The timing that suits the network. All replicas should use the same.
+    #[serde(default)]
+    pub timing: Preset,
+    /// Peer addresses by replica name, where this node must use others than the genesis file's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peers: BTreeMap<String, String>,
+    /// What clients may use, if not the defaults.
+    pub limits: Option<Limits>,
+    /// The federation.
+    pub follower: crate::Config,
+}
+
+impl Config {
+    /// A configuration with nothing optional set.
+    pub fn new(
+        genesis: PathBuf,
+        key_file: PathBuf,
+        data_dir: PathBuf,
+        peer_listen: SocketAddr,
+        client_listen: SocketAddr,
+        metrics: SocketAddr,
+    ) -> Self {
+        Self {
+            key_file,
+            passphrase_file: None,
+            data_dir,
+            peer_listen,
+            client_listen,
+            metrics,
+            timing: Preset::default(),
+            peers: BTreeMap::new(),
+            limits: None,
+            follower: crate::Config::new(genesis),
+        }
+    }
+
+    fn federation(&self, file: &Path) -> Result<Federation, crate::Error> {
+        let mut federation = self.follower.load(file)?;
+        for (name, address) in &self.peers {
+            federation.replica_mut(name)?.peer_address.clone_from(address);
+        }
+        Ok(federation)
+    }
+
+    fn engine(&self, data: &DataDir) -> bulletin::Config {
+        bulletin::Config {
+            peer_listen: Some(self.peer_listen),
+            client_listen: Some(self.client_listen),
+            preset: self.timing,
+            limits: self.limits.unwrap_or_default(),
+            ..bulletin::Config::new(data.join("bulletin"))
+        }
+    }
+}
+
+/// Why a replica could not start, or has stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Key(#[from] keys::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Replica(#[from] ReplicaError),
+    #[error(transparent)]
+    Follower(#[from] crate::Error),
+}
+
+/// Runs a replica until `stop` completes. `file` is where `config` was read from.
+pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
+    let federation = config.federation(file)?;
+    let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
+    let key = keys::ReplicaKey::unlock(resolve(file, &config.key_file), passphrase_file.as_deref())?;
+    let data = DataDir::lock(resolve(file, &config.data_dir))?;
+    federation.claim(data.path())?;
+    let probes = Probes::install();
+    let routes = probes.router().merge(snapshots::router(snapshots::Store::open(data.path())?));
+    let http = axum::serve(service::bind(config.metrics)?, routes);
+
+    let (states, hook) = watch::channel(None);
+    let key = bulletin::ReplicaKey::from_bytes(*key.0);
+    let replica =
+        Replica::start(config.engine(&data), federation.cluster.clone(), key, Arc::new(Hook(hook)))?;
+    let status = replica.status();
+    let mut ended = tokio::task::spawn_blocking(|| replica.wait());
+    let outcome = tokio::select! {
+        ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
+        Err(error) = follow(&federation, &data, states, &status, &probes) => Err(error.into()),
+        Err(error) = http => Err(error.into()),
+        () = stop => Ok(()),
+    };
+    status.stop();
+    let _ = ended.await;
+    outcome
+}
+
+async fn follow(
+    federation: &Federation,
+    data: &DataDir,
+    states: watch::Sender<Option<Arc<State>>>,
+    status: &Status,
+    probes: &Probes,
+) -> Result<Infallible, crate::Error> {
+    let options = Options { data_dir: Some(data.path().into()), ..Options::default() };
+    let mut follower = Follower::start(federation, options).await?;
+    let progress = follower.progress();
+    loop {
+        states.send_replace(Some(follower.state()));
+        probes.set_ready(status.is_voting() && progress.is_caught_up());
+        if let Ok(update) = tokio::time::timeout(READINESS_INTERVAL, follower.next()).await {
+            update?;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! How a wiped node comes to believe a snapshot.
+//!
+//! A retired committee could sign an invented one, and an invented hand-over to go with it. So no signature is
+//! taken from a source. The node reads the *certified log*, learns from it who was active when ([`Succession`]),
+//! and asks the sources only for bytes whose hash it already knows.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bulletin::Reader;
+use federation::{Checkpoint, Position, State, Timestamp, succession::Succession};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
+use reqwest::Client;
+
+use super::{Snapshot, Store, blocking};
+use crate::{Error, Federation, Recovery, Trust};
+
+/// Sources keep only their newest few.
+const CANDIDATES: usize = 3;
+/// A source that is silent for this long is left.
+const SILENCE: Duration = Duration::from_secs(2);
+/// So is one that is slower than this.
+const MIN_BYTES_PER_S: u64 = 1 << 20;
+const MAX_LIST_BYTES: u64 = 1 << 16;
+
+/// `None` means that the node must replay from genesis, which is slower and just as right.
+pub(super) async fn fetch(
+    federation: &Federation,
+    recovery: &Recovery,
+    limit: Position,
+    opening: &Arc<State>,
+    store: Option<Store>,
+) -> Result<Option<Snapshot>, Error> {
+    let client = Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build();
+    let client = client.expect("a client without TLS needs nothing from the system");
+    if limit == Position(0) || !any_offered(&client, &recovery.sources).await {
+        return Ok(None);
+    }
+    let mut sources = recovery.sources.clone();
+    sources.shuffle(&mut rand::thread_rng());
+    for checkpoint in believed(federation, recovery.trust, limit).await? {
+        for source in &sources {
+            let url = format!("{source}/snapshots/{checkpoint}");
+            let Some(bytes) = download(&client, &url, checkpoint.bytes).await else { continue };
+            let (opening, store) = (Arc::clone(opening), store.clone());
+            let Some(snapshot) = blocking(move || keep(checkpoint, &bytes, &opening, store)).await? else {
+                tracing::warn!(source, %checkpoint, "a source sent other bytes than the checkpoint names");
+                continue;
+            };
+            // The reader would notice another branch too, but only once the node had acted on this state.
+            let block = bulletin::block_at(federation.cluster.clone(), checkpoint.position.0).await?;
+            crate::anchor::Anchor { position: checkpoint.position, hash: snapshot.hash }.check(block.hash)?;
+            tracing::info!(source, %checkpoint, "fetched a snapshot");
+            return Ok(Some(snapshot));
+        }
+    }
+    tracing::warn!("no source has a snapshot that this node can trust; replaying from genesis");
+    Ok(None)
+}
+
+fn keep(
+    checkpoint: Checkpoint,
+    bytes: &[u8],
+    opening: &State,
+    store: Option<Store>,
+) -> Result<Option<Snapshot>, Error> {
+    let snapshot = Snapshot::decode(checkpoint, bytes, opening);
+    if let (Some(_), Some(store)) = (&snapshot, store) {
+        store.save(checkpoint, bytes)?;
+    }
+    Ok(snapshot)
+}
+
+/// The checkpoints that `trust` vouches for, newest first.
+async fn believed(federation: &Federation, trust: Trust, limit: Position) -> Result<Vec<Checkpoint>, Error> {
+    let pinned = match trust {
+        Trust::Checkpoint(named) => return Ok(Vec::from_iter((named.position <= limit).then_some(named))),
+        Trust::GroupKey(key) => Some(key),
+        Trust::Founders => None,
+    };
+    let mut succession = Succession::new(&federation.genesis);
+    let mut reader = Reader::new(federation.cluster.clone(), None);
+    let mut signed = VecDeque::new();
+    while !reader.is_caught_up() {
+        let block = reader.next().await?;
+        succession.apply(Timestamp(block.timestamp_ms), &block.entries);
+        let newest = succession.signed_checkpoint().filter(|newest| newest.position <= limit);
+        if let Some(newest) = newest.filter(|newest| signed.front() != Some(newest)) {
+            signed.push_front(newest);
+            signed.truncate(CANDIDATES);
+        }
+    }
+    let since = pinned.map_or(Some(Position(0)), |key| succession.activation_of(&key));
+    Ok(signed.into_iter().filter(|signed| since.is_some_and(|since| signed.position >= since)).collect())
+}
+
+/// Spares a new federation's nodes the search. A lie here costs only time.
+async fn any_offered(client: &Client, sources: &[String]) -> bool {
+    let ask = async |source| download(client, &format!("{source}/snapshots"), MAX_LIST_BYTES).await;
+    let answers: FuturesUnordered<_> = sources.iter().map(ask).collect();
+    answers.any(async |list| list.is_some_and(|list| !list.is_empty())).await
+}
+
+async fn download(client: &Client, url: &str, max_bytes: u64) -> Option<Vec<u8>> {
+    let request = client.get(url).timeout(SILENCE + Duration::from_secs(max_bytes / MIN_BYTES_PER_S));
+    let mut response = request.send().await.ok()?.error_for_status().ok()?;
+    let mut bytes = Vec::new();
+    while let Some(chunk) = response.chunk().await.ok()? {
+        bytes.extend_from_slice(&chunk);
+        if bytes.len() as u64 > max_bytes {
+            return None;
+        }
+    }
+    Some(bytes)
+}

@@ -1,0 +1,118 @@
+//! Takes snapshots on a low-priority thread, and signs them on the log. The follower never waits for it.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard, mpsc},
+    thread,
+    time::Duration,
+};
+
+use bulletin::{Cluster, Writer};
+use federation::{Checkpoint, Event, State, Statement};
+use threshold::Secret;
+use tokio::{runtime::Handle, sync::mpsc::WeakSender, time::timeout};
+
+use super::{Snapshot, Store};
+use crate::{Error, Federation, Update};
+
+/// A vote that is lost only makes wiped nodes start from an older snapshot.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Only the newest of each matters, so a slow disk skips snapshots and queues none.
+#[derive(Default)]
+struct Inbox {
+    due: Option<Snapshot>,
+    signed: Option<Checkpoint>,
+}
+
+fn lock(inbox: &Mutex<Inbox>) -> MutexGuard<'_, Inbox> {
+    inbox.lock().expect("nothing panics while it holds the inbox")
+}
+
+/// The follower's end. Dropping it ends the thread.
+pub(crate) struct Taker {
+    inbox: Arc<Mutex<Inbox>>,
+    bell: mpsc::SyncSender<()>,
+}
+
+impl Taker {
+    /// A failure goes to `failures`, and so stops the node.
+    pub fn start(
+        store: Store,
+        federation: &Federation,
+        identity: Option<Arc<Secret>>,
+        failures: WeakSender<Result<Update, Error>>,
+    ) -> Result<Self, Error> {
+        let (bell, rings) = mpsc::sync_channel(1);
+        let taker = Self { inbox: Arc::default(), bell };
+        let inbox = Arc::clone(&taker.inbox);
+        let worker =
+            Worker { store, cluster: federation.cluster.clone(), identity, runtime: Handle::current() };
+        thread::Builder::new().name("snapshots".into()).spawn(move || {
+            service::lower_thread_priority();
+            let outcome = rings.iter().try_for_each(|()| {
+                let work = std::mem::take(&mut *lock(&inbox));
+                worker.handle(work)
+            });
+            if let (Err(error), Some(failures)) = (outcome, failures.upgrade()) {
+                let _ = failures.blocking_send(Err(error));
+            }
+        })?;
+        Ok(taker)
+    }
+
+    pub fn observe(&self, update: &Update) {
+        if update.state.is_snapshot_due() {
+            lock(&self.inbox).due = Some(Snapshot { state: Arc::clone(&update.state), hash: update.hash });
+            let _ = self.bell.try_send(());
+        }
+        if update.events.iter().any(|event| matches!(event, Event::CheckpointSigned { .. })) {
+            lock(&self.inbox).signed = update.state.signed_checkpoint();
+            let _ = self.bell.try_send(());
+        }
+    }
+}
+
+struct Worker {
+    store: Store,
+    cluster: Cluster,
+    identity: Option<Arc<Secret>>,
+    runtime: Handle,
+}
+
+impl Worker {
+    fn handle(&self, Inbox { due, signed }: Inbox) -> Result<(), Error> {
+        due.map_or(Ok(()), |snapshot| self.take(&snapshot))?;
+        signed.map_or(Ok(()), |signed| self.compare(signed))
+    }
+
+    fn take(&self, snapshot: &Snapshot) -> Result<(), Error> {
+        let (checkpoint, bytes) = snapshot.encode();
+        self.store.save(checkpoint, &bytes)?;
+        self.store.prune(snapshot.state.signed_checkpoint())?;
+        tracing::info!(%checkpoint, "took a snapshot");
+        metrics::gauge!("follower_snapshot_position").set(checkpoint.position.0 as f64);
+        metrics::gauge!("follower_snapshot_bytes").set(checkpoint.bytes as f64);
+        self.vote(&snapshot.state, checkpoint);
+        Ok(())
+    }
+
+    fn vote(&self, state: &State, checkpoint: Checkpoint) {
+        let Some(identity) = self.identity.as_ref().filter(|key| state.is_serving(&key.public().into()))
+        else {
+            return;
+        };
+        let (entry, cluster) =
+            (Statement::Checkpoint(checkpoint).seal(state.id(), identity), self.cluster.clone());
+        self.runtime.spawn(async { timeout(VOTE_TIMEOUT, Writer::new(cluster).append(entry)).await });
+    }
+
+    /// A node whose state is not the committee's, through a bad bit or a bad build, must not go on acting on it.
+    fn compare(&self, signed: Checkpoint) -> Result<(), Error> {
+        let own = self.store.list()?;
+        if own.iter().any(|own| own.position == signed.position && *own != signed) {
+            own.into_iter().try_for_each(|own| self.store.delete(own))?;
+            return Err(Error::Diverged(signed));
+        }
+        Ok(())
+    }
+}

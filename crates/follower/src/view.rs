@@ -1,0 +1,55 @@
+//! An epoch as the outside sees it. The gateway and the audit print this same type.
+
+use federation::{
+    Epoch, Height, Key, Position, State,
+    epochs::{EpochRecord, EpochState},
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// One activated key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EpochView {
+    /// Its number, from 0.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    /// `active`, `grace`, `sweeping` or `retired`.
+    #[schema(value_type = String, example = "active")]
+    pub state: EpochState,
+    /// Its members' names, in the order of their shares.
+    pub members: Vec<String>,
+    /// How many of them it takes to sign.
+    pub threshold: u16,
+    /// The x-only key in the address.
+    #[schema(value_type = String)]
+    pub group_key: Key,
+    /// Its deposit address.
+    pub address: String,
+    /// The position of the log at which it was activated.
+    #[schema(value_type = u64)]
+    pub activated_at: Position,
+    /// The last ledger block in which deposits to it are credited. Null while it is active.
+    #[schema(value_type = Option<u64>, required)]
+    pub last_grace_height: Option<Height>,
+}
+
+impl EpochView {
+    /// Every activated epoch, oldest first.
+    pub fn all(state: &State) -> Vec<Self> {
+        state.epochs().map(|record| Self::of(state, record)).collect()
+    }
+
+    /// One of them.
+    pub fn of(state: &State, record: &EpochRecord) -> Self {
+        Self {
+            epoch: record.epoch,
+            state: state.epoch_state(record),
+            members: record.committee.members.iter().map(|card| card.name.clone()).collect(),
+            threshold: record.committee.threshold,
+            group_key: record.group_key,
+            address: state.address(&record.group_key).to_string(),
+            activated_at: record.activated_at,
+            last_grace_height: record.last_grace_height,
+        }
+    }
+}
