@@ -3,6 +3,7 @@
 mod audit;
 mod bench;
 mod bulletin;
+mod gateway;
 mod ledger;
 mod log;
 
@@ -24,6 +25,8 @@ enum Command {
     Ledger(ledger::Args),
     /// Run one replica of the bulletin.
     Bulletin(bulletin::Args),
+    /// Run a gateway: the HTTP API and the dashboard.
+    Gateway(gateway::Args),
     /// Work with the bulletin's log.
     #[command(subcommand)]
     Log(log::Command),
@@ -38,6 +41,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Ledger(args) => ledger::run(args),
         Command::Bulletin(args) => bulletin::run(args),
+        Command::Gateway(args) => gateway::run(args),
         Command::Log(command) => log::run(command),
         Command::Audit(args) => audit::run(args),
         Command::Bench(command) => bench::run(command),

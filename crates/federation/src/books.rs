@@ -25,6 +25,14 @@ impl Tally {
     }
 }
 
+impl FromIterator<Amount> for Tally {
+    fn from_iter<I: IntoIterator<Item = Amount>>(amounts: I) -> Self {
+        let mut tally = Self::default();
+        amounts.into_iter().for_each(|amount| tally.add(amount));
+        tally
+    }
+}
+
 /// One epoch's coins, by state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holdings {

@@ -110,6 +110,11 @@ impl State {
         self.held.all.values()
     }
 
+    /// This deposit, if it is held now.
+    pub fn held_deposit(&self, deposit: &OutPoint) -> Option<&Held> {
+        self.held.get(deposit)
+    }
+
     /// Whether the custodians could release this deposit now: its coin is settled under the active key.
     pub fn is_releasable(&self, held: &Held) -> bool {
         self.active().is_some_and(|active| active.key_id == held.key)

@@ -89,6 +89,11 @@ impl Client {
         self.get("status", &()).await
     }
 
+    /// Every activated epoch.
+    pub async fn epochs(&self) -> Result<List<EpochView>, Error> {
+        self.get("epochs", &()).await
+    }
+
     /// Every ceremony.
     pub async fn ceremonies(&self) -> Result<List<Ceremony>, Error> {
         self.get("ceremonies", &()).await

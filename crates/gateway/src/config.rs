@@ -5,13 +5,11 @@ use std::{net::SocketAddr, path::PathBuf};
 use serde::{Deserialize, Serialize};
 
 /// Relative paths start at the file's own folder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Where the API, the dashboard and the probes are served.
     pub listen: SocketAddr,
-    /// The genesis file, which names the bulletin's replicas.
-    pub genesis: PathBuf,
     /// Holds the index. Losing it costs only the time to replay the log.
     pub data_dir: PathBuf,
     /// Further withdrawals are answered 503 while this many wait for their decision.
@@ -20,6 +18,8 @@ pub struct Config {
     /// A withdrawal is answered 503 if it has no decision after this long.
     #[serde(default = "default_decision_timeout_ms")]
     pub decision_timeout_ms: u64,
+    /// The federation, and how to reach its log. An empty index is always built from genesis.
+    pub follower: follower::Config,
 }
 
 impl Config {
@@ -27,10 +27,10 @@ impl Config {
     pub fn new(listen: SocketAddr, genesis: impl Into<PathBuf>, data_dir: impl Into<PathBuf>) -> Self {
         Self {
             listen,
-            genesis: genesis.into(),
             data_dir: data_dir.into(),
             max_in_flight: default_max_in_flight(),
             decision_timeout_ms: default_decision_timeout_ms(),
+            follower: follower::Config::new(genesis),
         }
     }
 }

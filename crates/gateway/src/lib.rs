@@ -1,8 +1,31 @@
-//! The federation's HTTP API.
+//! The federation's HTTP API, and a [`Client`] for it. A gateway holds no key, and any number may be lost.
+//!
+//! ```text
+//!  log ─► follower ─► indexer ─► index ─► View ─► reads, events, metrics, dashboard
+//!   ▲                    └─► waiters ─┐
+//!   └──────────────── POST /v1/withdrawals
+//! ```
+//!
+//! The state machine forgets a request once it has expired, and says nothing about repeats. So the `index`
+//! keeps each request's one decision for ever, and `submit` turns it into the same answer at every gateway.
+//!
+//! **Restart.** The index is a function of the log, written one whole block at a time. Whatever a crash leaves
+//! of it is a prefix, and the gateway replays the rest before it answers. No answer waits for a disk to sync.
 
 pub mod api;
 pub mod client;
 mod config;
+mod gauges;
+mod http;
+mod index;
+mod indexer;
+mod node;
+mod problem;
+mod submit;
+mod views;
+mod waiters;
+mod waits;
 
 pub use client::Client;
 pub use config::Config;
+pub use node::{Error, run};

@@ -61,6 +61,14 @@ impl Probes {
 
     /// The three routes, to be merged into a node's own.
     pub fn router<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
+        self.router_with(String::new)
+    }
+
+    /// The same, with `more` metrics that are rendered at each scrape.
+    pub fn router_with<S: Clone + Send + Sync + 'static>(
+        &self,
+        more: impl Fn() -> String + Clone + Send + Sync + 'static,
+    ) -> Router<S> {
         let probes = self.clone();
         let readiness = move || async move {
             match probes.is_ready() {
@@ -68,9 +76,9 @@ impl Probes {
                 false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
             }
         };
-        let metrics = || async {
+        let metrics = move || async move {
             Collector::default().collect();
-            ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], RECORDER.render())
+            ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], RECORDER.render() + &more())
         };
         Router::new()
             .route("/metrics", get(metrics))

@@ -97,7 +97,7 @@ pub struct Member {
 }
 
 /// Whether a signer may be switched off, if all the others stay as they are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SwitchOff {
     /// Yes: every epoch that it was in has retired.

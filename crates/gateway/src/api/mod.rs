@@ -10,6 +10,7 @@ mod withdrawals;
 
 pub use federation::epochs::EpochState;
 use federation::{Position, Timestamp};
+pub use follower::EpochView;
 pub use funds::*;
 pub use health::*;
 pub use problem::*;

@@ -1,0 +1,94 @@
+//! `/v1/events`. Past and live events come the same way: each client pulls them from the index, a page at a time,
+//! as fast as it reads. So no event is missed at a seam, and a slow client costs one page and slows nobody.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    extract::State,
+    http::HeaderMap,
+    response::sse::{self, KeepAlive, Sse},
+};
+use federation::Position;
+use futures::{Stream, StreamExt};
+use serde::Deserialize;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use utoipa::IntoParams;
+
+use super::{
+    Shared,
+    extract::{Current, Query},
+};
+use crate::{
+    api::{Event, Problem},
+    node::View,
+    problem::Fault,
+};
+
+const PAGE_BYTES: usize = 64 * 1024;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EventQuery {
+    /// Gives the events of the blocks after this one, or all of them. A `Last-Event-ID` header overrides it.
+    after: Option<Position>,
+}
+
+/// The state machine's events: first the past ones, and then as they happen.
+///
+/// The last event of each block has the block's position as its `id`. A client that resumes from there misses
+/// nothing, and can tell a repeat by its `position` and `index`.
+#[utoipa::path(
+    get,
+    path = "/v1/events",
+    operation_id = "events",
+    params(EventQuery),
+    responses((status = 200, body = Event, content_type = "text/event-stream"))
+)]
+pub(super) async fn stream(
+    State(gateway): State<Shared>,
+    Query(query): Query<EventQuery>,
+    headers: HeaderMap,
+    _: Current,
+) -> Result<Sse<impl Stream<Item = Result<sse::Event, Infallible>>>, Problem> {
+    let place =
+        Arc::clone(&gateway.event_streams).try_acquire_owned().map_err(|_| gateway.problem(Fault::Busy))?;
+    let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok()).map(Position);
+    let after = (resumed.or(query.after).unwrap_or_default(), u32::MAX);
+    let reader = Reader { views: gateway.views.subscribe(), after, _place: place };
+    let pages = futures::stream::unfold(reader, async |mut reader| Some((reader.next_page().await?, reader)));
+    Ok(Sse::new(pages.flat_map(futures::stream::iter).map(Ok)).keep_alive(KeepAlive::default()))
+}
+
+struct Reader {
+    views: watch::Receiver<Arc<View>>,
+    /// The position and index of the last event that was given.
+    after: (Position, u32),
+    _place: OwnedSemaphorePermit,
+}
+
+impl Reader {
+    async fn next_page(&mut self) -> Option<Vec<sse::Event>> {
+        let after = self.after;
+        let is_news = |view: &Arc<View>| (view.state.position(), u32::MAX) > after;
+        let view = Arc::clone(&*self.views.wait_for(is_news).await.ok()?);
+        let (page, last) = view.read(move |view| read_page(view, after)).await;
+        self.after = last;
+        Some(page)
+    }
+}
+
+/// The next events, and the place up to which they go.
+fn read_page(view: &View, (position, index): (Position, u32)) -> (Vec<sse::Event>, (Position, u32)) {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    let mut events = view.index.events(position, index).peekable();
+    while let Some(event) = events.next() {
+        let ends_block = events.peek().is_none_or(|next| next.position != event.position);
+        let message = sse::Event::default().data(String::from_utf8_lossy(&event.json));
+        page.push(if ends_block { message.id(event.position.to_string()) } else { message });
+        bytes += event.json.len();
+        if bytes >= PAGE_BYTES {
+            return (page, (event.position, event.index));
+        }
+    }
+    (page, (view.state.position(), u32::MAX))
+}

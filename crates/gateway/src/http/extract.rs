@@ -1,0 +1,84 @@
+//! Extractors whose rejections are problems too.
+
+use std::{str::FromStr, sync::Arc, time::Duration};
+
+use axum::{
+    extract::{FromRequest, FromRequestParts, Path, Request},
+    http::request::Parts,
+};
+use serde::de::DeserializeOwned;
+
+use super::Shared;
+use crate::{api::Problem, node::View, problem::Fault};
+
+/// A request is about 400 bytes.
+const MAX_BODY_BYTES: usize = 16 * 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const MAX_PAGE: u32 = 1_000;
+
+/// The newest view, once the gateway has caught up after its start.
+pub(super) struct Current(pub Arc<View>);
+
+impl FromRequestParts<Shared> for Current {
+    type Rejection = Problem;
+    async fn from_request_parts(_: &mut Parts, gateway: &Shared) -> Result<Self, Problem> {
+        let view = gateway.view();
+        if view.started { Ok(Self(view)) } else { Err(gateway.problem(Fault::CatchingUp)) }
+    }
+}
+
+/// The parameters in the path.
+pub(super) struct Segments<T>(pub T);
+
+impl<T: DeserializeOwned + Send> FromRequestParts<Shared> for Segments<T> {
+    type Rejection = Problem;
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self, Problem> {
+        let path = Path::from_request_parts(parts, gateway).await;
+        path.map(|Path(segments)| Self(segments))
+            .map_err(|error| gateway.problem(Fault::Malformed(error.body_text())))
+    }
+}
+
+/// The query string. An empty value is the same as none, so `?after=&status=` asks for everything.
+pub(super) struct Query<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequestParts<Shared> for Query<T> {
+    type Rejection = Problem;
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self, Problem> {
+        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        let given: Vec<&str> =
+            pairs.filter(|pair| pair.split_once('=').is_some_and(|(_, value)| !value.is_empty())).collect();
+        let query = serde_urlencoded::from_str(&given.join("&"));
+        query.map(Self).map_err(|error| gateway.problem(Fault::Malformed(format!("bad query: {error}"))))
+    }
+}
+
+/// A JSON body, whatever its declared type: the signature inside is all that authorises it.
+pub(super) struct Body<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
+    type Rejection = Problem;
+    async fn from_request(request: Request, gateway: &Shared) -> Result<Self, Problem> {
+        let read =
+            tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES));
+        let body = match read.await {
+            Ok(Ok(bytes)) => {
+                serde_json::from_slice(&bytes).map_err(|error| Fault::Malformed(format!("bad body: {error}")))
+            }
+            Ok(Err(_)) => Err(Fault::TooLarge),
+            Err(_) => Err(Fault::Malformed("the body did not arrive in time".into())),
+        };
+        body.map(Self).map_err(|fault| gateway.problem(fault))
+    }
+}
+
+/// Parses an `after`.
+pub(super) fn cursor<T: FromStr>(view: &View, after: Option<&str>) -> Result<Option<T>, Problem> {
+    let malformed = |_| Fault::Malformed("`after` is not the `next` of a page of this list".into());
+    after.map(str::parse).transpose().map_err(|error| malformed(error).at(view.state.position()))
+}
+
+/// A page is never empty before the end of its list, so a limit of 0 counts as 1.
+pub(super) fn page_size(limit: Option<u32>, default: u32) -> usize {
+    limit.unwrap_or(default).clamp(1, MAX_PAGE) as usize
+}

@@ -1,0 +1,48 @@
+//! The routes. Each is declared once, and the router and the OpenAPI schema are both made from that.
+
+#![allow(unused_qualifications, reason = "`utoipa::path` writes them")]
+
+mod dashboard;
+mod events;
+mod extract;
+mod reads;
+mod schema;
+mod withdrawals;
+
+use std::sync::Arc;
+
+use axum::{Json, Router, extract::State, routing::get};
+use service::Probes;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{gauges, node::Gateway, problem::Fault};
+
+type Shared = Arc<Gateway>;
+
+pub(crate) fn router(gateway: &Shared, probes: &Probes) -> Router {
+    let (api, mut openapi) = OpenApiRouter::with_openapi(schema::base())
+        .routes(routes!(withdrawals::submit, withdrawals::list))
+        .routes(routes!(withdrawals::one))
+        .routes(routes!(reads::status))
+        .routes(routes!(reads::epochs))
+        .routes(routes!(reads::ceremonies))
+        .routes(routes!(reads::account))
+        .routes(routes!(reads::deposits))
+        .routes(routes!(reads::reserves))
+        .routes(routes!(reads::members))
+        .routes(routes!(reads::member))
+        .routes(routes!(reads::motions))
+        .routes(routes!(reads::alarms))
+        .routes(routes!(reads::transactions))
+        .routes(routes!(reads::waits))
+        .routes(routes!(events::stream))
+        .split_for_parts();
+    schema::add_common_problems(&mut openapi);
+    let (openapi, observed) = (Arc::new(openapi), Arc::clone(gateway));
+    api.route("/openapi.json", get(async move || Json(openapi)))
+        .merge(dashboard::router())
+        .merge(probes.router_with(move || gauges::render(&observed)))
+        .fallback(async |State(gateway): State<Shared>| gateway.problem(Fault::NotFound("resource")))
+        .method_not_allowed_fallback(async |State(gateway): State<Shared>| gateway.problem(Fault::Method))
+        .with_state(Arc::clone(gateway))
+}

@@ -1,0 +1,126 @@
+//! The reads that are not about one withdrawal.
+
+use axum::{Json, extract::State};
+use federation::Key;
+
+use super::{
+    Shared,
+    extract::{Current, MAX_PAGE, Query, Segments, cursor, page_size},
+};
+use crate::{
+    api::*,
+    node::View,
+    problem::Fault,
+    views::{self, funds, rotation},
+};
+
+/// The federation at a glance.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
+pub(super) async fn status(State(gateway): State<Shared>, Current(view): Current) -> Json<Status> {
+    Json(view.status(gateway.is_caught_up()))
+}
+
+/// Every activated epoch, oldest first.
+#[utoipa::path(get, path = "/v1/epochs", responses((status = 200, body = List<EpochView>)))]
+pub(super) async fn epochs(Current(view): Current) -> Json<List<EpochView>> {
+    Json(view.list(EpochView::all(&view.state)))
+}
+
+/// Every ceremony, oldest first, aborted ones too.
+#[utoipa::path(get, path = "/v1/ceremonies", responses((status = 200, body = List<Ceremony>)))]
+pub(super) async fn ceremonies(Current(view): Current) -> Json<List<Ceremony>> {
+    let all = |view: &View| {
+        view.list(view.state.ceremonies().map(|record| rotation::ceremony(&view.state, record)))
+    };
+    Json(view.read(all).await)
+}
+
+/// An account's balance.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{account}",
+    params(("account" = Key, Path)),
+    responses((status = 200, body = Account), (status = 404, description = "No account was given."))
+)]
+pub(super) async fn account(Segments(account): Segments<Key>, Current(view): Current) -> Json<Account> {
+    let balance = view.state.accounts().balance(&account).unwrap_or_default();
+    Json(Account { position: view.state.position(), account, balance })
+}
+
+/// Lists credited and held deposits, oldest first. A held deposit that is released keeps its place.
+#[utoipa::path(get, path = "/v1/deposits", params(DepositQuery), responses((status = 200, body = Page<Deposit>)))]
+pub(super) async fn deposits(
+    Query(query): Query<DepositQuery>,
+    Current(view): Current,
+) -> Result<Json<Page<Deposit>>, Problem> {
+    let after = cursor(&view, query.after.as_deref())?.unwrap_or(0);
+    let page = move |view: &View| {
+        let all = view.index.deposits(after, query.status == Some(DepositStatus::Held));
+        let shown = all.map(|(number, record)| (number, funds::deposit(&view.state, record)));
+        let wanted = shown.filter(|(_, deposit)| query.status.is_none_or(|wanted| wanted == deposit.status));
+        let (numbers, items): (Vec<_>, _) = wanted.take(page_size(query.limit, MAX_PAGE)).unzip();
+        Page { position: view.state.position(), items, next: numbers.last().unwrap_or(&after).to_string() }
+    };
+    Ok(Json(view.read(page).await))
+}
+
+/// What the federation has against what it owes.
+#[utoipa::path(get, path = "/v1/reserves", responses((status = 200, body = Reserves)))]
+pub(super) async fn reserves(Current(view): Current) -> Json<Reserves> {
+    Json(view.read(|view| funds::reserves(&view.state)).await)
+}
+
+/// Every signer's health, and every key's margin.
+#[utoipa::path(get, path = "/v1/members", responses((status = 200, body = Members)))]
+pub(super) async fn members(Current(view): Current) -> Json<Members> {
+    Json(view.read(|view| views::members::members(&view.state)).await)
+}
+
+/// One signer, and whether it may be switched off. A gateway that is not caught up does not say.
+#[utoipa::path(
+    get,
+    path = "/v1/members/{member}",
+    params(("member" = String, Path, description = "Its name, or its identity key.")),
+    responses((status = 200, body = Member), (status = 404, description = "It has never been in a ceremony."))
+)]
+pub(super) async fn member(
+    State(gateway): State<Shared>,
+    Segments(name): Segments<String>,
+    Current(view): Current,
+) -> Result<Json<Member>, Problem> {
+    if !gateway.is_caught_up() {
+        return Err(gateway.problem(Fault::CatchingUp));
+    }
+    views::members::find(&view.state, &name)
+        .map(Json)
+        .ok_or_else(|| gateway.problem(Fault::NotFound("member")))
+}
+
+/// The motions that are collecting approvals.
+#[utoipa::path(get, path = "/v1/motions", responses((status = 200, body = List<Motion>)))]
+pub(super) async fn motions(Current(view): Current) -> Json<List<Motion>> {
+    Json(view.read(|view| view.list(rotation::motions(&view.state))).await)
+}
+
+/// What an operator should look at, the most urgent first.
+#[utoipa::path(get, path = "/v1/alarms", responses((status = 200, body = List<Alarm>)))]
+pub(super) async fn alarms(State(gateway): State<Shared>, Current(view): Current) -> Json<List<Alarm>> {
+    let caught_up = gateway.is_caught_up();
+    Json(view.read(move |view| view.list(views::alarms::raised(&view.state, caught_up))).await)
+}
+
+/// The oldest thousand transactions that are planned and not settled.
+#[utoipa::path(get, path = "/v1/transactions", responses((status = 200, body = List<Transaction>)))]
+pub(super) async fn transactions(Current(view): Current) -> Json<List<Transaction>> {
+    let oldest = |view: &View| {
+        let flights = view.state.vault().flights().take(MAX_PAGE as usize);
+        view.list(flights.map(|flight| funds::transaction(&view.state, flight)))
+    };
+    Json(view.read(oldest).await)
+}
+
+/// How long recent withdrawals waited.
+#[utoipa::path(get, path = "/v1/waits", responses((status = 200, body = Waits)))]
+pub(super) async fn waits(State(gateway): State<Shared>, Current(view): Current) -> Json<Waits> {
+    Json(gateway.waits().show(&view.state))
+}

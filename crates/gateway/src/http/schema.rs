@@ -1,0 +1,48 @@
+//! The parts of the OpenAPI schema that belong to no single route.
+
+use utoipa::{
+    OpenApi,
+    openapi::{self, Content, Ref, ResponseBuilder},
+};
+
+use crate::{api, problem::CONTENT_TYPE};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "custody",
+        description = "A gateway of a custody federation. Amounts are satoshis, keys and hashes are hex, and times \
+                       are Unix milliseconds. Each answer carries the log position that it reflects."
+    ),
+    components(schemas(api::Problem, api::Event, api::DepositStatus))
+)]
+struct Base;
+
+pub(super) fn base() -> openapi::OpenApi {
+    Base::openapi()
+}
+
+/// Gives every route the errors that any call can get, and every error its body.
+pub(super) fn add_common_problems(schema: &mut openapi::OpenApi) {
+    let common = [
+        ("400", "The call is malformed."),
+        ("503", "This gateway is catching up or busy. Try again, here or elsewhere."),
+    ];
+    for operation in
+        schema.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]).flatten()
+    {
+        let responses = &mut operation.responses.responses;
+        for (status, description) in common {
+            responses
+                .entry(status.into())
+                .or_insert_with(|| ResponseBuilder::new().description(description).into());
+        }
+        for (_, response) in responses.iter_mut().filter(|(status, _)| *status != "200") {
+            if let openapi::RefOr::T(response) = response {
+                response
+                    .content
+                    .insert(CONTENT_TYPE.into(), Content::new(Some(Ref::from_schema_name("Problem"))).into());
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! `/v1/withdrawals`.
+
+use std::time::Instant;
+
+use axum::{Json, extract::State};
+use federation::{Key, RequestId, Sequence};
+
+use super::{
+    Shared,
+    extract::{Body, Current, Query, Segments, cursor, page_size},
+};
+use crate::{api::*, gauges, node::View, problem::Fault, views::funds};
+
+const DEFAULT_PAGE: u32 = 100;
+
+/// Asks for a withdrawal, and waits for the log to decide it.
+#[utoipa::path(post, path = "/v1/withdrawals", operation_id = "withdraw", request_body = SignedRequest, responses(
+    (status = 200, body = Accepted, description = "Accepted, for good. Every gateway gives the same answer, for ever."),
+    (status = 400, description = "Malformed, badly signed, or from an unknown account. It was not passed on."),
+    (status = 409, description = "This account has used this id for other contents."),
+    (status = 422, description = "Refused, for good: this signed request will never be paid."),
+    (status = 503, description = "Undecided. Send the same request again, here or elsewhere."),
+))]
+pub(super) async fn submit(
+    State(gateway): State<Shared>,
+    Body(request): Body<SignedRequest>,
+) -> Result<Json<Accepted>, Problem> {
+    let arrived = Instant::now();
+    let answer = gateway.submit(&request).await;
+    gauges::count_answer(&answer, arrived.elapsed());
+    answer.map(Json)
+}
+
+/// How far a withdrawal has come.
+#[utoipa::path(
+    get,
+    path = "/v1/withdrawals/{account}/{id}",
+    operation_id = "withdrawal",
+    params(("account" = Key, Path), ("id" = RequestId, Path)),
+    responses(
+        (status = 200, body = Withdrawal),
+        (status = 404, description = "Not decided by this position. Only sending the request tells whether it still can be."),
+    )
+)]
+pub(super) async fn one(
+    State(gateway): State<Shared>,
+    Segments((account, id)): Segments<(Key, RequestId)>,
+    Current(view): Current,
+) -> Result<Json<Withdrawal>, Problem> {
+    let found =
+        view.read(move |view| Some(funds::withdrawal(view, view.index.decision(&account, id)?))).await;
+    let missing = if gateway.is_caught_up() { Fault::NotFound("withdrawal") } else { Fault::CatchingUp };
+    found.map(Json).ok_or_else(|| missing.at(view.state.position()))
+}
+
+/// Lists withdrawals.
+#[utoipa::path(
+    get,
+    path = "/v1/withdrawals",
+    operation_id = "withdrawals",
+    params(WithdrawalQuery),
+    responses((status = 200, body = Page<Withdrawal>))
+)]
+pub(super) async fn list(
+    Query(query): Query<WithdrawalQuery>,
+    Current(view): Current,
+) -> Result<Json<Page<Withdrawal>>, Problem> {
+    view.read(|view| page(view, query)).await.map(Json)
+}
+
+fn page(view: &View, query: WithdrawalQuery) -> Result<Page<Withdrawal>, Problem> {
+    let (after, backwards) = (query.after.as_deref(), query.newest_first.unwrap_or(false));
+    let size = page_size(query.limit, DEFAULT_PAGE);
+    let decisions: Vec<_> = match &query.account {
+        Some(account) => {
+            view.index.decisions_of(account, cursor(view, after)?, backwards).take(size).collect()
+        }
+        None => view.index.accepted(cursor(view, after)?.map(Sequence), backwards).take(size).collect(),
+    };
+    let items: Vec<_> = decisions.into_iter().map(|decision| funds::withdrawal(view, decision)).collect();
+    let last = items.last().map(|last| match (query.account, last.sequence) {
+        (None, Some(sequence)) => sequence.to_string(),
+        _ => last.id.to_string(),
+    });
+    Ok(Page { position: view.state.position(), items, next: last.or(query.after).unwrap_or_default() })
+}

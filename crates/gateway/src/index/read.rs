@@ -1,0 +1,110 @@
+//! Reading the index. These calls may wait for the disk. One that fails ends the process, because "not found"
+//! is an answer with consequences, and must never stand for "could not look".
+
+use std::{ops::Bound, sync::Arc};
+
+use federation::{Epoch, Key, Position, RequestId, Sequence, books::Tally};
+use fjall::{Keyspace, Readable, Slice};
+
+use super::records::*;
+
+const UNREADABLE: &str = "the index cannot be read; delete it, and the gateway rebuilds it from the log";
+
+/// The index at one position.
+pub(crate) struct Snapshot {
+    store: fjall::Snapshot,
+    keyspace: Keyspace,
+    head: Arc<Head>,
+}
+
+/// An event, with its place in the log.
+pub(crate) struct StoredEvent {
+    pub position: Position,
+    pub index: u32,
+    pub json: Slice,
+}
+
+impl Snapshot {
+    pub(super) fn new(store: fjall::Snapshot, keyspace: Keyspace, head: Arc<Head>) -> Self {
+        Self { store, keyspace, head }
+    }
+
+    pub fn decision(&self, account: &Key, id: RequestId) -> Option<Decision> {
+        self.get(&decision_key(account, id)).map(|bytes| decode(&bytes))
+    }
+
+    /// An account's decisions in the order of their ids, beyond `after`.
+    pub fn decisions_of(
+        &self,
+        account: &Key,
+        after: Option<RequestId>,
+        backwards: bool,
+    ) -> impl Iterator<Item = Decision> {
+        let after = after.map(|id| decision_key(account, id));
+        self.scan(Table::Decisions.key(&[&account.0]), after, backwards).map(|(_, bytes)| decode(&bytes))
+    }
+
+    /// Accepted requests in sequence order, beyond `after`.
+    pub fn accepted(&self, after: Option<Sequence>, backwards: bool) -> impl Iterator<Item = Decision> {
+        let after = after.map(|sequence| Table::Sequences.numbered(sequence.0));
+        self.scan(Table::Sequences.key(&[]), after, backwards).map(|(_, key)| decode(&self.follow(&key)))
+    }
+
+    /// The payout of this withdrawal, once it is planned.
+    pub fn payout(&self, sequence: Sequence) -> Option<Payout> {
+        let before = sequence.0.checked_sub(1).map(|before| Table::Payouts.numbered(before));
+        let (_, bytes) = self.scan(Table::Payouts.key(&[]), before, false).next()?;
+        Some(decode(&bytes)).filter(|payout: &Payout| payout.first <= sequence)
+    }
+
+    /// The deposits with numbers above `after`, or only those of them that are held now.
+    pub fn deposits(&self, after: u64, only_held: bool) -> impl Iterator<Item = (u64, DepositRecord)> {
+        let table = if only_held { Table::Held } else { Table::Deposits };
+        self.scan(table.key(&[]), Some(table.numbered(after)), false).map(move |(key, bytes)| {
+            let number = u64::from_be_bytes(*key.last_chunk().expect("the key ends in a number"));
+            (number, decode(&if only_held { self.follow(&Table::Deposits.numbered(number)) } else { bytes }))
+        })
+    }
+
+    /// The events after this one.
+    pub fn events(&self, position: Position, index: u32) -> impl Iterator<Item = StoredEvent> {
+        self.scan(Table::Events.key(&[]), Some(event_key(position, index)), false).map(|(key, json)| {
+            let position =
+                Position(u64::from_be_bytes(*key[1..].first_chunk().expect("a position comes first")));
+            StoredEvent {
+                position,
+                index: u32::from_be_bytes(*key.last_chunk().expect("then an index")),
+                json,
+            }
+        })
+    }
+
+    /// This epoch's coins that settled sweeps have spent.
+    pub fn swept(&self, epoch: Epoch) -> Tally {
+        self.head.swept.get(&epoch).copied().unwrap_or_default()
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Slice> {
+        self.store.get(&self.keyspace, key).expect(UNREADABLE)
+    }
+
+    fn follow(&self, key: &[u8]) -> Slice {
+        self.get(key).expect("a record is written together with what points to it")
+    }
+
+    /// The entries with this prefix that lie beyond `after`, in either direction.
+    fn scan(
+        &self,
+        prefix: Vec<u8>,
+        after: Option<Vec<u8>>,
+        backwards: bool,
+    ) -> impl Iterator<Item = (Slice, Slice)> {
+        // No key goes on for more than 48 bytes after its prefix.
+        let (first, last) = (prefix.clone(), [&prefix[..], &[0xff; 49]].concat());
+        let (low, high) =
+            if backwards { (first, after.unwrap_or(last)) } else { (after.unwrap_or(first), last) };
+        let mut entries = self.store.range(&self.keyspace, (Bound::Excluded(low), Bound::Excluded(high)));
+        std::iter::from_fn(move || if backwards { entries.next_back() } else { entries.next() })
+            .map(|entry| entry.into_inner().expect(UNREADABLE))
+    }
+}

@@ -1,0 +1,119 @@
+//! The index's tables. Numbers in keys are big-endian, so that they sort.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{OutPoint, Txid};
+use federation::{
+    Epoch, Event, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
+    books::Tally,
+    deposits::{Deposit, HoldReason},
+    withdrawals::Refusal,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::api::WithdrawalStatus;
+
+/// The first byte of a key.
+#[derive(Clone, Copy)]
+pub(super) enum Table {
+    /// The one [`Head`].
+    Head,
+    /// account ‖ id → [`Decision`]
+    Decisions,
+    /// sequence → the key of its decision
+    Sequences,
+    /// The sequence of a payout's last payment → [`Payout`]
+    Payouts,
+    /// A deposit's number, from 1 → [`DepositRecord`]
+    Deposits,
+    /// The number of a deposit that is held now → nothing
+    Held,
+    /// The outpoint of a deposit that is held now → its number
+    HeldNumbers,
+    /// position ‖ index → the event as JSON
+    Events,
+}
+
+impl Table {
+    pub fn key(self, parts: &[&[u8]]) -> Vec<u8> {
+        std::iter::once(self as u8).chain(parts.iter().copied().flatten().copied()).collect()
+    }
+
+    pub fn numbered(self, number: u64) -> Vec<u8> {
+        self.key(&[&number.to_be_bytes()])
+    }
+}
+
+pub(super) fn decision_key(account: &Key, id: RequestId) -> Vec<u8> {
+    Table::Decisions.key(&[&account.0, id.as_bytes()])
+}
+
+pub(super) fn held_number_key(outpoint: &OutPoint) -> Vec<u8> {
+    Table::HeldNumbers.key(&[&bitcoin::consensus::serialize(outpoint)])
+}
+
+pub(super) fn event_key(position: Position, index: u32) -> Vec<u8> {
+    Table::Events.key(&[&position.0.to_be_bytes(), &index.to_be_bytes()])
+}
+
+pub(super) fn encode(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(record).expect("our records always encode")
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("the store checks its sums, and holds only what we wrote")
+}
+
+/// How far the index goes, and its running totals.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub position: Position,
+    pub hash: [u8; 32],
+    pub deposits: u64,
+    /// Each epoch's coins that settled sweeps have spent.
+    pub swept: BTreeMap<Epoch, Tally>,
+}
+
+/// The one decision on an account's id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    pub request: Request,
+    pub outcome: Outcome,
+    pub position: Position,
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Accepted(Sequence),
+    Refused(Refusal),
+}
+
+impl Decision {
+    /// The decision that this event announces, if it does.
+    pub fn of(event: &Event, position: Position, time: Timestamp) -> Option<Self> {
+        let (request, outcome) = match event {
+            Event::Accepted { request, sequence } => (request, Outcome::Accepted(*sequence)),
+            Event::Refused { request, reason } => (request, Outcome::Refused(*reason)),
+            _ => return None,
+        };
+        Some(Self { request: request.clone(), outcome, position, time })
+    }
+}
+
+/// A payout pays a run of sequence numbers, in order. So one record serves all of its withdrawals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Payout {
+    pub txid: Txid,
+    pub first: Sequence,
+    pub status: WithdrawalStatus,
+    pub height: Option<Height>,
+}
+
+/// A deposit that was credited or held. Funding of the reserve is neither.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DepositRecord {
+    pub deposit: Deposit,
+    pub held: Option<HoldReason>,
+    pub released: bool,
+}

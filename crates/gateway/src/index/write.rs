@@ -1,0 +1,131 @@
+//! What each event changes in the index.
+
+use std::collections::BTreeMap;
+
+use federation::{Amount, Event, Height, Key, Planned, Purpose, Timestamp, deposits::Deposit};
+use fjall::{Database, Keyspace, Result};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{events, records::*};
+use crate::api::WithdrawalStatus;
+
+/// One block's changes. Later events of the block see those of earlier ones.
+pub(super) struct Batch<'a> {
+    keyspace: &'a Keyspace,
+    head: Head,
+    time: Timestamp,
+    changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(keyspace: &'a Keyspace, head: Head, time: Timestamp) -> Self {
+        Self { keyspace, head, time, changes: BTreeMap::new() }
+    }
+
+    pub fn take(&mut self, index: u32, event: &Event) -> Result<()> {
+        let position = self.head.position;
+        self.changes
+            .insert(event_key(position, index), Some(events::to_json(position, index, self.time, event)));
+        if let Some(decision) = Decision::of(event, position, self.time) {
+            self.decide(&decision);
+        }
+        match event {
+            Event::Planned { transaction } => self.advance(transaction, WithdrawalStatus::Accepted, None)?,
+            Event::Broadcast { transaction } => {
+                self.advance(transaction, WithdrawalStatus::Broadcast, None)?
+            }
+            Event::Settled { transaction, height } => {
+                self.advance(transaction, WithdrawalStatus::Settled, Some(*height))?;
+                self.count_swept(transaction);
+            }
+            Event::DepositCredited { deposit } => {
+                self.list(DepositRecord { deposit: deposit.clone(), held: None, released: false });
+            }
+            Event::DepositHeld { deposit, reason } => {
+                self.list(DepositRecord { deposit: deposit.clone(), held: Some(*reason), released: false });
+            }
+            Event::DepositReleased { deposit, account } => self.release(deposit, *account)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The state machine decides an id once: it remembers the id until it has expired. So this overwrites nothing.
+    fn decide(&mut self, decision: &Decision) {
+        let key = decision_key(&decision.request.account, decision.request.id);
+        if let Outcome::Accepted(sequence) = decision.outcome {
+            self.changes.insert(Table::Sequences.numbered(sequence.0), Some(key.clone()));
+        }
+        self.put(key, decision);
+    }
+
+    fn advance(&mut self, planned: &Planned, status: WithdrawalStatus, height: Option<Height>) -> Result<()> {
+        let (Some(first), Some(last)) = (planned.payments.first(), planned.payments.last()) else {
+            return Ok(());
+        };
+        assert_eq!(
+            last.sequence.since(first.sequence) + 1,
+            planned.payments.len() as u64,
+            "a payout has a gap"
+        );
+        let key = Table::Payouts.numbered(last.sequence.0);
+        // After a rewind a settled payout may be broadcast again, but the books still count it as settled.
+        if self.get::<Payout>(&key)?.is_none_or(|known| known.status < status) {
+            self.put(key, &Payout { txid: planned.txid, first: first.sequence, status, height });
+        }
+        Ok(())
+    }
+
+    fn count_swept(&mut self, planned: &Planned) {
+        if planned.purpose == Purpose::Sweep {
+            let swept = self.head.swept.entry(planned.signer).or_default();
+            swept.count += planned.inputs.len() as u64;
+            swept.amount += planned.inputs.iter().map(|coin| coin.amount).sum::<Amount>();
+        }
+    }
+
+    fn list(&mut self, record: DepositRecord) {
+        self.head.deposits += 1;
+        let number = self.head.deposits;
+        if record.held.is_some() {
+            self.put(Table::Held.numbered(number), &());
+            self.put(held_number_key(&record.deposit.outpoint), &number);
+        }
+        self.put(Table::Deposits.numbered(number), &record);
+    }
+
+    /// A released deposit keeps its place in the list, so that no deposit is ever listed twice.
+    fn release(&mut self, deposit: &Deposit, account: Key) -> Result<()> {
+        let key = held_number_key(&deposit.outpoint);
+        let number = self.get(&key)?.expect("only held deposits are released");
+        self.changes.extend([(key, None), (Table::Held.numbered(number), None)]);
+        let deposit = Deposit { account: Some(account), ..deposit.clone() };
+        self.put(Table::Deposits.numbered(number), &DepositRecord { deposit, held: None, released: true });
+        Ok(())
+    }
+
+    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        Ok(match self.changes.get(key) {
+            Some(changed) => changed.as_deref().map(decode),
+            None => self.keyspace.get(key)?.as_deref().map(decode),
+        })
+    }
+
+    fn put(&mut self, key: Vec<u8>, record: &impl Serialize) {
+        self.changes.insert(key, Some(encode(record)));
+    }
+
+    /// Writes all of the block or none of it, and gives the new head.
+    pub fn commit(self, database: &Database) -> Result<Head> {
+        let mut batch = database.batch();
+        batch.insert(self.keyspace, Table::Head.key(&[]), encode(&self.head));
+        for (key, value) in self.changes {
+            match value {
+                Some(value) => batch.insert(self.keyspace, key, value),
+                None => batch.remove(self.keyspace, key),
+            }
+        }
+        batch.commit()?;
+        Ok(self.head)
+    }
+}

@@ -1,0 +1,64 @@
+//! Takes each block of the log into the index, publishes the new view, and only then wakes the requests that the
+//! block decided. So a client that has its answer finds it in every later read.
+
+use std::{pin::pin, sync::Arc};
+
+use federation::Event;
+use follower::{Follower, Update};
+use tokio::{runtime::Handle, task::JoinHandle};
+
+use crate::{
+    Error,
+    index::{Decision, Index},
+    node::{Gateway, View},
+    waiters::News,
+};
+
+pub(crate) struct Indexer {
+    pub gateway: Arc<Gateway>,
+    pub index: Index,
+}
+
+impl Indexer {
+    /// Runs on a thread of its own, so that a slow disk holds up no request on its way to the log.
+    pub fn spawn(
+        mut self,
+        mut follower: Follower,
+        shutdown: impl Future<Output = ()> + Send + 'static,
+    ) -> JoinHandle<Result<(), Error>> {
+        let work = async move {
+            let mut shutdown = pin!(shutdown);
+            loop {
+                tokio::select! {
+                    update = follower.next() => {
+                        // The events of a state that went wrong are in the index.
+                        if let Err(follower::Error::Diverged(_)) = update {
+                            self.index.discard()?;
+                        }
+                        self.take(&update?)?;
+                    }
+                    () = &mut shutdown => return Ok(()),
+                }
+            }
+        };
+        tokio::task::spawn_blocking(|| Handle::current().block_on(work))
+    }
+
+    fn take(&mut self, Update { state, hash, events, caught_up, .. }: &Update) -> Result<(), Error> {
+        let (position, time) = (state.position(), state.now());
+        self.index.add(position, time, *hash, events)?;
+        let started = self.gateway.view().started || (*caught_up && position == self.index.position());
+        self.gateway.waits().take(time, events, started);
+        let view = View { state: Arc::clone(state), index: self.index.snapshot(), started };
+        self.gateway.views.send_replace(Arc::new(view));
+
+        for event in events {
+            if let Some(decision) = Decision::of(event, position, time) {
+                self.gateway.waiters.tell(&decision.request.clone(), News::Decided(decision));
+            } else if let Event::Deferred { request, reason } = event {
+                self.gateway.waiters.tell(request, News::Deferred(*reason));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! Starts a gateway, and holds what its parts share.
+
+use std::{
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use federation::State;
+use follower::{Follower, Options, Progress, Writer};
+use service::{DataDir, Probes};
+use tokio::sync::{Semaphore, watch};
+
+use crate::{
+    Config, gauges, http,
+    index::{self, Index, Snapshot},
+    indexer::Indexer,
+    waiters::Waiters,
+    waits::WaitHistory,
+};
+
+const MAX_EVENT_STREAMS: usize = 512;
+const READINESS_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Why a gateway did not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each says it in its own words")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] service::config::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Follower(#[from] follower::Error),
+    #[error(transparent)]
+    Index(#[from] index::Error),
+}
+
+/// The federation at one position of the log. Each answer is made from one view.
+pub(crate) struct View {
+    pub state: Arc<State>,
+    /// Never behind `state`, and level with it once `started`.
+    pub index: Snapshot,
+    /// Whether the gateway has caught up since it started. Until then, a read could go back on an earlier answer.
+    pub started: bool,
+}
+
+/// What the HTTP handlers and the indexer share.
+pub(crate) struct Gateway {
+    pub views: watch::Sender<Arc<View>>,
+    pub waiters: Waiters,
+    pub writer: Writer,
+    pub decision_timeout: Duration,
+    pub event_streams: Arc<Semaphore>,
+    progress: Progress,
+    waits: Mutex<WaitHistory>,
+}
+
+impl Gateway {
+    pub fn view(&self) -> Arc<View> {
+        Arc::clone(&self.views.borrow())
+    }
+
+    /// Whether the newest view is recent. It stops being so by itself when the log is out of reach.
+    pub fn is_caught_up(&self) -> bool {
+        self.views.borrow().started && self.progress.is_caught_up()
+    }
+
+    pub fn waits(&self) -> MutexGuard<'_, WaitHistory> {
+        self.waits.lock().expect("a panic ends the process")
+    }
+}
+
+/// Runs the gateway that this file configures, until SIGINT or SIGTERM.
+pub async fn run(file: &Path) -> Result<(), Error> {
+    let shutdown = service::shutdown();
+    let config: Config = service::config::load(file)?;
+    let federation = config.follower.load(file)?;
+    let data = DataDir::lock(service::config::resolve(file, &config.data_dir))?;
+    federation.claim(data.path())?;
+    let listener = service::bind(config.listen)?;
+    let probes = Probes::install();
+    gauges::describe();
+
+    let index = Index::open(data.path())?;
+    // A later start would leave a hole in the index, and a request in that hole would seem never to have been made.
+    let no_later_than = Some(index.position());
+    let options = Options { data_dir: Some(data.path().into()), no_later_than, ..Options::default() };
+    let follower = Follower::start(&federation, options).await?;
+    let view = View { state: follower.state(), index: index.snapshot(), started: false };
+    tracing::info!(listen = %config.listen, from = %view.state.position(), indexed = %index.position(), "gateway started");
+    let gateway = Arc::new(Gateway {
+        views: watch::Sender::new(Arc::new(view)),
+        waiters: Waiters::new(config.max_in_flight),
+        writer: federation.writer(),
+        decision_timeout: Duration::from_millis(config.decision_timeout_ms),
+        event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
+        progress: follower.progress(),
+        waits: Mutex::default(),
+    });
+
+    let indexer = Indexer { gateway: Arc::clone(&gateway), index }.spawn(follower, shutdown);
+    tokio::select! {
+        stopped = indexer => stopped.expect("a panic ends the process"),
+        served = axum::serve(listener, http::router(&gateway, &probes)).into_future() => Ok(served?),
+        never = report_readiness(&gateway, &probes) => never,
+    }
+}
+
+async fn report_readiness(gateway: &Gateway, probes: &Probes) -> Result<(), Error> {
+    loop {
+        let ready = gateway.is_caught_up();
+        if ready != probes.is_ready() {
+            tracing::info!(ready, position = %gateway.view().state.position(), "readiness changed");
+            probes.set_ready(ready);
+        }
+        tokio::time::sleep(READINESS_INTERVAL).await;
+    }
+}

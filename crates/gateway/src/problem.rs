@@ -1,0 +1,98 @@
+//! Every way in which a call can fail, with its status and its stable code.
+
+use axum::{
+    Json,
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use bitcoin::Network;
+use federation::{
+    Position,
+    withdrawals::{Deferral, Refusal},
+};
+use serde::Serialize;
+
+use crate::{api::Problem, node::Gateway};
+
+pub(crate) const CONTENT_TYPE: &str = "application/problem+json";
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("{0}")]
+    Malformed(String),
+    #[error("the body is too large to be a request")]
+    TooLarge,
+    #[error("the address is not one of the {0} network")]
+    BadAddress(Network),
+    #[error("the request is not signed by its account for this federation")]
+    BadSignature,
+    #[error("nothing has ever been credited to this account")]
+    UnknownAccount,
+    #[error("there is no such {0}")]
+    NotFound(&'static str),
+    #[error("this resource does not take this method")]
+    Method,
+    #[error("this account has used this id for other contents")]
+    Conflict,
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("the request expired before it was decided")]
+    Expired,
+    #[error(transparent)]
+    Deferred(Deferral),
+    #[error("this gateway is catching up, or cannot reach the log")]
+    CatchingUp,
+    #[error("this gateway has too many calls in progress")]
+    Busy,
+    #[error("the request was passed on, and has no decision yet")]
+    Undecided,
+}
+
+impl Fault {
+    pub fn at(self, position: Position) -> Problem {
+        let (status, code) = match &self {
+            Self::Malformed(_) => (400, "malformed".into()),
+            Self::TooLarge => (400, "too_large".into()),
+            Self::BadAddress(_) => (400, "bad_address".into()),
+            Self::BadSignature => (400, "bad_signature".into()),
+            Self::UnknownAccount => (400, "unknown_account".into()),
+            Self::NotFound(_) => (404, "not_found".into()),
+            Self::Method => (405, "method_not_allowed".into()),
+            Self::Conflict => (409, "id_conflict".into()),
+            Self::Refused(reason) => (422, name_of(reason)),
+            Self::Expired => (422, "expired".into()),
+            Self::Deferred(reason) => (503, name_of(reason)),
+            Self::CatchingUp => (503, "catching_up".into()),
+            Self::Busy => (503, "busy".into()),
+            Self::Undecided => (503, "undecided".into()),
+        };
+        let title = status_code(status).canonical_reason().unwrap_or_default().into();
+        Problem { kind: "about:blank".into(), title, status, code, detail: self.to_string(), position }
+    }
+}
+
+impl Gateway {
+    pub fn problem(&self, fault: Fault) -> Problem {
+        fault.at(self.view().state.position())
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = status_code(self.status);
+        let mut response = (status, [(header::CONTENT_TYPE, CONTENT_TYPE)], Json(self)).into_response();
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+        }
+        response
+    }
+}
+
+fn status_code(status: u16) -> StatusCode {
+    StatusCode::from_u16(status).expect("every fault has a valid status")
+}
+
+/// A reason's code is the name that events give it.
+fn name_of(reason: &impl Serialize) -> String {
+    serde_json::to_value(reason).and_then(serde_json::from_value).expect("a reason is a plain name")
+}

@@ -1,0 +1,126 @@
+//! The answer to a withdrawal request. 200, 409 and 422 are for good, so they come from the log alone: from the
+//! request's one decision, or from its expiry without one. Whatever this gateway cannot tell is 503.
+
+use std::{future::pending, sync::Arc};
+
+use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
+use federation::{
+    Request, Timestamp,
+    withdrawals::{Deferral, MAX_CLOCK_LEAD_MS},
+};
+use tokio::time::timeout;
+
+use crate::{
+    api::{Accepted, Problem, SignedRequest, WithdrawalStatus},
+    index::{Decision, Outcome},
+    node::{Gateway, View},
+    problem::Fault,
+    waiters::News,
+};
+
+type Answer = Result<Accepted, Problem>;
+
+impl Gateway {
+    pub async fn submit(&self, signed: &SignedRequest) -> Answer {
+        // First, so that nobody learns of an id's use, or causes a conflict, without the account's key.
+        let request = self.authenticate(signed).map_err(|fault| self.problem(fault))?;
+        if !knows(&self.view(), &request) && !self.reaches_the_present().await {
+            return Err(self.problem(Fault::CatchingUp));
+        }
+        // Joining comes before looking: a decision is then either in the view, or told to the waiter.
+        let waiter = self.waiters.join(&request);
+        let view = self.view();
+        if let Some(answer) = final_answer(&view, &request).await {
+            return answer;
+        }
+        self.check_worth_passing_on(&view, &request).map_err(|fault| self.problem(fault))?;
+        let mut waiter = waiter.ok_or_else(|| self.problem(Fault::Busy))?;
+
+        let news = tokio::select! {
+            biased;
+            never = self.append(request.seal(&signed.signature)) => never,
+            news = timeout(self.decision_timeout, waiter.news()) => news,
+        };
+        match news {
+            Ok(News::Decided(decision)) => answer(&request, &decision),
+            Ok(News::Deferred(reason)) => Err(self.problem(Fault::Deferred(reason))),
+            // The log is silent about a request that expired on its way there.
+            Err(_) => {
+                let answer = final_answer(&self.view(), &request).await;
+                answer.unwrap_or_else(|| Err(self.problem(Fault::Undecided)))
+            }
+        }
+    }
+
+    fn authenticate(&self, signed: &SignedRequest) -> Result<Request, Fault> {
+        let state = &self.view().state;
+        let script = script_of(&signed.address, state.network()).ok_or(Fault::BadAddress(state.network()))?;
+        let request = Request { account: signed.account, id: signed.id, amount: signed.amount, script };
+        let genuine = request.account.signed(&request.message(state.id()), &signed.signature);
+        if genuine { Ok(request) } else { Err(Fault::BadSignature) }
+    }
+
+    /// The account's first deposit may be in a block that another gateway has shown, and this one has not seen.
+    /// A block that was made after this call comes after all of those.
+    async fn reaches_the_present(&self) -> bool {
+        let (now, mut views) = (Timestamp(service::now_ms()), self.views.subscribe());
+        let seen = views.wait_for(|view| view.state.now() > now);
+        self.is_caught_up() && timeout(self.decision_timeout, seen).await.is_ok()
+    }
+
+    fn check_worth_passing_on(&self, view: &View, request: &Request) -> Result<(), Fault> {
+        let latest = view.state.now().max(Timestamp(service::now_ms())) + MAX_CLOCK_LEAD_MS;
+        if !self.is_caught_up() {
+            Err(Fault::CatchingUp)
+        } else if !knows(view, request) {
+            Err(Fault::UnknownAccount)
+        } else if request.id.time() > latest {
+            Err(Fault::Deferred(Deferral::FutureId))
+        } else {
+            view.state.deferral().map_or(Ok(()), |reason| Err(Fault::Deferred(reason)))
+        }
+    }
+
+    /// Never returns, since a replica's word decides nothing. One that refuses may just have seen the decision first.
+    async fn append<T>(&self, entry: Vec<u8>) -> T {
+        if let Err(refused) = self.writer.append(entry).await {
+            tracing::debug!(%refused, "the bulletin did not take a request");
+        }
+        pending().await
+    }
+}
+
+/// The answer that the log has given for good, up to this view.
+async fn final_answer(view: &Arc<View>, request: &Request) -> Option<Answer> {
+    let expired = request.id.expired(view.state.now(), view.state.params());
+    // The state knows every decision that has not expired, so a new request touches no disk.
+    if view.started && !expired && !view.state.is_decided(request) {
+        return None;
+    }
+    let (account, id) = (request.account, request.id);
+    match view.read(move |view| view.index.decision(&account, id)).await {
+        Some(decision) => Some(answer(request, &decision)),
+        // The index has every block from genesis to one past the expiry, and no later block can decide it.
+        None if expired => Some(Err(Fault::Expired.at(view.state.position()))),
+        None => None,
+    }
+}
+
+fn answer(request: &Request, decision: &Decision) -> Answer {
+    let (&Request { account, id, .. }, position) = (request, decision.position);
+    match decision.outcome {
+        _ if decision.request != *request => Err(Fault::Conflict.at(position)),
+        Outcome::Refused(reason) => Err(Fault::Refused(reason).at(position)),
+        Outcome::Accepted(sequence) => {
+            Ok(Accepted { status: WithdrawalStatus::Accepted, sequence, account, id, position })
+        }
+    }
+}
+
+fn knows(view: &View, request: &Request) -> bool {
+    view.state.accounts().balance(&request.account).is_some()
+}
+
+fn script_of(address: &str, network: Network) -> Option<ScriptBuf> {
+    Some(address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script_pubkey())
+}

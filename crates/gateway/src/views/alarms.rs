@@ -1,0 +1,122 @@
+//! What an operator should look at. Each alarm is a fact about the present state, so it clears by itself.
+
+use federation::{Amount, State, books::Books, ceremony::Phase, withdrawals::Deferral};
+
+use super::{members, names};
+use crate::api::{
+    Alarm, KeyMargin,
+    Severity::{self, Critical, Warning},
+};
+
+/// Reports take a moment, so settlement is always a little behind.
+const MAX_SETTLEMENT_LAG_BLOCKS: u64 = 12;
+
+/// Every alarm there is, the most urgent first, with its message if it is raised.
+pub(crate) fn check(
+    state: &State,
+    books: &Books,
+    caught_up: bool,
+) -> Vec<(&'static str, Severity, Option<String>)> {
+    let keys = members::margins(state);
+    let each_key = |test: fn(&KeyMargin) -> bool, what: &str| {
+        let say =
+            |key: &KeyMargin| format!("Epoch {} {what}. Missing: {}.", key.epoch, key.missing.join(", "));
+        sentences(keys.iter().filter(|key| test(key) && !key.missing.is_empty()).map(say))
+    };
+    let when = |raised: bool, message: &str| raised.then(|| message.to_owned());
+    let (orphans, lag, held) =
+        (state.vault().orphaned_coins().count(), settlement_lag_blocks(state), books.held.count);
+    let behind = state.deferral() == Some(Deferral::Overloaded);
+    vec![
+        ("log_stalled", Critical, when(!caught_up, "This gateway lags, or hears nothing from the log.")),
+        (
+            "halted",
+            Critical,
+            when(
+                state.is_halted(),
+                "A settled block has left the ledger. The custodians must vote to resume.",
+            ),
+        ),
+        (
+            "books_unbalanced",
+            Critical,
+            when(!books.balance(), "The coins do not equal the liabilities and the reserve."),
+        ),
+        ("key_frozen", Critical, each_key(|key| key.margin < 0, "has too few members to sign")),
+        ("rotate_now", Critical, bad_shares(state)),
+        (
+            "reserve_low",
+            Critical,
+            when(
+                !state.can_afford(Amount::ZERO),
+                "The reserve is below its floor, so withdrawals are refused.",
+            ),
+        ),
+        (
+            "payouts_behind",
+            Critical,
+            when(behind, "Payouts have fallen behind, so new requests are turned away."),
+        ),
+        (
+            "coins_orphaned",
+            Critical,
+            when(orphans > 0, &format!("Coins from lost blocks that are not back: {orphans}.")),
+        ),
+        ("no_margin", Warning, each_key(|key| key.margin == 0, "cannot stand another failure")),
+        (
+            "settlement_behind",
+            Warning,
+            when(lag > MAX_SETTLEMENT_LAG_BLOCKS, &format!("{lag} blocks are deep enough, but not settled.")),
+        ),
+        ("ceremony_aborted", Warning, aborted(state)),
+        (
+            "members_absent",
+            Warning,
+            each_key(|key| key.margin > 0, "has members that are absent or have not proven their share"),
+        ),
+        (
+            "deposits_held",
+            Warning,
+            when(held > 0, &format!("Deposits that wait for the custodians: {held}.")),
+        ),
+    ]
+}
+
+pub(crate) fn raised(state: &State, caught_up: bool) -> Vec<Alarm> {
+    let raise = |(code, severity, message): (&str, _, Option<_>)| {
+        Some(Alarm { code: code.into(), severity, message: message? })
+    };
+    check(state, &state.books(), caught_up).into_iter().filter_map(raise).collect()
+}
+
+/// The blocks that have their confirmations, and are not settled.
+pub(crate) fn settlement_lag_blocks(state: &State) -> u64 {
+    (state.tip() + 1).since(state.settled_height() + state.params().confirmation_depth)
+}
+
+/// The active key's members that have proven that they were dealt a bad share.
+pub(crate) fn without_share(state: &State) -> Vec<String> {
+    let Some(ceremony) = state.active().and_then(|active| state.ceremony(active.ceremony)) else {
+        return Vec::new();
+    };
+    let Phase::Activated { without_share, .. } = &ceremony.phase else { return Vec::new() };
+    names(&ceremony.committee, |member| without_share.contains(&member))
+}
+
+fn bad_shares(state: &State) -> Option<String> {
+    sentences(
+        without_share(state).iter().map(|name| format!("{name} was dealt a bad share of the active key.")),
+    )
+}
+
+fn aborted(state: &State) -> Option<String> {
+    let ceremony = state.newest_ceremony();
+    let Phase::Aborted { failed, .. } = &ceremony.phase else { return None };
+    let failed = names(&ceremony.committee, |member| failed.contains(&member)).join(", ");
+    let blame = if failed.is_empty() { String::new() } else { format!(" It lacked: {failed}.") };
+    Some(format!("Ceremony {} aborted, and the old committee carries on.{blame}", ceremony.id))
+}
+
+fn sentences(all: impl Iterator<Item = String>) -> Option<String> {
+    all.reduce(|text, next| format!("{text} {next}"))
+}

@@ -1,0 +1,107 @@
+//! Withdrawals, deposits, coins and transactions.
+
+use bitcoin::Address;
+use federation::{FeeRate, Purpose, State, books::Books, vault::Flight};
+
+use crate::{
+    api::*,
+    index::{Decision, DepositRecord, Outcome},
+    node::View,
+};
+
+const SWEEP_INPUT_VBYTES: u64 = 58;
+const SWEEP_OUTPUT_VBYTES: u64 = 43;
+
+pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
+    let (status, sequence, reason) = match outcome {
+        Outcome::Accepted(sequence) => (WithdrawalStatus::Accepted, Some(sequence), None),
+        Outcome::Refused(reason) => (WithdrawalStatus::Refused, None, Some(reason)),
+    };
+    let payout = sequence.and_then(|sequence| view.index.payout(sequence));
+    Withdrawal {
+        position: view.state.position(),
+        account: request.account,
+        id: request.id,
+        address: Address::from_script(&request.script, view.state.network()).ok().map(|to| to.to_string()),
+        amount: request.amount,
+        status: payout.map_or(status, |payout| payout.status),
+        sequence,
+        reason,
+        txid: payout.map(|payout| payout.txid),
+        vout: payout.zip(sequence).map(|(payout, sequence)| sequence.since(payout.first) as u32),
+        height: payout.and_then(|payout| payout.height),
+        decided_at: position,
+        decided_time: time,
+    }
+}
+
+pub(crate) fn deposit(state: &State, DepositRecord { deposit, held, released }: DepositRecord) -> Deposit {
+    Deposit {
+        txid: deposit.outpoint.txid,
+        vout: deposit.outpoint.vout,
+        amount: deposit.amount,
+        account: deposit.account,
+        epoch: deposit.epoch,
+        height: deposit.height,
+        status: if held.is_some() { DepositStatus::Held } else { DepositStatus::Credited },
+        reason: held,
+        releasable: state.held_deposit(&deposit.outpoint).is_some_and(|held| state.is_releasable(held)),
+        released,
+    }
+}
+
+pub(crate) fn reserves(state: &State) -> Reserves {
+    let books = state.books();
+    let coins = books.coins.iter().map(|(&epoch, &holdings)| EpochCoins {
+        epoch,
+        state: state.epoch(epoch).map(|record| state.epoch_state(record)),
+        holdings,
+    });
+    Reserves {
+        position: state.position(),
+        coins: coins.collect(),
+        assets: books.assets(),
+        balances: books.balances,
+        unsettled: books.unsettled,
+        held: books.held,
+        liabilities: books.liabilities(),
+        reserve: books.reserve,
+        reserve_floor: state.params().reserve_floor,
+        sweep_cost: state.sweep_fee_rate().of(sweep_vbytes(state, &books)),
+        balanced: books.balance(),
+    }
+}
+
+fn sweep_vbytes(state: &State, books: &Books) -> u64 {
+    let counts =
+        books.coins.values().map(|of| of.free.count + of.reserved.count + of.arriving.count + of.held.count);
+    let coins: u64 = counts.sum();
+    coins * SWEEP_INPUT_VBYTES + coins.min(state.params().pool_coins) * SWEEP_OUTPUT_VBYTES
+}
+
+pub(crate) fn transaction(state: &State, flight: &Flight) -> Transaction {
+    let planned = &flight.planned;
+    let purpose = match planned.purpose {
+        Purpose::Payout => "payout",
+        Purpose::Sweep => "sweep",
+        Purpose::Split => "split",
+        Purpose::Child { .. } => "child",
+        Purpose::Move { .. } => "move",
+    };
+    Transaction {
+        txid: planned.txid,
+        number: planned.number,
+        purpose: purpose.into(),
+        signer: planned.signer,
+        destination: planned.destination,
+        inputs: planned.inputs.len() as u64,
+        payments: planned.payments.iter().map(|payment| payment.amount).collect(),
+        fee: planned.fee,
+        fee_rate: FeeRate(planned.fee.to_sat() / planned.vbytes),
+        vbytes: planned.vbytes,
+        age_ms: state.uptime().since(planned.planned_at),
+        broadcast: flight.holds_back_payouts() && planned.number < state.relayed(),
+        passed: flight.passed,
+        child: flight.child,
+    }
+}

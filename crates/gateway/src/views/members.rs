@@ -1,0 +1,112 @@
+//! Signers' health as the log knows it, and whether one may be switched off.
+
+use std::collections::BTreeSet;
+
+use federation::{Card, Key, State, epochs::EpochRecord, governance::Action};
+
+use super::names;
+use crate::api::{KeyMargin, Member, Members, SwitchOff};
+
+pub(crate) fn members(state: &State) -> Members {
+    let keys = margins(state);
+    let items = cards(state).map(|card| member(state, card, &keys)).collect();
+    Members { position: state.position(), items, keys }
+}
+
+/// A name can pass to another signer. It then means the one that is needed most, which is the safe answer.
+pub(crate) fn find(state: &State, name_or_identity: &str) -> Option<Member> {
+    let identity = name_or_identity.parse::<Key>().ok();
+    let named = cards(state).filter(|card| card.name == name_or_identity || Some(card.identity) == identity);
+    let keys = margins(state);
+    named.map(|card| member(state, card, &keys)).min_by_key(|member| std::cmp::Reverse(member.switch_off))
+}
+
+/// Each signer's newest card, from the newest ceremony back.
+fn cards(state: &State) -> impl Iterator<Item = &Card> {
+    let mut seen = BTreeSet::new();
+    let all = state.ceremonies().rev().flat_map(|ceremony| &ceremony.committee.members);
+    all.filter(move |card| seen.insert(card.identity))
+}
+
+pub(crate) fn margins(state: &State) -> Vec<KeyMargin> {
+    unretired(state).map(|record| margin(state, record)).collect()
+}
+
+fn unretired(state: &State) -> impl Iterator<Item = &EpochRecord> {
+    state.epochs().filter(|record| record.retired_time.is_none())
+}
+
+pub(crate) fn margin(state: &State, record: &EpochRecord) -> KeyMargin {
+    let committee = &record.committee;
+    let is_able = |identity| has_proven(state, record, identity) && state.is_present(identity);
+    let able = state.able_members(record.epoch) as u16;
+    KeyMargin {
+        epoch: record.epoch,
+        state: state.epoch_state(record),
+        members: committee.members.len() as u16,
+        threshold: committee.threshold,
+        able,
+        margin: i32::from(able) - i32::from(committee.threshold),
+        missing: names(committee, |member| !is_able(&committee.card(member).identity)),
+    }
+}
+
+fn has_proven(state: &State, record: &EpochRecord, identity: &Key) -> bool {
+    let seat = record.committee.member(identity).zip(state.ceremony(record.ceremony));
+    seat.is_some_and(|(member, ceremony)| ceremony.ready.contains_key(&member))
+}
+
+fn member(state: &State, card: &Card, keys: &[KeyMargin]) -> Member {
+    let identity = &card.identity;
+    let serving = || unretired(state).filter(|record| record.committee.member(identity).is_some());
+    let heard = state.heard(identity);
+    let mut member = Member {
+        position: state.position(),
+        name: card.name.clone(),
+        identity: *identity,
+        endpoint: card.endpoint.clone(),
+        epochs: serving().map(|record| record.epoch).collect(),
+        proven: serving().filter(|record| has_proven(state, record, identity)).map(|r| r.epoch).collect(),
+        in_ceremony: state
+            .running_ceremony()
+            .is_some_and(|running| running.committee.member(identity).is_some()),
+        present: state.is_present(identity),
+        last_report_age_ms: heard.map(|heard| state.uptime().since(heard.at)),
+        tip: heard.map(|heard| heard.report.observation.tip),
+        log_position: heard.map(|heard| heard.report.position),
+        switch_off: SwitchOff::No,
+        switch_off_reason: String::new(),
+    };
+    (member.switch_off, member.switch_off_reason) = switch_off(state, &member, keys);
+    member
+}
+
+fn switch_off(state: &State, member: &Member, keys: &[KeyMargin]) -> (SwitchOff, String) {
+    let margin_without_it =
+        |key: &KeyMargin| key.margin - i32::from(member.present && member.proven.contains(&key.epoch));
+    let its_keys = keys.iter().filter(|key| member.epochs.contains(&key.epoch));
+    match its_keys.map(|key| (margin_without_it(key), key.epoch)).min() {
+        Some((..0, epoch)) => {
+            (SwitchOff::No, format!("Without it, too few members are left to sign for epoch {epoch}."))
+        }
+        _ if member.in_ceremony => (SwitchOff::No, "It is in the running ceremony.".into()),
+        Some((left, epoch)) => (
+            SwitchOff::Briefly,
+            format!("It is needed until epoch {epoch} retires. Without it, that key has a margin of {left}."),
+        ),
+        None if is_proposed(state, &member.identity) => {
+            (SwitchOff::Briefly, "An open motion proposes it for the next committee.".into())
+        }
+        None => (
+            SwitchOff::ForGood,
+            "No unretired epoch needs it. Keep its key file: a late deposit can be moved only with it."
+                .into(),
+        ),
+    }
+}
+
+fn is_proposed(state: &State, identity: &Key) -> bool {
+    state.open_motions().any(|(_, open)| {
+        matches!(&open.motion.action, Action::Rotate { committee, .. } if committee.member(identity).is_some())
+    })
+}

@@ -1,0 +1,174 @@
+//! Motions, ceremonies and sweeps.
+
+use std::collections::BTreeSet;
+
+use federation::{
+    Committee, Digest, Purpose, State,
+    books::Tally,
+    ceremony::{self, Phase},
+    epochs::EpochRecord,
+    governance::{Action, OpenMotion},
+};
+
+use super::{members, names};
+use crate::{api::*, node::View};
+
+/// A ceremony outranks a motion, so that no lone custodian can hide a handover behind a proposal.
+pub(crate) fn rotation(state: &State) -> Option<Rotation> {
+    started_rotation(state).or_else(|| proposed_rotation(state))
+}
+
+fn started_rotation(state: &State) -> Option<Rotation> {
+    let ceremony = state.newest_ceremony();
+    let awaited = names(&ceremony.committee, |member| ceremony.awaits(member));
+    let (phase, awaited) = match ceremony.phase {
+        Phase::Dealing { .. } => (RotationPhase::Dealing, awaited),
+        Phase::Verdicts { .. } => (RotationPhase::Verdicts, awaited),
+        Phase::Proving { .. } => (RotationPhase::Proving, awaited),
+        Phase::Activated { .. } => {
+            let newest = outgoing(state).last()?;
+            let in_grace = state.epoch_state(newest) == EpochState::Grace;
+            let frozen = outgoing(state).map(|old| members::margin(state, old)).filter(|key| key.margin < 0);
+            let missing: BTreeSet<String> = frozen.flat_map(|key| key.missing).collect();
+            (
+                if in_grace { RotationPhase::Grace } else { RotationPhase::Sweeping },
+                missing.into_iter().collect(),
+            )
+        }
+        Phase::Aborted { .. } => return None,
+    };
+    Some(Rotation {
+        epoch: ceremony.epoch,
+        phase,
+        ceremony: Some(ceremony.id),
+        members: names(&ceremony.committee, |_| true),
+        threshold: ceremony.committee.threshold,
+        awaited,
+        deadline_in_ms: deadline_in_ms(state, ceremony),
+    })
+}
+
+/// The open proposal with the most approvals.
+fn proposed_rotation(state: &State) -> Option<Rotation> {
+    let active = state.active()?;
+    let proposals = state.open_motions().filter_map(|(_, open)| match &open.motion.action {
+        Action::Rotate { committee, .. } => Some((open, committee)),
+        _ => None,
+    });
+    let (open, committee) = proposals.max_by_key(|(open, _)| open.approvals.len())?;
+    Some(Rotation {
+        epoch: active.epoch + 1,
+        phase: RotationPhase::Proposed,
+        ceremony: None,
+        members: names(committee, |_| true),
+        threshold: committee.threshold,
+        awaited: names(&active.committee, |member| !open.approvals.contains(&member)),
+        deadline_in_ms: None,
+    })
+}
+
+/// The epochs that are neither active nor retired, oldest first.
+pub(crate) fn outgoing(state: &State) -> impl Iterator<Item = &EpochRecord> {
+    state.epochs().filter(|record| record.last_grace_height.is_some() && record.retired_time.is_none())
+}
+
+pub(crate) fn sweeps(view: &View) -> Vec<Sweep> {
+    let state = &view.state;
+    let sweep = |record: &EpochRecord| {
+        let (epoch, last_grace_height) = (record.epoch, record.last_grace_height?);
+        let flying = state.vault().flights().filter(|flight| !flight.orphaned).map(|flight| &flight.planned);
+        let sweeping = flying.filter(|planned| planned.purpose == Purpose::Sweep && planned.signer == epoch);
+        let pool = state.vault().pool(epoch);
+        Some(Sweep {
+            epoch,
+            state: state.epoch_state(record),
+            last_grace_height,
+            grace_blocks_left: last_grace_height.since(state.settled_height()),
+            remaining: pool
+                .map_or(Tally::default(), |pool| Tally { count: pool.count(), amount: pool.value() }),
+            in_flight: sweeping.flat_map(|planned| &planned.inputs).map(|coin| coin.amount).collect(),
+            swept: view.index.swept(epoch),
+        })
+    };
+    outgoing(state).filter_map(sweep).collect()
+}
+
+pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
+    let committee = &record.committee;
+    let excluded = record.excluded.iter();
+    let mut shown = Ceremony {
+        ceremony: record.id,
+        epoch: record.epoch,
+        phase: CeremonyPhase::Dealing,
+        started_at: record.started_at,
+        members: names(committee, |_| true),
+        threshold: committee.threshold,
+        min_ready: committee.min_ready,
+        counted: names(committee, |member| record.dealings.contains_key(&member)),
+        excluded: excluded
+            .map(|(dealer, why)| Excluded { member: record.name(*dealer), reason: why.clone() })
+            .collect(),
+        false_complainers: names(committee, |member| record.false_complainers.contains(&member)),
+        ready: names(committee, |member| record.ready.contains_key(&member)),
+        without_share: Vec::new(),
+        awaited: names(committee, |member| record.awaits(member)),
+        deadline_in_ms: deadline_in_ms(state, record),
+        key_proven: false,
+        group_key: None,
+        verification_shares: Vec::new(),
+        abort_reason: None,
+        failed: Vec::new(),
+    };
+    match &record.phase {
+        Phase::Dealing { .. } => {}
+        Phase::Verdicts { .. } => shown.phase = CeremonyPhase::Verdicts,
+        Phase::Proving { signed, .. } => (shown.phase, shown.key_proven) = (CeremonyPhase::Proving, *signed),
+        Phase::Activated { key, without_share } => {
+            (shown.phase, shown.key_proven) = (CeremonyPhase::Activated, true);
+            shown.without_share = names(committee, |member| without_share.contains(&member));
+            shown.group_key = Some(key.output_key().into());
+            shown.verification_shares = key.verification_shares().iter().map(ToString::to_string).collect();
+        }
+        Phase::Aborted { reason, failed } => {
+            (shown.phase, shown.abort_reason) = (CeremonyPhase::Aborted, Some(*reason));
+            shown.failed = names(committee, |member| failed.contains(&member));
+        }
+    }
+    shown
+}
+
+fn deadline_in_ms(state: &State, ceremony: &ceremony::Ceremony) -> Option<u64> {
+    ceremony.deadline().map(|deadline| deadline.since(state.uptime()))
+}
+
+pub(crate) fn motions(state: &State) -> Vec<Motion> {
+    let Some(voters) = state.active().map(|active| &active.committee) else { return Vec::new() };
+    let show = |(id, open): (&Digest, &OpenMotion)| Motion {
+        id: *id,
+        summary: summary(&open.motion.action, voters),
+        motion: open.motion.clone(),
+        proposer: voters.card(open.proposer).name.clone(),
+        approvals: names(voters, |member| open.approvals.contains(&member)),
+        awaited: names(voters, |member| !open.approvals.contains(&member)),
+        threshold: voters.threshold,
+    };
+    state.open_motions().map(show).collect()
+}
+
+fn summary(action: &Action, today: &Committee) -> String {
+    match action {
+        Action::Rotate { committee, .. } => {
+            let only_in = |this: &Committee, other: &Committee| {
+                let only = names(this, |member| other.member(&this.card(member).identity).is_none());
+                if only.is_empty() { "nobody".into() } else { only.join(", ") }
+            };
+            let (threshold, size) = (committee.threshold, committee.members.len());
+            let (added, removed) = (only_in(committee, today), only_in(today, committee));
+            format!("Rotate to {threshold} of {size}, adding {added} and removing {removed}")
+        }
+        Action::Abort => "Abort the running ceremony".into(),
+        Action::Resume { height } => format!("Resume from block {height}"),
+        Action::Release { deposit, account } => format!("Credit the held deposit {deposit} to {account}"),
+        Action::Pass { txid } => format!("Let later payouts pass {txid}"),
+    }
+}

@@ -1,0 +1,66 @@
+//! How long withdrawals wait, from acceptance until the log knows that the ledger has taken their payout.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use federation::{Event, Sequence, State, Timestamp};
+
+use crate::api::{WaitSecond, Waits};
+
+const HISTORY_MS: u64 = 600_000;
+
+/// Kept in memory only. After a restart it holds what the replay has brought back.
+#[derive(Default)]
+pub(crate) struct WaitHistory {
+    /// When each was accepted. The state machine bounds their number.
+    waiting: BTreeMap<Sequence, Timestamp>,
+    second: Timestamp,
+    /// The waits that have ended in that second so far.
+    ended_ms: Vec<u64>,
+    past: VecDeque<WaitSecond>,
+}
+
+impl WaitHistory {
+    /// Takes one block's events. Only `live` ones go to the metrics, where a replay would look like a burst.
+    pub fn take(&mut self, now: Timestamp, events: &[Event], live: bool) {
+        self.advance(now);
+        for event in events {
+            match event {
+                Event::Accepted { sequence, .. } => drop(self.waiting.insert(*sequence, now)),
+                // A payout can settle before most members have reported it.
+                Event::Broadcast { transaction } | Event::Settled { transaction, .. } => {
+                    let ended = transaction.payments.iter().filter_map(|p| self.waiting.remove(&p.sequence));
+                    for wait_ms in ended.map(|accepted| now.since(accepted)) {
+                        self.ended_ms.push(wait_ms);
+                        if live {
+                            metrics::histogram!("federation_withdrawal_wait_seconds")
+                                .record(wait_ms as f64 / 1e3);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn advance(&mut self, now: Timestamp) {
+        if now.since(self.second) < 1_000 {
+            return;
+        }
+        let mut waits = std::mem::take(&mut self.ended_ms);
+        waits.sort_unstable();
+        if let Some(&max_ms) = waits.last() {
+            let rank = |percent: usize| waits[(waits.len() * percent).div_ceil(100) - 1];
+            let (time, count) = (self.second, waits.len() as u64);
+            self.past.push_back(WaitSecond { time, count, p50_ms: rank(50), p99_ms: rank(99), max_ms });
+        }
+        while self.past.pop_front_if(|second| now.since(second.time) > HISTORY_MS).is_some() {}
+        self.second = Timestamp(now.0 - now.0 % 1_000);
+    }
+
+    pub fn show(&self, state: &State) -> Waits {
+        let oldest_waiting_ms =
+            self.waiting.values().next().map_or(0, |accepted| state.now().since(*accepted));
+        let items = self.past.iter().copied().collect();
+        Waits { position: state.position(), waiting: self.waiting.len() as u64, oldest_waiting_ms, items }
+    }
+}
