@@ -1,3 +1,13 @@
-//! The bulletin, tested from outside.
+//! The bulletin, tested from outside. All but `in_process` run each replica as a process of its own.
 
+#![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
+
+mod crashes;
+mod exports;
+mod frames;
+mod hostile_clients;
 mod in_process;
+mod liars;
+mod load;
+mod networks;
+mod testnet;

@@ -1,0 +1,159 @@
+//! Replicas die, stall, and lose their disks, under load.
+//!
+//! That a replica has really come back is shown by killing another: the log then needs its vote.
+
+use std::{fs, io::Write, path::Path, process::Command};
+
+use bulletin::{Preset, Timing};
+
+use crate::{
+    load::{Load, eventually, until},
+    testnet::Testnet,
+};
+
+async fn until_voting(net: &Testnet, index: usize, starts: usize) {
+    until("a replica to vote", || net.log(index).matches("voting").count() >= starts).await;
+}
+
+async fn started(replicas: usize) -> (Testnet, Load) {
+    let net = Testnet::started(replicas);
+    for index in 0..replicas {
+        until_voting(&net, index, 1).await;
+    }
+    let load = Load::start(&net.cluster).await;
+    (net, load)
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_replica_is_killed_in_turn() {
+    let (mut net, load) = started(4).await;
+    for index in 0..4 {
+        net.kill(index);
+        load.flows(20).await;
+        // The next is killed at once, before this one has caught up.
+        net.start(index);
+    }
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_replica_is_paused_in_turn() {
+    let (net, load) = started(4).await;
+    for (index, blocks) in [10, 30, 100, 10].into_iter().enumerate() {
+        net.pause(index);
+        load.flows(blocks).await;
+        net.resume(index);
+    }
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_replica_is_wiped_in_turn_and_catches_up_before_it_votes() {
+    let (mut net, load) = started(4).await;
+    for index in 0..4 {
+        net.kill(index);
+        fs::remove_dir_all(net.data_dir(index)).unwrap();
+        load.flows(10).await;
+        let height_at_start = load.height();
+        net.start(index);
+        until_voting(&net, index, 2).await;
+        let log = net.log(index);
+        let (_, rest) = log.rsplit_once("voting height=").unwrap();
+        assert!(rest.split_whitespace().next().unwrap().parse::<u64>().unwrap() > height_at_start);
+    }
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_replica_is_rolled_back_in_turn() {
+    let (mut net, load) = started(4).await;
+    for index in 0..4 {
+        let backup = net.path("backup");
+        net.pause(index);
+        copy(net.data_dir(index), &backup);
+        net.resume(index);
+        load.flows(20).await;
+        net.kill(index);
+        fs::remove_dir_all(net.data_dir(index)).unwrap();
+        fs::rename(backup, net.data_dir(index)).unwrap();
+        net.start(index);
+        until_voting(&net, index, 2).await;
+    }
+    net.kill(0);
+    load.flows(10).await;
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_are_killed_together_and_their_archives_torn() {
+    let (mut net, load) = started(4).await;
+    for blocks in [1, 50, 5, 20] {
+        net.kill_all();
+        // What a power cut leaves of a write: a longer file, with zeros or part of the data.
+        for (index, file, tail) in [(0, "index", [0; 20]), (1, "blocks", [0xff; 20]), (2, "index", [0xff; 20])] {
+            let path = net.data_dir(index).join("log").join(file);
+            fs::File::options().append(true).open(path).unwrap().write_all(&tail).unwrap();
+        }
+        net.start_all();
+        load.flows(blocks).await;
+    }
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_are_killed_together_and_only_a_quorum_returns_with_one_disk_lost() {
+    let (mut net, load) = started(4).await;
+    net.kill_all();
+    fs::remove_dir_all(net.data_dir(2)).unwrap();
+    (0..3).for_each(|index| net.start(index));
+    load.flows(20).await;
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seven_go_on_without_two_and_wait_without_three() {
+    let (mut net, load) = started(7).await;
+    net.kill(1);
+    net.pause(4);
+    load.flows(20).await;
+
+    let mut reader = bulletin::Reader::new(net.cluster.clone(), None);
+    let progress = reader.progress();
+    tokio::spawn(async move { while reader.next().await.is_ok() {} });
+    until("a reader to catch up", || progress.is_caught_up()).await;
+    net.kill(6);
+    until("the reader to notice that the log stands still", || !progress.is_caught_up()).await;
+
+    net.start(1);
+    load.flows(20).await;
+    until("the reader to catch up again", || progress.is_caught_up()).await;
+    net.resume(4);
+    load.check(&net).await;
+}
+
+/// The engine keeps at most 3,072 blocks, so these come from the other replicas' archives.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "makes 3,500 blocks; .ci/run runs it"]
+async fn a_replica_sleeps_through_more_blocks_than_the_engine_keeps() {
+    let mut net = Testnet::new(4);
+    for setup in &mut net.setups {
+        setup.config.timing = Some(Timing { pace_ms: 1, ..Preset::OneSite.timing() });
+    }
+    net.start_all();
+    let load = Load::start(&net.cluster).await;
+    net.pause(3);
+    for _ in 0..35 {
+        load.flows(100).await;
+    }
+    net.resume(3);
+    net.kill(0);
+    eventually("the sleeper's votes", load.flows(50)).await;
+    net.kill_all();
+    net.start_all();
+    load.flows(50).await;
+    load.check(&net).await;
+}

@@ -1,0 +1,52 @@
+//! The wire format, written again from `docs/bulletin.md`, so that tests can speak it badly.
+
+use std::io;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+pub const HELLO: u8 = 0x01;
+pub const APPEND: u8 = 0x02;
+pub const FOLLOW: u8 = 0x04;
+pub const RECORD: u8 = 0x81;
+pub const HEAD: u8 = 0x82;
+pub const FINAL: u8 = 0x83;
+pub const REFUSED: u8 = 0x84;
+pub const ERROR: u8 = 0x85;
+
+/// Where a record's body starts, counting from its kind.
+pub const BODY_AT: usize = 1 + 8 + 8 + 32 + 4;
+
+pub fn framed(payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes(), payload].concat()
+}
+
+pub fn hello(namespace: &[u8; 32]) -> Vec<u8> {
+    framed(&[&[HELLO, 1][..], namespace].concat())
+}
+
+pub fn append(tag: u64, entry: &[u8]) -> Vec<u8> {
+    framed(&[&[APPEND][..], &tag.to_be_bytes(), &framed(entry)].concat())
+}
+
+pub fn u64_at(bytes: &[u8], at: usize) -> u64 {
+    u64::from_be_bytes(bytes[at..at + 8].try_into().unwrap())
+}
+
+pub fn u32_at(bytes: &[u8], at: usize) -> usize {
+    u32::from_be_bytes(bytes[at..at + 4].try_into().unwrap()) as usize
+}
+
+/// Where a record's certificate starts.
+pub fn certificate_at(record: &[u8]) -> usize {
+    BODY_AT + u32_at(record, BODY_AT - 4)
+}
+
+pub async fn receive(input: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let mut payload = vec![0; input.read_u32().await? as usize];
+    input.read_exact(&mut payload).await?;
+    Ok(payload)
+}
+
+pub async fn send(output: &mut (impl AsyncWrite + Unpin), payload: &[u8]) -> io::Result<()> {
+    output.write_all(&framed(payload)).await
+}

@@ -1,0 +1,197 @@
+//! One replica lies, to the other replicas or to clients.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bulletin::{Cluster, Reader, Writer};
+use tokio::{net::TcpStream, time::sleep};
+
+use crate::{
+    frames::{self, APPEND, BODY_AT, FINAL, FOLLOW, HEAD, RECORD, REFUSED, certificate_at},
+    load::{Load, eventually, read, until},
+    testnet::{
+        NOWHERE, Testnet,
+        relay::{self, Route},
+    },
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Lie {
+    ChangesAnEntry,
+    ChangesTheTimeAndDropsTheCertificate,
+    ChangesASignature,
+    LeavesOutABlock,
+    DropsEveryCertificate,
+    SaysNothing,
+    Drips,
+    ClaimsAFarHead,
+    CallsEverythingFinal,
+    RefusesEverything,
+}
+
+impl Lie {
+    /// Alters one of the honest replica's responses, or swallows it.
+    async fn tell(self, mut frame: Vec<u8>) -> Option<Vec<u8>> {
+        let (end, odd) = (frame.len() - 1, frame[0] == RECORD && frames::u64_at(&frame, 1) % 2 == 1);
+        match (self, frame[0]) {
+            (Self::ChangesAnEntry, RECORD) if certificate_at(&frame) > BODY_AT => {
+                let last = certificate_at(&frame) - 1;
+                frame[last] ^= 1;
+            }
+            (Self::ChangesTheTimeAndDropsTheCertificate, RECORD) if odd => {
+                frame[16] ^= 1;
+                frame.truncate(certificate_at(&frame));
+            }
+            (Self::ChangesASignature, RECORD) => frame[end - 40] ^= 1,
+            (Self::LeavesOutABlock, RECORD) if odd => return None,
+            (Self::DropsEveryCertificate, RECORD) => frame.truncate(certificate_at(&frame)),
+            (Self::SaysNothing, RECORD) => return None,
+            // Fast enough never to seem silent, and too slow ever to catch up.
+            (Self::Drips, RECORD) => sleep(Duration::from_millis(150)).await,
+            (Self::ClaimsAFarHead, HEAD) if end > 2 => frame[2] = 1,
+            _ => {}
+        }
+        Some(frame)
+    }
+
+    /// A false answer to an append, which is then not passed on.
+    fn answer(self, request: &[u8]) -> Option<Vec<u8>> {
+        match (self, request[0]) {
+            (Self::CallsEverythingFinal, APPEND) => Some([&[FINAL], &request[1..9], &1u64.to_be_bytes()].concat()),
+            (Self::RefusesEverything, APPEND) => Some([&[REFUSED], &request[1..9], b"\x01no"].concat()),
+            _ => None,
+        }
+    }
+
+    async fn serve(self, client: TcpStream, replica: String, feeds: Arc<AtomicUsize>) -> io::Result<()> {
+        let (mut requests, to_client) = client.into_split();
+        let (mut responses, mut to_replica) = TcpStream::connect(replica).await?.into_split();
+        let to_client = tokio::sync::Mutex::new(to_client);
+        let up = async {
+            loop {
+                let request = frames::receive(&mut requests).await?;
+                feeds.fetch_add((request[0] == FOLLOW).into(), Ordering::Relaxed);
+                match self.answer(&request) {
+                    Some(answer) => frames::send(&mut *to_client.lock().await, &answer).await?,
+                    None => frames::send(&mut to_replica, &request).await?,
+                }
+            }
+        };
+        let down = async {
+            loop {
+                if let Some(frame) = self.tell(frames::receive(&mut responses).await?).await {
+                    frames::send(&mut *to_client.lock().await, &frame).await?;
+                }
+            }
+        };
+        tokio::select! { error = up => error, error = down => error }
+    }
+
+    /// The cluster with replica 0 lying. The others are further away, so that readers prefer the liar.
+    fn cluster(self, net: &Testnet) -> (Cluster, Arc<AtomicUsize>) {
+        let (mut cluster, feeds) = (net.cluster.clone(), Arc::new(AtomicUsize::new(0)));
+        let (replica, count) = (cluster.replicas[0].client_address.clone(), feeds.clone());
+        cluster.replicas[0].client_address =
+            relay::listen(move |client| self.serve(client, replica.clone(), count.clone()));
+        cluster.replicas[1..].iter_mut().for_each(|replica| Route::new(100).divert(&mut replica.client_address));
+        (cluster, feeds)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn readers_get_the_true_log_whatever_their_source_feeds_them() {
+    use Lie::*;
+    let net = Testnet::started(4);
+    let load = Load::start(&net.cluster).await;
+    let lies = [
+        ChangesAnEntry,
+        ChangesTheTimeAndDropsTheCertificate,
+        ChangesASignature,
+        LeavesOutABlock,
+        DropsEveryCertificate,
+        SaysNothing,
+        Drips,
+    ];
+    let seen = futures::future::join_all(lies.map(async |lie| {
+        let (cluster, feeds) = lie.cluster(&net);
+        let (mut reader, mut blocks) = (Reader::new(cluster, None), Vec::new());
+        until("the reader to follow the liar", || feeds.load(Ordering::Relaxed) > 0).await;
+        let goal = load.height() + 40;
+        eventually(&format!("a reader to leave a replica that {lie:?}"), async {
+            while (blocks.len() as u64) < goal.max(load.height()) - 8 {
+                blocks.push(reader.next().await.unwrap());
+            }
+        })
+        .await;
+        blocks
+    }));
+    let seen = seen.await;
+    load.flows(10).await;
+    let log = load.check(&net).await;
+    for (lie, blocks) in lies.iter().zip(seen) {
+        assert!(log.starts_with(&blocks), "{lie:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_false_head_does_not_keep_a_reader_from_catching_up() {
+    let net = Testnet::started(4);
+    let mut reader = Reader::new(Lie::ClaimsAFarHead.cluster(&net).0, None);
+    while !reader.is_caught_up() {
+        eventually("a block", reader.next()).await.unwrap();
+    }
+    assert!(reader.progress().head() < 1 << 32);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writers_believe_neither_a_false_final_nor_a_false_refusal() {
+    for lie in [Lie::CallsEverythingFinal, Lie::RefusesEverything] {
+        let net = Testnet::started(4);
+        Load::start(&lie.cluster(&net).0).await.check(&net).await;
+    }
+}
+
+/// Two processes hold replica 0's key. One talks to replicas 1 and 2, the other to replica 3, so in
+/// each of its turns the key signs two different blocks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_equivocating_leader_forks_nothing() {
+    let mut net = Testnet::new(4);
+    net.add_process(net.setups[0].key);
+    let twin_address = net.setups[4].config.peer_listen.unwrap().to_string();
+    net.setups[3].cluster.replicas[0].peer_address = twin_address;
+    for (from, to) in [(0, 3), (4, 1), (4, 2)] {
+        net.setups[from].cluster.replicas[to].peer_address = NOWHERE.to_owned();
+    }
+    net.start_all();
+    let load = Load::start(&net.cluster).await;
+    until("replica 3 to catch the leader out", || net.log(3).contains("equivocat")).await;
+    load.flows(100).await;
+    load.check(&net).await;
+}
+
+/// With every key in the wrong hands there can be two logs. A reader then stops at the first proof.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_halts_on_conflicting_certificates() {
+    let (ours, theirs) = (Testnet::started(4), Testnet::started(4));
+    let height = eventually("an append", Writer::new(ours.cluster.clone()).append("ours")).await.unwrap();
+    let anchor = read(ours.cluster.clone(), height).await.pop().unwrap();
+
+    let mut moved = Reader::new(theirs.cluster.clone(), Some((height, anchor.hash)));
+    let fork = eventually("a fork", moved.next()).await.unwrap_err();
+    assert_eq!((fork.height, fork.ours), (height, anchor.hash));
+    assert_eq!(moved.next().await, Err(fork));
+    assert!(!moved.is_caught_up());
+
+    // Here the other log is only ever asked for its head.
+    let mut mixed = ours.cluster.clone();
+    mixed.replicas[3].client_address.clone_from(&theirs.cluster.replicas[3].client_address);
+    Route::new(100).divert(&mut mixed.replicas[3].client_address);
+    let mut reader = Reader::new(mixed, None);
+    eventually("a fork", async { while reader.next().await.is_ok() {} }).await;
+}

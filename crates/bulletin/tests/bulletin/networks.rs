@@ -1,0 +1,85 @@
+//! Distance, partitions and wrong clocks.
+
+use std::time::Duration;
+
+use bulletin::Preset;
+
+use crate::{
+    load::Load,
+    testnet::{Testnet, relay::Route},
+};
+
+/// Puts every link between two replicas on the route that `route` gives for them.
+fn divert(net: &mut Testnet, route: impl Fn(usize, usize) -> Option<Route>) {
+    for (from, setup) in net.setups.iter_mut().enumerate() {
+        for (to, replica) in setup.cluster.replicas.iter_mut().enumerate().filter(|&(to, _)| to != from) {
+            if let Some(route) = route(from, to) {
+                route.divert(&mut replica.peer_address);
+                route.divert(&mut replica.client_address);
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_is_cut_off_and_then_the_cluster_is_cut_in_half() {
+    let mut net = Testnet::new(4);
+    let (to_replica_0, between_0_and_1, from_1) = (Route::new(0), Route::new(0), Route::new(0));
+    divert(&mut net, |a, b| match (a.min(b), a.max(b)) {
+        (0, 1) => Some(between_0_and_1.clone()),
+        (0, _) => Some(to_replica_0.clone()),
+        (1, _) => Some(from_1.clone()),
+        _ => None,
+    });
+    net.start_all();
+    let load = Load::start(&net.cluster).await;
+
+    // Clients still reach replica 0, whose log no longer grows.
+    to_replica_0.cut(true);
+    between_0_and_1.cut(true);
+    load.flows(100).await;
+
+    between_0_and_1.cut(false);
+    from_1.cut(true);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    to_replica_0.cut(false);
+    load.flows(20).await;
+    from_1.cut(false);
+    load.check(&net).await;
+}
+
+/// No message arrives within any timeout, as on a machine that is badly overloaded.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_grows_although_every_timeout_is_too_short() {
+    let mut net = Testnet::new(4);
+    divert(&mut net, |_, _| Some(Route::new(500)));
+    net.start_all();
+    Load::start(&net.cluster).await.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn four_regions_go_on_without_one() {
+    let mut net = Testnet::new(4);
+    divert(&mut net, |a, b| Some(Route::new(70 * a.abs_diff(b) as u64)));
+    net.setups.iter_mut().for_each(|setup| setup.config.preset = Preset::Regions);
+    net.start_all();
+    let load = Load::start(&net.cluster).await;
+    net.kill(1);
+    load.flows(10).await;
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_clock_that_is_an_hour_off_neither_stops_the_log_nor_moves_its_time() {
+    let started_ms = service::now_ms();
+    let mut net = Testnet::started(4);
+    let load = Load::start(&net.cluster).await;
+    for skew_ms in [3_600_000, -3_600_000] {
+        net.kill(2);
+        net.setups[2].clock_skew_ms = skew_ms;
+        net.start(2);
+        load.flows(80).await;
+    }
+    let log = load.check(&net).await;
+    assert!(log.iter().all(|block| (started_ms..=service::now_ms()).contains(&block.timestamp_ms)));
+}
