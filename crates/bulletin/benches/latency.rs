@@ -96,7 +96,8 @@ impl Bench {
 
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| all.value_at_quantile(quantile) / 1000);
         let cores = |index: usize| (after[index] - before[index]).max(0.0) / seconds;
-        let memory = self.net.running().into_iter().map(|index| self.net.peak_memory_mib(index)).max().unwrap();
+        let memory =
+            self.net.running().into_iter().map(|index| self.net.peak_memory_mib(index)).max().unwrap();
         println!("{name:<44}{p50:>7}{p99:>7}{max:>7}{:>10.2}{:>9.2}{memory:>10}", cores(0), cores(1));
     }
 
@@ -111,7 +112,8 @@ impl Bench {
 
     async fn read_history(&self, name: &str) {
         let height = self.readers[0].0.height();
-        let (started, mut reader, mut entries) = (Instant::now(), Reader::new(self.net.cluster.clone(), None), 0);
+        let (started, mut reader, mut entries) =
+            (Instant::now(), Reader::new(self.net.cluster.clone(), None), 0);
         for _ in 0..height {
             entries += reader.next().await.unwrap().entries.len();
         }
@@ -162,11 +164,17 @@ async fn steady() {
 async fn faults() {
     let (mut bench, brief) = (one_site(130).await, Traffic { seconds: 3, ..LIGHT });
     for index in 0..4 {
-        bench.measure_with(&format!("130 readers, 50/s, replica {index} killed"), brief, |net| net.kill(index)).await;
+        bench
+            .measure_with(&format!("130 readers, 50/s, replica {index} killed"), brief, |net| net.kill(index))
+            .await;
         bench.measure_with("  and restarted", brief, |net| net.start(index)).await;
     }
     for index in 0..2 {
-        bench.measure_with(&format!("130 readers, 50/s, replica {index} paused"), brief, |net| net.pause(index)).await;
+        bench
+            .measure_with(&format!("130 readers, 50/s, replica {index} paused"), brief, |net| {
+                net.pause(index)
+            })
+            .await;
         bench.measure_with("  and resumed", brief, |net| net.resume(index)).await;
     }
     bench.measure_with("130 readers, 10,000/s, replica 0 killed", HEAVY, |net| net.kill(0)).await;

@@ -7,7 +7,8 @@ use tracing_subscriber::EnvFilter;
 
 /// Starts logging. Later calls do nothing.
 pub fn init() {
-    init_with("info");
+    // The consensus engine opens dozens of `info` spans for every block.
+    init_with("info,commonware=warn");
 }
 
 /// Like [`init`], with another filter for when `CUSTODY_LOG` is not set.

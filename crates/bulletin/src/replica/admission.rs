@@ -53,13 +53,13 @@ impl Refusal {
     }
 }
 
-/// Admits everything as bulk, by the author that its first byte names. For tests.
+/// Admits everything as bulk, by the author that its last byte names. For tests.
 #[derive(Clone, Copy, Debug)]
 pub struct AdmitAll;
 
 impl Admission for AdmitAll {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
-        Ok(Admitted { class: Class::Bulk, author: [entry.first().copied().unwrap_or(0); 32] })
+        Ok(Admitted { class: Class::Bulk, author: [entry.last().copied().unwrap_or(0); 32] })
     }
 
     fn urgent(&self) -> bool {

@@ -1,6 +1,11 @@
 //! Wires `commonware`'s simplex to this replica, on a runtime that clients never touch.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use commonware_consensus::{
     marshal::standard::Inline,
@@ -27,8 +32,11 @@ use super::{
     marshal::{self, Links, Marshal},
     network::{self, Channel, Network},
     node::Node,
+    observer::Observer,
+    patience::Patience,
     proposer::Proposer,
     rejoin,
+    slow_runtime::SlowRuntime,
 };
 use crate::{
     ReplicaKey,
@@ -86,6 +94,8 @@ async fn take_part(
         };
         let inline =
             Inline::new(runtime.child("inline"), Proposer::new(node.clone()), mailbox, marshal::one_epoch());
+        let patience =
+            Arc::new(Mutex::new(Patience::new(node.cluster.max_faulty(), tokio::time::Instant::now())));
         let timing = node.config.timing();
         let view_timeout = Duration::from_millis(timing.view_timeout_ms);
         let config = simplex::Config {
@@ -94,7 +104,7 @@ async fn take_part(
             blocker: peers,
             automaton: inline.clone(),
             relay: inline.clone(),
-            reporter: inline,
+            reporter: Observer { store: inline, patience: patience.clone() },
             strategy: Sequential,
             partition: "votes".into(),
             mailbox_size: NZUsize!(1024),
@@ -119,7 +129,7 @@ async fn take_part(
         };
         tracing::info!(height = node.log.height(), "voting");
         node.status.set_voting(true);
-        let engine = simplex::Engine::new(runtime.child("simplex"), config);
+        let engine = simplex::Engine::new(SlowRuntime { inner: runtime.child("simplex"), patience }, config);
         let _ = engine.start(votes, certificates, missing_certificates).await;
         Err(ReplicaError::EngineStopped)
     };

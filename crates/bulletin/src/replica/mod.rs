@@ -18,10 +18,13 @@ mod log;
 mod marshal;
 mod network;
 mod node;
+mod observer;
+mod patience;
 mod pool;
 mod proposer;
 mod rejoin;
 mod server;
+mod slow_runtime;
 
 use std::{
     convert::Infallible,
@@ -237,6 +240,7 @@ fn describe_metrics() {
     use metrics::{describe_counter, describe_gauge};
     describe_gauge!("bulletin_height", "Height of the last final block.");
     describe_gauge!("bulletin_voting", "1 once the replica has caught up and takes part in consensus.");
+    describe_gauge!("bulletin_timeout_stretch", "What the timeouts are multiplied by; over 1 if they fail.");
     describe_gauge!("bulletin_queued_bytes", "Admitted entries that wait for a block.");
     describe_counter!("bulletin_refused_entries_total", "Appends refused, for good or for now.");
     describe_counter!("bulletin_malformed_requests_total", "Connections closed for a malformed request.");

@@ -94,7 +94,9 @@ async fn all_are_killed_together_and_their_archives_torn() {
     for blocks in [1, 50, 5, 20] {
         net.kill_all();
         // What a power cut leaves of a write: a longer file, with zeros or part of the data.
-        for (index, file, tail) in [(0, "index", [0; 20]), (1, "blocks", [0xff; 20]), (2, "index", [0xff; 20])] {
+        for (index, file, tail) in
+            [(0, "index", [0; 20]), (1, "blocks", [0xff; 20]), (2, "index", [0xff; 20])]
+        {
             let path = net.data_dir(index).join("log").join(file);
             fs::File::options().append(true).open(path).unwrap().write_all(&tail).unwrap();
         }

@@ -72,7 +72,10 @@ async fn damage_anywhere_is_found_and_named() {
     assert!(verify(&cluster, &[&file[..], &[0]].concat()).1.is_some());
 
     let mut other = cluster.clone();
-    other.replicas[..2].iter_mut().zip(1..).for_each(|(r, seed)| r.key = ReplicaKey::from_bytes([seed; 32]).public());
+    other.replicas[..2]
+        .iter_mut()
+        .zip(1..)
+        .for_each(|(r, seed)| r.key = ReplicaKey::from_bytes([seed; 32]).public());
     assert!(matches!(verify(&other, &file), (_, Some(Error::Bad { height: 1, .. }))));
     other.namespace = [8; 32];
     assert!(matches!(verify(&other, &file), (_, Some(Error::Header(_)))));
@@ -80,7 +83,8 @@ async fn damage_anywhere_is_found_and_named() {
     // One certificate at the end vouches for all the blocks before it.
     let mut records = records(&file);
     let last = records.pop().unwrap();
-    let stripped = records.iter().map(|record| &record[..certificate_at(record)]).chain([last]).flat_map(framed);
+    let stripped =
+        records.iter().map(|record| &record[..certificate_at(record)]).chain([last]).flat_map(framed);
     let stripped: Vec<_> = file[..HEADER_BYTES].iter().copied().chain(stripped).collect();
     assert!(matches!(verify(&cluster, &stripped), (blocks, None) if blocks == log));
 }
@@ -93,7 +97,9 @@ async fn the_documented_format_is_enough_to_verify_an_export() {
     assert_eq!(file[..HEADER_BYTES], [&b"bulletin-log-v1\n"[..], &cluster.namespace, &range].concat());
     let mut keys: Vec<_> = cluster.replicas.iter().map(|replica| replica.key).collect();
     keys.sort_unstable();
-    let hash_of = |fields: &[u8], body: &[u8]| Sha256::digest([b"bulletin/block/v1", fields, &Sha256::digest(body)].concat());
+    let hash_of = |fields: &[u8], body: &[u8]| {
+        Sha256::digest([b"bulletin/block/v1", fields, &Sha256::digest(body)].concat())
+    };
 
     let mut hash = hash_of(&[&[0; 16][..], &cluster.namespace].concat(), &[]);
     let mut certified = 0;

@@ -119,10 +119,14 @@ async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() 
     net.start(0);
     net.start(1);
     let mut floods = JoinSet::new();
-    for (index, authors, expected) in [(0, 1, "rate limit"), (0, 64, "full"), (0, 64, "a GiB"), (1, 64, "full")] {
+    for (index, authors, expected) in
+        [(0, 1, "rate limit"), (0, 64, "full"), (0, 64, "a GiB"), (1, 64, "full")]
+    {
         let (reasons, mut heard) = watch::channel(Vec::new());
         floods.spawn(flood(connect(&net, index).await, net.cluster.namespace, authors, reasons));
-        eventually(expected, heard.wait_for(|all| all.iter().any(|one| one.contains(expected)))).await.unwrap();
+        eventually(expected, heard.wait_for(|all| all.iter().any(|one| one.contains(expected))))
+            .await
+            .unwrap();
         floods.abort_all();
     }
     assert!(net.peak_memory_mib(0) < 200, "{} MiB", net.peak_memory_mib(0));

@@ -63,7 +63,9 @@ impl Lie {
     /// A false answer to an append, which is then not passed on.
     fn answer(self, request: &[u8]) -> Option<Vec<u8>> {
         match (self, request[0]) {
-            (Self::CallsEverythingFinal, APPEND) => Some([&[FINAL], &request[1..9], &1u64.to_be_bytes()].concat()),
+            (Self::CallsEverythingFinal, APPEND) => {
+                Some([&[FINAL], &request[1..9], &1u64.to_be_bytes()].concat())
+            }
             (Self::RefusesEverything, APPEND) => Some([&[REFUSED], &request[1..9], b"\x01no"].concat()),
             _ => None,
         }
@@ -99,7 +101,9 @@ impl Lie {
         let (replica, count) = (cluster.replicas[0].client_address.clone(), feeds.clone());
         cluster.replicas[0].client_address =
             relay::listen(move |client| self.serve(client, replica.clone(), count.clone()));
-        cluster.replicas[1..].iter_mut().for_each(|replica| Route::new(100).divert(&mut replica.client_address));
+        cluster.replicas[1..]
+            .iter_mut()
+            .for_each(|replica| Route::new(100).divert(&mut replica.client_address));
         (cluster, feeds)
     }
 }

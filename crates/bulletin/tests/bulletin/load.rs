@@ -99,7 +99,8 @@ impl Load {
         }
         let acknowledged = self.history.lock().unwrap().acknowledged.clone();
         let height = acknowledged.iter().map(|&(_, height)| height).max().unwrap();
-        until("the readers", || self.history.lock().unwrap().read.iter().all(|r| r.len() as u64 >= height)).await;
+        until("the readers", || self.history.lock().unwrap().read.iter().all(|r| r.len() as u64 >= height))
+            .await;
         let History { sent, read: seen, failures, .. } = std::mem::take(&mut *self.history.lock().unwrap());
         assert_eq!(failures, [""; 0]);
 

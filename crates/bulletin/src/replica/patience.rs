@@ -1,0 +1,95 @@
+//! Timeouts that grow when they prove too short.
+//!
+//! Simplex finalizes nothing unless a view can finish within its timeouts, and the engine's are fixed.
+//! So the engine is given a clock of its own, which runs slower while views pass and none becomes
+//! final. A cluster that has lost its quorum passes no views, so it heals at full speed.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const MAX_STRETCH: u32 = 32;
+/// After this many final views at one stretch, half of it is tried.
+const RECOVERY_VIEWS: u32 = 32;
+
+pub(super) struct Patience {
+    /// How many times slower than real time the clock runs.
+    stretch: u32,
+    /// A real time, and what the clock showed then.
+    set_at: (Instant, Duration),
+    /// Faulty leaders explain this many failed views in a row, with some to spare.
+    excusable_views: u32,
+    last_view: u64,
+    unfinal_views: u32,
+    final_views: u32,
+}
+
+impl Patience {
+    pub fn new(max_faulty: usize, now: Instant) -> Self {
+        let excusable_views = max_faulty as u32 + 2;
+        let set_at = (now, Duration::ZERO);
+        Self { stretch: 1, set_at, excusable_views, last_view: 0, unfinal_views: 0, final_views: 0 }
+    }
+
+    pub fn stretch(&self) -> u32 {
+        self.stretch
+    }
+
+    /// The slow clock's reading.
+    pub fn elapsed(&self, now: Instant) -> Duration {
+        self.set_at.1 + now.saturating_duration_since(self.set_at.0) / self.stretch
+    }
+
+    /// A quorum has moved past this view, with or without a block.
+    pub fn view_ended(&mut self, view: u64, now: Instant) {
+        if view > self.last_view {
+            self.last_view = view;
+            self.unfinal_views += 1;
+            if self.unfinal_views > self.excusable_views {
+                self.set_stretch(self.stretch * 2, now);
+            }
+        }
+    }
+
+    pub fn view_finalized(&mut self, now: Instant) {
+        self.unfinal_views = 0;
+        self.final_views += 1;
+        if self.final_views >= RECOVERY_VIEWS {
+            self.set_stretch(self.stretch / 2, now);
+        }
+    }
+
+    fn set_stretch(&mut self, stretch: u32, now: Instant) {
+        self.set_at = (now, self.elapsed(now));
+        self.stretch = stretch.clamp(1, MAX_STRETCH);
+        (self.unfinal_views, self.final_views) = (0, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_leader_stretches_nothing() {
+        let now = Instant::now();
+        let mut patience = Patience::new(1, now);
+        for view in 1..100 {
+            patience.view_ended(view, now);
+            if view % 4 != 0 {
+                patience.view_finalized(now);
+            }
+            assert_eq!(patience.stretch(), 1);
+        }
+    }
+
+    #[test]
+    fn failed_views_slow_the_clock_and_final_ones_restore_it() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let mut patience = Patience::new(1, start);
+        (1..=8).for_each(|view| patience.view_ended(view, start + second));
+        assert_eq!(patience.elapsed(start + 5 * second), 2 * second);
+        (0..2 * RECOVERY_VIEWS).for_each(|_| patience.view_finalized(start + 5 * second));
+        assert_eq!(patience.elapsed(start + 6 * second), 3 * second);
+    }
+}
