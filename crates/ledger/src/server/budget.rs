@@ -29,7 +29,8 @@ impl Budget {
         self.0.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
     }
 
-    pub fn charge(&self, bytes: Vec<u8>) -> Option<Bytes> {
-        self.take(bytes.capacity()).map(|share| Bytes::from_owner(Charged { bytes, _share: share }))
+    /// Sets `cost` aside for as long as `bytes` live.
+    pub fn charge(&self, bytes: Vec<u8>, cost: usize) -> Option<Bytes> {
+        self.take(cost).map(|share| Bytes::from_owner(Charged { bytes, _share: share }))
     }
 }

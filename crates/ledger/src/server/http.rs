@@ -59,6 +59,9 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, password: String, pro
             tokio::time::sleep(Duration::from_millis(10)).await;
             continue;
         };
+        // A client that does not read its answer would otherwise hold on to that memory for ever.
+        #[cfg(target_os = "linux")]
+        let _best_effort = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(BODY_TIMEOUT));
         let connection = hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)

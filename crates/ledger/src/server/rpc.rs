@@ -10,10 +10,11 @@ use serde::{Deserialize, Deserializer};
 use serde_json::json;
 use serde_json::value::RawValue;
 
-use super::methods::{self, Caller};
+use super::methods::{self, Caller, SHORT_ANSWER_BYTES};
 use super::params::{AtMost, error, parse};
 
 const MAX_BATCH: usize = 50_000;
+const MAX_ID_BYTES: usize = 256;
 
 #[derive(Default, Deserialize)]
 struct Request<'a> {
@@ -43,6 +44,11 @@ pub async fn answer(caller: &Arc<Caller>, body: &[u8]) -> (StatusCode, Vec<Bytes
     let Ok(AtMost::<&RawValue, MAX_BATCH>(batch)) = parse(body) else {
         return refuse(code::INVALID_REQUEST, &format!("A batch holds at most {MAX_BATCH} requests"));
     };
+    // The last bytes to leave carry the cost of all the short answers before them.
+    let cost = body.len() + batch.len() * 2 * SHORT_ANSWER_BYTES;
+    let Some(closing) = caller.node.answers.charge("]\n".into(), cost) else {
+        return Request::default().reply(Err(methods::over_budget()));
+    };
     let mut parts = vec![Bytes::from("[")];
     for request in batch {
         let (_, reply) = answer_one(caller, request).await;
@@ -50,7 +56,7 @@ pub async fn answer(caller: &Arc<Caller>, body: &[u8]) -> (StatusCode, Vec<Bytes
         parts.extend(reply);
         tokio::task::coop::consume_budget().await;
     }
-    parts.push("]\n".into());
+    parts.push(closing);
     (StatusCode::OK, parts)
 }
 
@@ -59,6 +65,9 @@ async fn answer_one(caller: &Arc<Caller>, json: &RawValue) -> (StatusCode, Vec<B
     else {
         return Request::default().reply(Err(error(code::INVALID_REQUEST, "Invalid Request object")));
     };
+    if request.id.is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
+        return Request::default().reply(Err(error(code::INVALID_REQUEST, "The id is too long")));
+    }
     request.reply(match &request.method {
         Some(method) => methods::call(caller, method, request.params).await,
         None => Err(error(code::INVALID_REQUEST, "Missing method")),

@@ -18,6 +18,8 @@ use super::node::Node;
 use super::params::{Params, error};
 use crate::model::Change;
 
+pub const SHORT_ANSWER_BYTES: usize = 1_024;
+
 type Answer = Result<Value, RpcError>;
 
 /// One HTTP request's sender.
@@ -69,9 +71,17 @@ pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -
     charge(node, result?.to_string().into_bytes())
 }
 
-/// Counts an answer against the budget until its reader has taken it.
+/// Counts a long answer against the budget until its reader has taken it. A short one, such as a payout's,
+/// is always given.
 fn charge(node: &Node, json: Vec<u8>) -> Result<Bytes, RpcError> {
-    node.answers.charge(json).ok_or_else(|| error(code::MISC, "Too many answers are waiting to be read"))
+    match json.capacity() {
+        ..=SHORT_ANSWER_BYTES => Ok(json.into()),
+        cost => node.answers.charge(json, cost).ok_or_else(over_budget),
+    }
+}
+
+pub fn over_budget() -> RpcError {
+    error(code::MISC, "Too many answers are waiting to be read")
 }
 
 /// Satoshis as Core gives them. The shortest decimal that reads back as this float is the exact amount.
