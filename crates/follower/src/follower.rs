@@ -117,7 +117,8 @@ impl Follower {
     pub async fn next(&mut self) -> Result<Update, Error> {
         let mut update = self.updates.recv().await.unwrap_or(Err(Error::Stopped)).inspect_err(|_| {
             self.progress.caught_up.store(false, Ordering::Relaxed);
-            self.updates.close();
+            // Updates may be queued behind a snapshot's failure, and must not be acted on.
+            self.updates = mpsc::channel(1).1;
         })?;
         // It may have waited in the queue while this process was paused.
         update.caught_up &= self.progress.reader.is_caught_up();

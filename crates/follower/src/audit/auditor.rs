@@ -1,17 +1,13 @@
 //! The checks. Each keeps its own record, apart from the state machine's, so that a bug there shows here.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use bitcoin::{Amount, OutPoint, ScriptBuf};
 use bulletin::Block;
-use federation::{Checkpoint, Entry, Epoch, Event, Key, Planned, Position, Sequence, State, Timestamp};
+use federation::{Checkpoint, Entry, Epoch, Event, Key, Position, State, Timestamp, transaction::Payment};
 use serde::Serialize;
 use threshold::keygen::GroupKey;
 
-use super::Failure;
+use super::{Check, Failure, require, spending::Spending};
 use crate::snapshots::Snapshot;
 
 /// What a log holds.
@@ -35,16 +31,8 @@ pub struct Counts {
 pub struct Auditor {
     state: Arc<State>,
     counts: Counts,
-    spent: HashSet<OutPoint>,
-    /// Accepted withdrawals that no payout holds yet.
-    unpaid: BTreeMap<Sequence, (Amount, ScriptBuf)>,
+    spending: Spending,
     snapshots: BTreeMap<Position, Checkpoint>,
-}
-
-type Check = Result<(), String>;
-
-fn require(holds: bool, problem: impl FnOnce() -> String) -> Check {
-    if holds { Ok(()) } else { Err(problem()) }
 }
 
 impl Auditor {
@@ -53,8 +41,7 @@ impl Auditor {
         Self {
             state: Arc::new(opening),
             counts: Counts::default(),
-            spent: HashSet::new(),
-            unpaid: BTreeMap::new(),
+            spending: Spending::default(),
             snapshots: BTreeMap::new(),
         }
     }
@@ -98,14 +85,14 @@ impl Auditor {
                 Event::Activated { epoch, group_key, .. } => self.check_key(*epoch, group_key)?,
                 Event::DepositCredited { .. } => self.counts.deposits += 1,
                 Event::Accepted { request, sequence } => {
-                    let next = self.counts.withdrawals;
-                    require(sequence.0 == next, || {
-                        format!("withdrawal {sequence} is accepted in place of {next}")
-                    })?;
-                    self.unpaid.insert(*sequence, (request.amount, request.script.clone()));
+                    let (amount, script) = (request.amount, request.script.clone());
+                    self.spending.accept(Payment { sequence: *sequence, amount, script })?;
                     self.counts.withdrawals += 1;
                 }
-                Event::Planned { transaction } => self.check_transaction(transaction)?,
+                Event::Planned { transaction } => {
+                    self.spending.plan(transaction)?;
+                    self.counts.transactions += 1;
+                }
                 Event::CheckpointSigned { checkpoint } => {
                     let own = self.snapshots.get(&checkpoint.position);
                     require(own == Some(checkpoint), || {
@@ -129,22 +116,5 @@ impl Auditor {
                 && ceremony.dealings.len().min(ceremony.ready.len()) >= ceremony.committee.quorum()
         });
         require(sound, || format!("the key of epoch {epoch} does not follow from its transcript"))
-    }
-
-    /// P1: no coin is planned twice. P4: payouts hold the accepted withdrawals, exactly and in order.
-    fn check_transaction(&mut self, transaction: &Planned) -> Check {
-        self.counts.transactions += 1;
-        for coin in &transaction.inputs {
-            require(self.spent.insert(coin.outpoint), || format!("coin {} is planned twice", coin.outpoint))?;
-        }
-        for payment in &transaction.payments {
-            let paid = (payment.sequence, (payment.amount, payment.script.clone()));
-            require(self.unpaid.pop_first() == Some(paid), || {
-                format!("withdrawal {} is paid out of order, or not as it was accepted", payment.sequence)
-            })?;
-        }
-        let spent: Amount = transaction.inputs.iter().map(|coin| coin.amount).sum();
-        let made = transaction.paid() + transaction.change.iter().copied().sum() + transaction.fee;
-        require(spent == made, || format!("transaction {} does not add up", transaction.txid))
     }
 }

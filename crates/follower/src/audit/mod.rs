@@ -4,6 +4,7 @@
 //! [`Auditor`] then checks what the state machine did, from the outside.
 
 mod auditor;
+mod spending;
 
 use std::path::Path;
 
@@ -47,6 +48,12 @@ impl Failure {
     fn at(position: u64, reason: impl ToString) -> Self {
         Self { position: Position(position), reason: reason.to_string() }
     }
+}
+
+type Check = Result<(), String>;
+
+fn require(holds: bool, problem: impl FnOnce() -> String) -> Check {
+    if holds { Ok(()) } else { Err(problem()) }
 }
 
 /// Audits the live log, as far as it goes now.

@@ -1,0 +1,72 @@
+//! What gets on to the log, and what a follower does with junk that should not have.
+
+use bulletin::Class;
+use federation::{Event, Statement};
+use follower::{Options, replica::admit};
+use futures::future::join_all;
+
+use crate::{
+    member::Member,
+    site::{Site, patiently, until},
+};
+
+fn forged(mut entry: Vec<u8>) -> Vec<u8> {
+    entry[40] ^= 1;
+    entry
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_fresh_well_signed_entries_of_known_keys_are_admitted() {
+    let (site, stranger) = (Site::new(), Member::new("stranger"));
+    site.start_replica();
+    let state = site.make_key(&site.founder).await;
+    let judge = |entry: &[u8]| admit(&state, entry).map(|admitted| admitted.class).map_err(|no| no.permanent);
+    let approval = |author| Statement::Approve(*state.id()).seal(state.id(), author);
+    let request = site.request(&site.depositor);
+
+    assert_eq!(judge(&request), Ok(Class::Bulk));
+    assert_eq!(judge(&approval(&site.founder.custodian)), Ok(Class::Control));
+    assert_eq!(judge(&forged(request.clone())), Err(true));
+    assert_eq!(judge(b"junk"), Err(true));
+    assert_eq!(judge(&site.request(&stranger.identity)), Err(false), "its deposit may be in the next block");
+    assert_eq!(judge(&approval(&site.depositor)), Err(false));
+
+    // Through the running replica: a copy from the public log is turned away once its follower has the original.
+    patiently(site.writer.append(request.clone())).await.unwrap();
+    patiently(async { while site.writer.append(request.clone()).await.is_ok() {} }).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn junk_among_many_entries_is_skipped_and_their_order_is_kept() {
+    let site = Site::new();
+    let _replica = site.corrupt_replica("b1");
+    site.make_key(&site.founder).await;
+    let entries = (0..900).map(|index| match (index % 3, site.request(&site.depositor)) {
+        (0, request) => request,
+        (1, request) => forged(request),
+        (_, request) => request[..=index % request.len() / 2].to_vec(),
+    });
+    let heights = patiently(join_all(entries.map(|entry| site.writer.append(entry)))).await;
+    let end = heights.into_iter().map(Result::unwrap).max().unwrap();
+
+    let (mut reader, mut logged) = (bulletin::Reader::new(site.federation.cluster.clone(), None), Vec::new());
+    for _ in 0..end {
+        for bytes in reader.next().await.unwrap().entries {
+            if let Ok(entry) = federation::Entry::open(&bytes, &site.federation.genesis.id)
+                && let federation::Body::Request(request) = entry.body()
+                && !logged.contains(&request.id)
+            {
+                logged.push(request.id);
+            }
+        }
+    }
+    let mut decided = Vec::new();
+    let refused =
+        |event: &Event| if let Event::Refused { request, .. } = event { Some(request.id) } else { None };
+    let done = |update: &follower::Update| {
+        decided.extend(update.events.iter().filter_map(refused));
+        update.state.position().0 == end
+    };
+    until(&mut site.follow(Options::default()).await, done).await.unwrap();
+    assert_eq!((decided.len(), &decided), (300, &logged));
+}

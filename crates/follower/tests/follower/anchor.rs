@@ -1,0 +1,68 @@
+//! A signer that meets a bulletin with another history than the one that it signed for.
+
+use std::fs;
+
+use federation::{Event, Position};
+use follower::{
+    Error, Follower, Options, Trust,
+    anchor::{Anchor, AnchorFile},
+    snapshots::Snapshot,
+};
+
+use crate::{
+    site::{Site, until},
+    wiped::source,
+};
+
+fn signer(site: &Site) -> Options {
+    Options { anchored: true, ..site.node("signer") }
+}
+
+fn on_disk(site: &Site) -> Anchor {
+    AnchorFile::open(&site.path("signer/anchor")).unwrap().1.unwrap()
+}
+
+/// Founds the federation, and leaves a signer's folder that holds an anchor and no snapshot.
+async fn anchored(site: &Site) -> Anchor {
+    let mut follower = site.follow(signer(site)).await;
+    let proving = async {
+        let opens = |event: &Event| matches!(event, Event::ProvingOpened { .. });
+        let update = until(&mut follower, |update| update.events.iter().any(opens)).await.unwrap();
+        assert!(update.may_sign && on_disk(site).position >= update.state.position());
+    };
+    tokio::join!(site.make_key(&site.founder), proving);
+    drop(follower);
+    fs::remove_dir_all(site.path("signer/snapshots")).unwrap();
+    on_disk(site)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_restart_nothing_is_signed_before_the_anchor() {
+    let site = Site::new();
+    site.start_replica();
+    let anchor = anchored(&site).await;
+    let first = until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    assert!(anchor.position > Position(1));
+    assert_eq!(Anchor { position: first.state.position(), hash: first.hash }, anchor);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
+    let site = Site::new();
+    let replica = site.corrupt_replica("one history");
+    let anchor = anchored(&site).await;
+    drop(replica);
+    let _replica = site.corrupt_replica("another");
+    let forks_there = |error| matches!(error, Some(Error::Fork(fork)) if fork.ours == anchor.hash);
+
+    assert!(forks_there(until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.err()));
+
+    let mut unanchored = site.follow(Options::default()).await;
+    let later = until(&mut unanchored, |update| update.state.position() > anchor.position + 1).await.unwrap();
+    let (name, bytes) = Snapshot { state: later.state, hash: later.hash }.encode();
+    let url = source(vec![(name, bytes)], vec![]).await;
+    assert!(forks_there(site.recover(signer(&site), &[&url], Trust::Checkpoint(name)).await.err()));
+    // The snapshot is on its disk now, and must not be believed for that.
+    assert!(forks_there(Follower::start(&site.federation, signer(&site)).await.err()));
+    assert_eq!(on_disk(&site), anchor);
+}

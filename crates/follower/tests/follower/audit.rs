@@ -1,0 +1,58 @@
+//! Audits of the live log, of its export, and of exports that someone has changed.
+
+use std::fs;
+
+use federation::{Checkpoint, Digest, Position, Statement};
+use follower::{EpochView, Error, audit};
+
+use crate::{
+    member::Member,
+    site::{Site, patiently},
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_changed_or_shortened_export_fails_where_it_was_changed() {
+    let (site, heir) = (Site::new(), Member::new("heir"));
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    let state = site.hand_over(&heir).await;
+    let request = site.request(&site.depositor);
+    let marked = Position(patiently(site.writer.append(request.clone())).await.unwrap());
+    site.state_at(marked + 2).await;
+
+    let file = site.path("export");
+    let end = site.federation.export(None, &file).await.unwrap();
+    let (whole, live) =
+        (audit::export(&site.federation, &file).unwrap(), audit::live(&site.federation).await.unwrap());
+    assert!(whole.ok && live.ok && whole.position == end && live.position >= end);
+    assert_eq!((&whole.epochs, &live.epochs), (&EpochView::all(&state), &whole.epochs));
+
+    let bytes = fs::read(&file).unwrap();
+    let fails_at = |bytes: &[u8]| {
+        fs::write(&file, bytes).unwrap();
+        let report = audit::export(&site.federation, &file).unwrap();
+        assert!(!report.ok);
+        report.failure.unwrap().position
+    };
+    let flipped = |at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
+    let at = bytes.windows(request.len()).position(|window| window == request).unwrap() + 50;
+    assert_eq!((fails_at(&flipped(at)), fails_at(&bytes[..at])), (marked, marked));
+    // No part of the file goes unchecked.
+    for at in (0..64).chain((64..bytes.len()).step_by(bytes.len() / 100)) {
+        fails_at(&flipped(at));
+        fails_at(&bytes[..at]);
+    }
+
+    let too_far = site.federation.export(Some(end + 1_000_000), &site.path("other")).await;
+    assert!(matches!(too_far, Err(Error::NotYetFinal { .. })));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_committee_that_signs_a_false_snapshot_is_found_out() {
+    let site = Site::new();
+    let _replica = site.corrupt_replica("b1");
+    site.make_key(&site.founder).await;
+    let lie = Checkpoint { position: Position(1), bytes: 1, digest: Digest([1; 32]) };
+    let told = site.say(&site.founder.identity, Statement::Checkpoint(lie)).await;
+    assert_eq!(audit::live(&site.federation).await.unwrap().failure.unwrap().position, told);
+}

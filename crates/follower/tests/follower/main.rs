@@ -1,0 +1,11 @@
+//! Followers against a real replica, on real sockets and files. The members are played by the test.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod admission;
+mod anchor;
+mod audit;
+mod member;
+mod restart;
+mod site;
+mod wiped;

@@ -1,0 +1,217 @@
+//! A genesis file, one replica, and folders for the followers.
+
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+
+use bitcoin::{Amount, Network, ScriptBuf};
+use bulletin::{AdmitAll, Replica};
+use federation::{
+    Checkpoint, Key, Params, Position, Request, RequestId, State, Statement, Timestamp,
+    genesis::{self, BalancesFile, Charter},
+    governance::{Action, Motion},
+};
+use follower::{Error, Federation, Follower, Options, Recovery, Trust, Update, Writer, replica};
+use futures::future::join_all;
+use keys::{KeyFile, Passphrase, ReplicaKey, WorkFactor};
+use tempfile::TempDir;
+use threshold::Secret;
+
+use crate::member::Member;
+
+const SNAPSHOT_INTERVAL: u64 = 200;
+
+pub async fn patiently<T>(answer: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(90), answer).await.expect("the test has waited long enough")
+}
+
+pub async fn eventually(holds: impl Fn() -> bool) {
+    patiently(async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
+/// The first update that passes `test`, unless the follower fails before it.
+pub async fn until(follower: &mut Follower, mut test: impl FnMut(&Update) -> bool) -> Result<Update, Error> {
+    patiently(async {
+        loop {
+            let update = follower.next().await?;
+            if test(&update) {
+                return Ok(update);
+            }
+        }
+    })
+    .await
+}
+
+pub struct Site {
+    pub federation: Federation,
+    pub founder: Member,
+    pub depositor: Secret,
+    pub writer: Writer,
+    key: ReplicaKey,
+    ports: service::Ports,
+    folder: TempDir,
+}
+
+impl Site {
+    pub fn new() -> Self {
+        let (folder, ports) = (tempfile::tempdir().unwrap(), service::free_ports(3).unwrap());
+        let (founder, key) = (Member::new("founder"), ReplicaKey::generate());
+        let depositor = Secret::generate(&mut rand::thread_rng());
+        let opening = vec![(depositor.public().into(), Amount::ONE_BTC)];
+        let (balances, bytes) = BalancesFile::encode("balances", opening).unwrap();
+        let charter = Charter {
+            network: Network::Regtest,
+            params: Params {
+                snapshot_interval: SNAPSHOT_INTERVAL,
+                phase_deadline_ms: 90_000,
+                ..Params::default()
+            },
+            balances: Some(balances),
+            replicas: vec![genesis::Replica {
+                name: "b1".into(),
+                key: bulletin::ReplicaKey::from_bytes(*key.0).public(),
+                peer_address: ports.address(0).to_string(),
+                client_address: ports.address(1).to_string(),
+            }],
+            committee: founder.committee.clone(),
+        };
+        fs::write(folder.path().join("balances"), bytes).unwrap();
+        fs::write(folder.path().join("genesis.toml"), charter.to_toml()).unwrap();
+        let federation = Federation::load(folder.path().join("genesis.toml")).unwrap();
+        Self { writer: federation.writer(), federation, founder, depositor, key, ports, folder }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// Runs what `custody bulletin` runs, until the test ends.
+    pub fn start_replica(&self) {
+        let passphrase = Passphrase::new("test");
+        self.key.create(self.path("key"), &passphrase, WorkFactor::DEVNET).unwrap();
+        passphrase.save(self.path("passphrase")).unwrap();
+        let [peer, client, metrics] = [0, 1, 2].map(|port| self.ports.address(port));
+        let mut config =
+            replica::Config::new("genesis.toml".into(), "key".into(), "b1".into(), peer, client, metrics);
+        config.passphrase_file = Some("passphrase".into());
+        let file = self.path("config.toml");
+        tokio::spawn(async move { replica::run(config, &file, std::future::pending()).await });
+    }
+
+    /// A replica that lets anything in. Under another `name` it starts another history.
+    pub fn corrupt_replica(&self, name: &str) -> Replica {
+        let (config, key) =
+            (bulletin::Config::new(self.path(name)), bulletin::ReplicaKey::from_bytes(*self.key.0));
+        Replica::start(config, self.federation.cluster.clone(), key, Arc::new(AdmitAll)).unwrap()
+    }
+
+    pub fn replica_url(&self) -> String {
+        format!("http://{}", self.ports.address(2))
+    }
+
+    /// A node with a folder of its own.
+    pub fn node(&self, name: &str) -> Options {
+        fs::create_dir_all(self.path(name)).unwrap();
+        Options { data_dir: Some(self.path(name)), ..Options::default() }
+    }
+
+    pub async fn follow(&self, options: Options) -> Follower {
+        patiently(Follower::start(&self.federation, options)).await.unwrap()
+    }
+
+    pub async fn recover(&self, options: Options, sources: &[&str], trust: Trust) -> Result<Follower, Error> {
+        let mut federation = self.federation.clone();
+        federation.recovery =
+            Some(Recovery { sources: sources.iter().map(|url| url.to_string()).collect(), trust });
+        patiently(Follower::start(&federation, options)).await
+    }
+
+    /// Keeps a member following, and so signing checkpoints, until the test ends.
+    pub async fn start_member(&self, name: &str, member: &Member) {
+        let mut follower =
+            self.follow(Options { identity: Some(member.identity.clone()), ..self.node(name) }).await;
+        tokio::spawn(async move { while follower.next().await.is_ok() {} });
+    }
+
+    /// A node's snapshots, oldest first.
+    pub fn snapshots(&self, node: &str) -> Vec<Checkpoint> {
+        let files = fs::read_dir(self.path(node).join("snapshots")).unwrap();
+        let mut all: Vec<_> =
+            files.filter_map(|file| file.unwrap().file_name().to_str()?.parse().ok()).collect();
+        all.sort();
+        all
+    }
+
+    pub fn snapshot_path(&self, node: &str, checkpoint: Checkpoint) -> PathBuf {
+        self.path(&format!("{node}/snapshots/{checkpoint}"))
+    }
+
+    /// The first state of a replay from genesis that passes `test`.
+    pub async fn state_when(&self, test: impl Fn(&State) -> bool) -> Arc<State> {
+        until(&mut self.follow(Options::default()).await, |update| test(&update.state)).await.unwrap().state
+    }
+
+    pub async fn state_at(&self, position: Position) -> Arc<State> {
+        self.state_when(|state| state.position() == position).await
+    }
+
+    /// Checks that this is, to the byte, what a replay from genesis gives.
+    pub async fn assert_true(&self, state: &State) {
+        assert!(state.snapshot() == self.state_at(state.position()).await.snapshot());
+    }
+
+    pub async fn say(&self, author: &Secret, statement: Statement) -> Position {
+        Position(
+            patiently(self.writer.append(statement.seal(&self.federation.genesis.id, author))).await.unwrap(),
+        )
+    }
+
+    /// A fresh request. It is refused, and so remembered, because its script is no address.
+    pub fn request(&self, account: &Secret) -> Vec<u8> {
+        let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
+        let account_key = Key::from(account.public());
+        let request = Request { account: account_key, id, amount: Amount::ONE_SAT, script: ScriptBuf::new() };
+        request.seal(&account.sign(&request.message(&self.federation.genesis.id).0))
+    }
+
+    /// Appends enough to cause at least one snapshot, even during a handover, and gives the last position.
+    pub async fn fill(&self) -> Position {
+        let appends = (0..2 * SNAPSHOT_INTERVAL).map(|_| self.writer.append(self.request(&self.depositor)));
+        Position(patiently(join_all(appends)).await.into_iter().map(Result::unwrap).max().unwrap())
+    }
+
+    /// Plays the running ceremony to its end.
+    pub async fn make_key(&self, member: &Member) -> Arc<State> {
+        let mut state = patiently(self.federation.current_state()).await.unwrap();
+        while let Some(ceremony) = state.running_ceremony() {
+            let mut last = Position(0);
+            for statement in member.statements(ceremony) {
+                last = self.say(&member.identity, statement).await;
+            }
+            state = self.state_at(last).await;
+        }
+        state
+    }
+
+    pub async fn hand_over(&self, to: &Member) -> Arc<State> {
+        let state = patiently(self.federation.current_state()).await.unwrap();
+        let action = Action::Rotate {
+            parent: state.active().unwrap().epoch,
+            committee: Arc::new(to.committee.clone()),
+        };
+        let motion = Motion { ceremony: state.newest_ceremony().id, expires: state.now() + 600_000, action };
+        self.say(&self.founder.custodian, Statement::Propose(motion)).await;
+        self.make_key(to).await
+    }
+
+    /// Waits until a checkpoint after the present is signed.
+    pub async fn next_checkpoint(&self) -> Checkpoint {
+        let now = patiently(self.federation.live_position()).await.unwrap();
+        self.fill().await;
+        let signed = |state: &State| state.signed_checkpoint().filter(|signed| signed.position > now);
+        signed(&*self.state_when(|state| signed(state).is_some()).await).unwrap()
+    }
+}

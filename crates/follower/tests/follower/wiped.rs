@@ -1,0 +1,112 @@
+//! A node with an empty folder, among sources and former members that lie.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{Router, extract::Path, routing::get};
+use federation::{
+    Amount, Checkpoint, Key, Position, State, Statement, accounts::Accounts, genesis::BalancesFile,
+};
+use follower::{Options, Trust, snapshots::Snapshot};
+
+use crate::{
+    member::Member,
+    site::{Site, eventually, until},
+};
+
+/// A source that offers these files, and answers any other name with `otherwise`.
+pub async fn source(files: Vec<(Checkpoint, Vec<u8>)>, otherwise: Vec<u8>) -> String {
+    let files: BTreeMap<_, _> = files.into_iter().map(|(name, bytes)| (name.to_string(), bytes)).collect();
+    let file = move |Path(name): Path<String>| async move { files.get(&name).cloned().unwrap_or(otherwise) };
+    let routes =
+        Router::new().route("/snapshots", get(async || "plenty")).route("/snapshots/{name}", get(file));
+    let ports = service::free_ports(1).unwrap();
+    let (url, listener) = (format!("http://{}", ports.address(0)), service::bind(ports.address(0)).unwrap());
+    tokio::spawn(async move { (axum::serve(listener, routes).await, ports) });
+    url
+}
+
+/// A state in which the depositor is rich, and which fits the certified block at `position` in every other way.
+async fn invent(site: &Site, position: Position) -> (Checkpoint, Vec<u8>) {
+    let rich = vec![(site.depositor.public().into(), Amount::MAX_MONEY)];
+    let (described, bytes) = BalancesFile::encode("", rich).unwrap();
+    let mut state = State::new(&site.federation.genesis, Accounts::opening(&described, &bytes[..]).unwrap());
+    let block = bulletin::block_at(site.federation.cluster.clone(), position.0).await.unwrap();
+    (0..position.0).for_each(|_| drop(state.apply(federation::Timestamp(block.timestamp_ms), [])));
+    Snapshot { state: Arc::new(state), hash: block.hash }.encode()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trust_in_the_founders_leads_through_a_handover_and_past_lying_sources() {
+    let (site, heir) = (Site::new(), Member::new("heir"));
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    site.start_member("heir", &heir).await;
+    site.hand_over(&heir).await;
+    let signed = site.next_checkpoint().await;
+    eventually(|| site.snapshots("b1").contains(&signed)).await;
+
+    let liar = source(vec![], invent(&site, signed.position).await.1).await;
+    let flood = source(vec![], vec![0; 1 << 24]).await;
+    let sources = [&*liar, &flood, "http://127.0.0.1:1", &site.replica_url()];
+    let mut wiped = site.recover(site.node("wiped"), &sources, Trust::Founders).await.unwrap();
+    let start = wiped.state().position();
+    assert!(start >= signed.position);
+    assert!(site.snapshots("wiped").iter().any(|kept| kept.position == start));
+    site.assert_true(&until(&mut wiped, |update| update.caught_up).await.unwrap().state).await;
+
+    let among_liars = site.recover(Options::default(), &[&liar, &flood], Trust::Founders).await.unwrap();
+    assert_eq!(among_liars.state().position(), Position(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retired_committee_cannot_vouch_even_with_its_word_on_the_log() {
+    let (site, heir) = (Site::new(), Member::new("heir"));
+    let _replica = site.corrupt_replica("b1");
+    site.make_key(&site.founder).await;
+    let handed_over = site.hand_over(&heir).await.position();
+    let (name, bytes) = invent(&site, Position(handed_over.0 - 1)).await;
+    site.say(&site.founder.identity, Statement::Checkpoint(name)).await;
+
+    let url = source(vec![(name, bytes)], vec![]).await;
+    let start =
+        async || site.recover(Options::default(), &[&url], Trust::Founders).await.unwrap().state().position();
+    assert_eq!(start().await, Position(0));
+    // Only its author was wrong: from the active committee, the same word is taken.
+    site.say(&heir.identity, Statement::Checkpoint(name)).await;
+    assert_eq!(start().await, name.position);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_may_name_a_key_or_a_checkpoint() {
+    let site = Site::new();
+    site.start_replica();
+    let key = site.make_key(&site.founder).await.active().unwrap().group_key;
+    site.start_member("founder", &site.founder).await;
+    let signed = site.next_checkpoint().await;
+    eventually(|| site.snapshots("b1").contains(&signed)).await;
+
+    let url = site.replica_url();
+    let start =
+        async |options, trust| site.recover(options, &[&url], trust).await.unwrap().state().position();
+    assert_eq!(start(Options::default(), Trust::Checkpoint(signed)).await, signed.position);
+    assert!(start(Options::default(), Trust::GroupKey(key)).await >= signed.position);
+    assert_eq!(start(Options::default(), Trust::GroupKey(Key([9; 32]))).await, Position(0));
+    let indexed = Options { no_later_than: Some(Position(1)), ..Options::default() };
+    assert_eq!(start(indexed, Trust::Founders).await, Position(0));
+}
+
+#[test]
+fn trust_is_written_as_documented() {
+    let checkpoint = Checkpoint { position: Position(5), bytes: 6, digest: federation::Digest([1; 32]) };
+    let cases = [
+        ("trust = 'founders'".into(), Trust::Founders),
+        (format!("trust.group_key = '{}'", "02".repeat(32)), Trust::GroupKey(Key([2; 32]))),
+        (format!("trust.checkpoint = '5-6-{}'", "01".repeat(32)), Trust::Checkpoint(checkpoint)),
+    ];
+    for (line, trust) in cases {
+        assert_eq!(
+            toml::from_str::<follower::Recovery>(&format!("sources = []\n{line}")).unwrap().trust,
+            trust
+        );
+    }
+}
