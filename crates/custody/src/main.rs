@@ -6,6 +6,7 @@ mod bulletin;
 mod gateway;
 mod ledger;
 mod log;
+mod signer;
 
 use std::process::ExitCode;
 
@@ -27,6 +28,8 @@ enum Command {
     Bulletin(bulletin::Args),
     /// Run a gateway: the HTTP API and the dashboard.
     Gateway(gateway::Args),
+    /// Run one member's signer.
+    Signer(signer::Args),
     /// Work with the bulletin's log.
     #[command(subcommand)]
     Log(log::Command),
@@ -42,6 +45,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Ledger(args) => ledger::run(args),
         Command::Bulletin(args) => bulletin::run(args),
         Command::Gateway(args) => gateway::run(args),
+        Command::Signer(args) => signer::run(args),
         Command::Log(command) => log::run(command),
         Command::Audit(args) => audit::run(args),
         Command::Bench(command) => bench::run(command),

@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The federation's genesis file.
-    pub genesis: PathBuf,
     /// The encrypted file with the identity key and the encryption keys.
     pub key_file: PathBuf,
     /// The file that holds the key file's passphrase.
@@ -22,6 +20,8 @@ pub struct Config {
     pub metrics: SocketAddr,
     /// This member's own ledger node, as `http://user:password@host:port`.
     pub ledger: String,
+    /// The genesis file, and how to reach the log.
+    pub follower: follower::Config,
 }
 
 impl Config {
@@ -34,6 +34,7 @@ impl Config {
         metrics: SocketAddr,
         ledger: String,
     ) -> Self {
-        Self { genesis, key_file, passphrase_file: None, data_dir, listen, metrics, ledger }
+        let follower = follower::Config::new(genesis);
+        Self { key_file, passphrase_file: None, data_dir, listen, metrics, ledger, follower }
     }
 }

@@ -1,5 +1,37 @@
-//! A member's process.
+//! A member's process: it carries out what the log has decided, and decides nothing about money itself.
+//!
+//! [`Signer`] is synchronous: [`Input`]s and the time go in, [`Action`]s come out. It does no I/O, reads no clock
+//! and draws no randomness, so a simulator can drive the code that [`run`] drives in production.
+//!
+//! | Duty | Does |
+//! |---|---|
+//! | `ceremony` | deals, gives verdicts, derives shares and proves them |
+//! | `watcher` | follows the member's own ledger node, and reports on the log |
+//! | `signing` | holds secret nonces, and answers coordinators, for a [`Mandate`] only |
+//! | `coordinator` | gathers signatures when it is this member's turn |
+//! | `relayer` | submits transactions, payouts in order, until they settle |
+//!
+//! Every duty compares the latest state with what it has done, and does what is missing. None keeps anything on
+//! disk, so a restart, a lost message and an empty disk are all the same ordinary case. `docs/signer.md` has more.
 
+mod ceremony;
 mod config;
+mod coordinator;
+mod io;
+mod job;
+pub mod ledger;
+mod mandate;
+mod message;
+mod relayer;
+mod shell;
+mod signer;
+mod signing;
+mod watcher;
 
 pub use config::Config;
+pub use io::{Action, Input, Lane, LinkId, Time};
+pub use job::{Done, Job};
+pub use mandate::{Mandate, Subject};
+pub use message::{Call, Refusal, Reply, SessionId};
+pub use shell::{Error, run};
+pub use signer::{Signer, Status};

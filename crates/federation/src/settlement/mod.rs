@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bitcoin::{BlockHash, Txid};
 use imbl::{OrdMap, Vector};
 pub use reports::{Heard, MAX_REPORT_BLOCKS, Observation, Report};
-pub use scan::{Chunk, Memo, Output, Summary, scan};
+pub use scan::{Chunk, Memo, OUTPUTS_PER_CHUNK, Output, Summary, scan};
 use serde::{Deserialize, Serialize};
 
 use crate::{Committee, Digest, Event, FeeRate, Height, Key, Params, Planned, Position, State};

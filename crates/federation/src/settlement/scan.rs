@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Digest, Height, Key, KeyId};
 
 /// Keeps a chunk well inside the size of one entry.
-const OUTPUTS_PER_CHUNK: usize = 1_000;
+pub const OUTPUTS_PER_CHUNK: usize = 1_000;
 
 /// Whom a deposit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,277 @@
+//! Gathers signatures. A coordinator holds no secret and is not trusted, so any number may work at once.
+//!
+//! `turn` says what we should coordinate, an `attempt` runs the sessions for one mandate, and `peers` knows whom
+//! to ask.
+
+mod attempt;
+mod peers;
+mod turn;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use attempt::{Attempt, Open, Progress};
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{KeyId, Statement, ceremony::Phase};
+pub(crate) use peers::Peers;
+use threshold::signing::{self, Answer, Session};
+pub(crate) use turn::{Turn, wave};
+
+use crate::{
+    Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time,
+    io::{REPOST_AFTER, Step},
+    relayer::Relayer,
+};
+
+/// The nonces that the lead and its stand-bys hold from every peer, so that a payout takes one round trip.
+const STOCK: usize = 32;
+/// The most mandates that have sessions open, by lane.
+const MAX_SIGNING: [usize; 2] = [24, 3];
+/// The most signatures that those are for, in each lane. A session holds 128 bytes for each, for each signer.
+const MAX_MESSAGES: usize = 2_048;
+/// A key's proof is seen to be done only on the log, so stand-bys allow for that.
+const PROOF_PATIENCE: Duration = Duration::from_millis(300);
+
+/// How long a peer may go unheard before it is pinged.
+const PROBE_WHEN_OVERDUE: Duration = Duration::from_millis(300);
+const PROBE_ON_CALL: Duration = Duration::from_secs(1);
+const PROBE_IN_SWEEP: Duration = Duration::from_millis(1_500);
+const PROBE_AT_REST: Duration = Duration::from_secs(10);
+
+/// The coordinator duty.
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    pub peers: Peers,
+    attempts: BTreeMap<Subject, Attempt>,
+    next_session: SessionId,
+    /// The key that is being proven, and from when the waves of its coordinators count.
+    proving: Option<(KeyId, Time)>,
+    pub hedges: u64,
+    pub liars: u64,
+    pub signatures: u64,
+}
+
+impl Coordinator {
+    pub fn sessions(&self) -> u64 {
+        self.next_session.0
+    }
+
+    pub fn has_urgent_work(&self) -> bool {
+        self.proving.is_some() || self.attempts.values().any(|attempt| attempt.mandate.lane() == Lane::Urgent)
+    }
+
+    /// Our place in the active committee, if we have one.
+    pub fn turn(&self, step: &Step) -> Option<Turn> {
+        Turn::new(step, &step.state.active()?.committee, &self.peers)
+    }
+
+    /// Takes up what has become ours, drops what is done, and moves the rest along.
+    pub fn reconcile(&mut self, step: &mut Step, turn: Option<&Turn>, relayer: &Relayer, busy_at: Time) {
+        let state = step.state;
+        self.peers.write_off_debts(step.now);
+        self.attempts.retain(|subject, _| match subject {
+            Subject::Proof(id) => unproven_key(step) == Some(*id),
+            Subject::Transaction(number, _) => {
+                relayer.tracker.is_open(*number) && !relayer.is_signed(*number)
+            }
+        });
+        let next_turn = state.running_ceremony().and_then(|c| Turn::new(step, &c.committee, &self.peers));
+        let on_call = turn.into_iter().chain(&next_turn).any(Turn::is_on_call);
+        let mut unheard = if on_call { PROBE_ON_CALL } else { PROBE_AT_REST };
+        if let Some(turn) = &next_turn {
+            unheard = unheard.min(self.take_up_proof(step, turn));
+        } else {
+            self.proving = None;
+        }
+        if let Some(turn) = turn {
+            unheard = unheard.min(self.take_up_flights(step, turn, relayer, busy_at));
+        }
+        self.advance_attempts(step);
+        self.peers.probe(step, step.ago(unheard));
+        if on_call {
+            for line in self.peers.lines(Lane::Urgent).filter(|line| line.stock() <= STOCK / 2) {
+                line.fill_to(step, STOCK);
+            }
+        }
+    }
+
+    /// Both of these return how fresh our knowledge of the other coordinators must now be.
+    fn take_up_proof(&mut self, step: &Step, turn: &Turn) -> Duration {
+        let key = unproven_key(step).filter(|_| step.caught_up);
+        self.proving = key.map(|key| self.proving.filter(|(old, _)| *old == key).unwrap_or((key, step.now)));
+        let Some((key, since)) = self.proving else { return PROBE_AT_REST };
+        let patience = turn.pace.patience() + PROOF_PATIENCE;
+        if step.now >= since + patience * wave(turn.rank) {
+            self.take_up(step, Subject::Proof(key), 0);
+        }
+        if step.since(since) > patience { PROBE_WHEN_OVERDUE } else { PROBE_AT_REST }
+    }
+
+    fn take_up_flights(&mut self, step: &Step, turn: &Turn, relayer: &Relayer, busy_at: Time) -> Duration {
+        let mut unheard = PROBE_AT_REST;
+        // A committee that has left may leave flights behind for ever. They must not keep us busy.
+        let mut reachable = BTreeMap::new();
+        for flight in relayer.unsigned() {
+            let Some(epoch) = step.state.epoch(flight.planned.signer) else { continue };
+            if !*reachable
+                .entry(epoch.epoch)
+                .or_insert_with(|| self.peers.pace(&epoch.committee, step.now).has_quorum)
+            {
+                continue;
+            }
+            let has_come = if flight.planned.is_payout() {
+                if step.since(flight.since) > turn.pace.patience() {
+                    unheard = PROBE_WHEN_OVERDUE;
+                }
+                turn.has_come_for_payout(step, flight)
+            } else {
+                unheard = unheard.min(PROBE_IN_SWEEP);
+                turn.has_come_for_background(step, flight, relayer.tracker.progress_at, busy_at)
+            };
+            if has_come {
+                self.take_up(step, Subject::of(&flight.planned), flight.planned.number.0);
+            } else if self.attempts.get(&Subject::of(&flight.planned)).is_some_and(|a| a.sessions.is_empty())
+            {
+                // Its own coordinator is back, and we have spent nothing on it yet.
+                self.attempts.remove(&Subject::of(&flight.planned));
+            }
+        }
+        unheard
+    }
+
+    fn take_up(&mut self, step: &Step, subject: Subject, number: u64) {
+        if !self.attempts.contains_key(&subject)
+            && let Ok(mandate) = Mandate::find(step.state, subject)
+        {
+            self.attempts.insert(subject, Attempt::new(mandate, number));
+        }
+    }
+
+    /// Oldest first. One attempt in each lane orders nonces at a time, so stocks need no reservations.
+    fn advance_attempts(&mut self, step: &mut Step) {
+        for lane in Lane::ALL {
+            let (mut signing, mut messages, mut may_order) = (0, 0, true);
+            for attempt in self.attempts.values_mut().filter(|attempt| attempt.mandate.lane() == lane) {
+                let has_room = may_order && signing < MAX_SIGNING[lane as usize] && messages < MAX_MESSAGES;
+                if attempt.sessions.is_empty() && !has_room {
+                    continue;
+                }
+                match attempt.advance(step, &mut self.peers, self.next_session, may_order) {
+                    Progress::Waiting => {}
+                    Progress::Gathering => may_order = false,
+                    Progress::Started => {
+                        self.next_session.0 += 1;
+                        self.hedges += u64::from(attempt.sessions.len() > 1);
+                    }
+                }
+                signing += usize::from(!attempt.sessions.is_empty());
+                messages += attempt.sessions.len() * attempt.mandate.message_count();
+            }
+        }
+    }
+
+    pub fn started(&mut self, step: &mut Step, id: SessionId, started: Result<Box<Session>, signing::Error>) {
+        let session = started.expect("we chose a quorum of distinct members, each with enough nonces");
+        let Some((subject, open)) = find(&mut self.attempts, id) else { return };
+        for seat in &open.seats {
+            let Some(line) = self.peers.line(seat.link) else { continue };
+            line.owed.insert(id, step.now);
+            let request = session.request().clone();
+            step.act(Action::Call(
+                seat.link,
+                Call::Sign { session: id, subject, first_nonce: seat.first_nonce, request },
+            ));
+        }
+        (open.session, open.asked_at, open.answered_at) = (Some(session), step.now, step.now);
+    }
+
+    pub fn replied(&mut self, step: &mut Step, link: LinkId, reply: Reply) {
+        match reply {
+            Reply::Pong => self.peers.at(link).into_iter().for_each(|(peer, _)| peer.ponged(step.now)),
+            Reply::Nonces(nonces) => {
+                if self.peers.line(link).is_some_and(|line| !line.deliver(step.now, nonces)) {
+                    self.peers.at(link).into_iter().for_each(|(peer, _)| peer.shun(step.now));
+                }
+            }
+            Reply::Answer(id, answer) => self.answered(step, link, id, answer),
+        }
+    }
+
+    fn answered(&mut self, step: &mut Step, link: LinkId, id: SessionId, answer: Result<Answer, Refusal>) {
+        let Some(asked_at) = self.peers.line(link).and_then(|line| line.owed.remove(&id)) else { return };
+        let Some((peer, lane)) = self.peers.at(link) else { return };
+        if lane == Lane::Urgent {
+            peer.heard(step.now, asked_at);
+        }
+        let Some((_, open)) = find(&mut self.attempts, id) else { return };
+        let seat = open.seats.iter_mut().find(|seat| seat.link == link);
+        let (Some(seat), Some(session)) = (seat, &mut open.session) else { return };
+        match answer.map(|answer| session.receive(seat.member, answer)) {
+            Ok(Ok(())) => {
+                (seat.has_answered, open.answered_at) = (true, step.now);
+                if let Some(answered) = open.session.take_if(|session| session.is_complete()) {
+                    step.act(Action::Run(lane, Job::Finish { session: id, answered }));
+                }
+                return;
+            }
+            Ok(Err(_)) => peer.blame(step.now),
+            Err(refusal) => {
+                tracing::debug!(member = %seat.member, ?refusal, "a member did not sign");
+                peer.shun(step.now);
+            }
+        }
+        self.attempts.values_mut().for_each(|attempt| attempt.sessions.retain(|open| open.id != id));
+    }
+
+    /// Passes on the verified signatures, or blames the liars.
+    pub fn finished(
+        &mut self,
+        step: &mut Step,
+        id: SessionId,
+        result: Result<Vec<Signature>, signing::Error>,
+        relayer: &mut Relayer,
+    ) {
+        let Some((subject, _)) = find(&mut self.attempts, id) else { return };
+        let mut attempt = self.attempts.remove(&subject).expect("it was just found");
+        let signatures = match result {
+            Ok(signatures) => signatures,
+            Err(error) => {
+                self.blame(step, &attempt.mandate, &error);
+                attempt.sessions.retain(|open| open.id != id);
+                self.attempts.insert(subject, attempt);
+                return;
+            }
+        };
+        self.signatures += signatures.len() as u64;
+        match subject {
+            Subject::Transaction(number, _) => relayer.made(number, signatures),
+            Subject::Proof(key) => {
+                let ceremony = attempt.mandate.ceremony().id;
+                step.act(Action::Post(Statement::KeyProof { ceremony, signature: signatures[0] }));
+                self.proving = Some((key, step.now + REPOST_AFTER));
+            }
+        }
+    }
+
+    fn blame(&mut self, step: &Step, mandate: &Mandate, error: &signing::Error) {
+        let signing::Error::Liars(liars) = error else { unreachable!("a complete session failed: {error}") };
+        for card in liars.iter().map(|liar| mandate.ceremony().committee.card(*liar)) {
+            tracing::warn!(member = card.name, "a member sent a bad partial signature");
+            self.liars += 1;
+            self.peers.blame(&card.identity, step.now);
+        }
+    }
+}
+
+fn find(attempts: &mut BTreeMap<Subject, Attempt>, id: SessionId) -> Option<(Subject, &mut Open)> {
+    attempts.iter_mut().find_map(|(subject, attempt)| {
+        Some((*subject, attempt.sessions.iter_mut().find(|open| open.id == id)?))
+    })
+}
+
+/// The key that the running ceremony still needs a threshold signature from.
+fn unproven_key(step: &Step) -> Option<KeyId> {
+    match step.state.running_ceremony()?.phase {
+        Phase::Proving { key_id, signed: false, .. } => Some(key_id),
+        _ => None,
+    }
+}

@@ -1,0 +1,246 @@
+//! What we know of each signer that we dial: how fast it answers, what it owes us, and its public nonces.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use federation::{Committee, Key, MemberIndex};
+use threshold::signing::PublicNonce;
+
+use crate::{Action, Call, Lane, LinkId, SessionId, Time, io::Step};
+
+/// Scheduling noise on a busy host stays below this.
+const MIN_TIMEOUT: Duration = Duration::from_millis(40);
+const MAX_TIMEOUT: Duration = Duration::from_secs(5);
+/// A pong this late says nothing of the present, so the peer is asked again.
+const STALE_PONG: Duration = Duration::from_secs(1);
+/// An answer that has not come by now counts as a fault, and is no longer waited for.
+pub(super) const WRITE_OFF_AFTER: Duration = Duration::from_secs(120);
+/// After a fault a peer is left out for a moment, and then is the last choice for a long while.
+const SHUNNED_FOR: Duration = Duration::from_secs(1);
+const SUSPECT_FOR: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    peers: BTreeMap<Key, Peer>,
+    links: BTreeMap<LinkId, (Key, Lane)>,
+}
+
+#[derive(Default)]
+pub(super) struct Peer {
+    lines: [Option<Line>; 2],
+    /// How long its last pong or urgent answer took, on the present link.
+    latency: Option<Duration>,
+    /// When that came.
+    pub heard_at: Time,
+    pinged_at: Option<Time>,
+    shunned_until: Time,
+    suspect_until: Time,
+}
+
+/// Our end of a dialled link.
+pub(super) struct Line {
+    pub link: LinkId,
+    stock: VecDeque<PublicNonce>,
+    /// The number of the first nonce in `stock`.
+    first_nonce: u64,
+    /// The order that is out, and when it was placed.
+    pub order: Option<(usize, Time)>,
+    pub stocked_at: Time,
+    /// The answers that it owes, and when we asked. A debt outlasts its session.
+    pub owed: BTreeMap<SessionId, Time>,
+}
+
+impl Peers {
+    pub fn dialled(&mut self, link: LinkId, identity: Key, lane: Lane) {
+        if let Some(old) = self.get(&identity).and_then(|peer| peer.line(lane)) {
+            self.closed(old.link);
+        }
+        self.links.insert(link, (identity, lane));
+        self.peers.entry(identity).or_default().lines[lane as usize] = Some(Line {
+            link,
+            stock: VecDeque::new(),
+            first_nonce: 0,
+            order: None,
+            stocked_at: Time::ZERO,
+            owed: BTreeMap::new(),
+        });
+    }
+
+    pub fn closed(&mut self, link: LinkId) {
+        let Some((peer, lane)) = self.at(link) else { return };
+        peer.lines[lane as usize] = None;
+        if lane == Lane::Urgent {
+            (peer.latency, peer.pinged_at) = (None, None);
+        }
+        self.links.remove(&link);
+    }
+
+    pub(super) fn get(&self, identity: &Key) -> Option<&Peer> {
+        self.peers.get(identity)
+    }
+
+    pub(super) fn at(&mut self, link: LinkId) -> Option<(&mut Peer, Lane)> {
+        let (identity, lane) = self.links.get(&link)?;
+        Some((self.peers.get_mut(identity)?, *lane))
+    }
+
+    pub(super) fn line(&mut self, link: LinkId) -> Option<&mut Line> {
+        self.at(link).and_then(|(peer, lane)| peer.lines[lane as usize].as_mut())
+    }
+
+    pub(super) fn blame(&mut self, identity: &Key, now: Time) {
+        self.peers.entry(*identity).or_default().blame(now);
+    }
+
+    pub(super) fn is_open(&self, link: LinkId) -> bool {
+        self.links.contains_key(&link)
+    }
+
+    pub(super) fn lines(&mut self, lane: Lane) -> impl Iterator<Item = &mut Line> {
+        self.peers.values_mut().filter_map(move |peer| peer.lines[lane as usize].as_mut())
+    }
+
+    pub fn links_to_others(&self, lane: Lane) -> impl Iterator<Item = LinkId> {
+        self.links.range(LinkId::FIRST..).filter(move |(_, (_, of))| *of == lane).map(|(link, _)| *link)
+    }
+
+    /// Pings every peer that we have not heard from `since`, and that owes no pong already.
+    pub(super) fn probe(&mut self, step: &mut Step, since: Time) {
+        for peer in self.peers.values_mut() {
+            if let Some(line) = &peer.lines[Lane::Urgent as usize]
+                && peer.pinged_at.is_none()
+                && (peer.heard_at < since || peer.latency.is_none_or(|latency| latency > STALE_PONG))
+            {
+                peer.pinged_at = Some(step.now);
+                step.act(Action::Call(line.link, Call::Ping(step.state.position())));
+            }
+        }
+    }
+
+    pub(super) fn write_off_debts(&mut self, now: Time) {
+        for peer in self.peers.values_mut() {
+            let mut defaulted = false;
+            for line in peer.lines.iter_mut().flatten() {
+                while line.owed.first_key_value().is_some_and(|(_, asked)| now >= *asked + WRITE_OFF_AFTER) {
+                    defaulted = line.owed.pop_first().is_some();
+                }
+            }
+            if defaulted {
+                peer.blame(now);
+            }
+        }
+    }
+
+    /// How this committee's members are answering just now.
+    pub fn pace(&self, committee: &Committee, now: Time) -> Pace {
+        let delay = |identity| self.get(identity).and_then(|peer| peer.delay(now)).unwrap_or(Duration::MAX);
+        let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
+        let quorum = *delays.clone().select_nth_unstable(committee.quorum() - 1).1;
+        let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
+        Pace { delays, timeout, has_quorum: quorum < Duration::MAX }
+    }
+}
+
+impl Peer {
+    pub fn line(&self, lane: Lane) -> Option<&Line> {
+        self.lines[lane as usize].as_ref()
+    }
+
+    /// Its last latency, or how long it has kept us waiting if that is more.
+    fn delay(&self, now: Time) -> Option<Duration> {
+        let debts = self.line(Lane::Urgent)?.oldest_debt().into_iter().chain(self.pinged_at);
+        Some(debts.map(|since| now - since).fold(self.latency?, Duration::max))
+    }
+
+    pub fn ponged(&mut self, now: Time) {
+        if let Some(asked) = self.pinged_at.take() {
+            self.heard(now, asked);
+        }
+    }
+
+    pub fn heard(&mut self, now: Time, asked: Time) {
+        (self.latency, self.heard_at) = (Some(now - asked), now);
+    }
+
+    /// It refused, which an honest member may do.
+    pub fn shun(&mut self, now: Time) {
+        self.shunned_until = now + SHUNNED_FOR;
+        self.suspect_until = self.suspect_until.max(now + 10 * SHUNNED_FOR);
+    }
+
+    /// It did what no honest member does.
+    pub fn blame(&mut self, now: Time) {
+        (self.shunned_until, self.suspect_until) = (now + SHUNNED_FOR, now + SUSPECT_FOR);
+    }
+
+    pub fn is_shunned(&self, now: Time) -> bool {
+        now < self.shunned_until
+    }
+
+    pub fn is_suspect(&self, now: Time) -> bool {
+        now < self.suspect_until
+    }
+}
+
+impl Line {
+    pub fn stock(&self) -> usize {
+        self.stock.len()
+    }
+
+    pub fn oldest_debt(&self) -> Option<Time> {
+        self.owed.values().next().copied()
+    }
+
+    /// Orders what the stock lacks of `target`, unless an order is out.
+    pub fn fill_to(&mut self, step: &mut Step, target: usize) {
+        if self.order.is_none() && self.stock() < target {
+            self.order = Some((target - self.stock(), step.now));
+            step.act(Action::Call(self.link, Call::Order(target - self.stock())));
+        }
+    }
+
+    /// False if this is not what we ordered. What was sent in excess spoils only the sender's own answers.
+    pub fn deliver(&mut self, now: Time, nonces: Vec<PublicNonce>) -> bool {
+        let is_ordered = self.order.take().is_some_and(|(count, _)| count == nonces.len());
+        if is_ordered {
+            self.stock.extend(nonces);
+            self.stocked_at = now;
+        }
+        is_ordered
+    }
+
+    /// Gives out nonces for one session, with the number of the first. There must be enough.
+    pub fn take(&mut self, count: usize) -> (u64, Vec<PublicNonce>) {
+        let first = self.first_nonce;
+        self.first_nonce += count as u64;
+        (first, self.stock.drain(..count).collect())
+    }
+}
+
+/// A committee's members, measured against one another.
+///
+/// The timeout follows the slowest member of the fastest quorum. So it needs no setting for distance, a stalled
+/// minority cannot stretch it, and on a host where everyone is slow no one looks dead.
+pub(crate) struct Pace {
+    delays: Vec<Duration>,
+    pub timeout: Duration,
+    pub has_quorum: bool,
+}
+
+impl Pace {
+    pub(super) fn delay(&self, member: MemberIndex) -> Duration {
+        self.delays[usize::from(member)]
+    }
+
+    /// Whether a member is unreachable, or later than the timeout by more than `grace`.
+    pub(super) fn is_silent(&self, member: MemberIndex, grace: Duration) -> bool {
+        self.delay(member) > self.timeout + grace
+    }
+
+    /// How long a coordinator gets before the next wave of stand-bys steps in: enough to hedge once, nearby.
+    pub fn patience(&self) -> Duration {
+        self.timeout * 3 / 2 + 2 * MIN_TIMEOUT
+    }
+}

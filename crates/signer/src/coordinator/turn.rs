@@ -1,0 +1,92 @@
+//! Whose turn it is to coordinate. Nothing is elected: each member works it out from what it sees, and when two
+//! disagree the worst outcome is a second set of signatures on the same transaction.
+//!
+//! The active committee coordinates everything, also for older keys, since coordinating takes no share. So all
+//! payouts pass through one lead, and keeping their order across epochs costs nothing.
+
+use std::time::Duration;
+
+use federation::{Committee, MemberIndex, PlanNumber};
+
+use super::peers::Pace;
+use crate::{
+    Time,
+    io::Step,
+    relayer::{Standing, Tracked},
+};
+
+/// The lead and this many stand-bys hold nonces, and submit payouts at once.
+const STAND_BYS: usize = 2;
+/// A sweep is costly to sign twice, so its coordinator must be this much later than a payout's to count as gone.
+pub(super) const BACKGROUND_GRACE: Duration = Duration::from_millis(700);
+/// How long background work must have stood still before a coordinator that answers pings is passed over.
+const STANDSTILL: Duration = Duration::from_secs(3);
+/// Liars can keep us busy. After this long with nothing reaching the ledger, being busy is no excuse.
+const BUSY_STANDSTILL: Duration = Duration::from_secs(60);
+
+/// Stand-bys step in by waves that double in size: rank 1, then 2 and 3, then 4 to 7.
+pub(crate) fn wave(rank: usize) -> u32 {
+    usize::BITS - rank.leading_zeros()
+}
+
+/// Our place in one committee, at one moment.
+pub(crate) struct Turn {
+    me: MemberIndex,
+    size: u16,
+    pub pace: Pace,
+    /// How many members come before us and are answering. The lead has rank 0.
+    pub rank: usize,
+}
+
+impl Turn {
+    pub(super) fn new(step: &Step, committee: &Committee, peers: &super::Peers) -> Option<Self> {
+        let (me, pace) = (committee.member(&step.me)?, peers.pace(committee, step.now));
+        let rank = (0..me.0).filter(|member| !pace.is_silent(MemberIndex(*member), Duration::ZERO)).count();
+        Some(Self { me, size: committee.members.len() as u16, pace, rank })
+    }
+
+    pub fn is_on_call(&self) -> bool {
+        self.rank <= STAND_BYS
+    }
+
+    pub(super) fn has_come_for_payout(&self, step: &Step, payout: &Tracked) -> bool {
+        // A large payout takes even the lead a while.
+        let patience = self.pace.patience() + super::attempt::work_time(payout.planned.inputs.len());
+        payout.standing != Standing::Unknown && step.since(payout.since) >= patience * wave(self.rank)
+    }
+
+    /// Background flights are dealt out in rotation. `progress_at` is when one last reached the ledger, and
+    /// `busy_at` when we last worked on one for anybody.
+    pub(super) fn has_come_for_background(
+        &self,
+        step: &Step,
+        flight: &Tracked,
+        progress_at: Time,
+        busy_at: Time,
+    ) -> bool {
+        let number = flight.planned.number;
+        let owner = MemberIndex((number.0 % u64::from(self.size)) as u16);
+        if owner == self.me {
+            return flight.standing != Standing::Unknown;
+        }
+        let is_there = |member: &MemberIndex| !self.pace.is_silent(*member, BACKGROUND_GRACE);
+        let stuck = step.since(flight.since.max(progress_at));
+        let idle = stuck.min(step.since(busy_at));
+        let waves =
+            (idle.as_millis() / STANDSTILL.as_millis()).max(stuck.as_millis() / BUSY_STANDSTILL.as_millis());
+        if flight.standing != Standing::Missing || waves == 0 && is_there(&owner) {
+            return false;
+        }
+        let is_before_us =
+            |member: &MemberIndex| *member == owner || lot(number, *member) < lot(number, self.me);
+        let rank = (0..self.size).map(MemberIndex).filter(is_before_us).filter(is_there).count();
+        waves >= wave(rank).into()
+    }
+}
+
+/// Orders the heirs differently for each flight, so that a dead region's work is spread over everyone else.
+fn lot(number: PlanNumber, member: MemberIndex) -> u64 {
+    const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
+    let mixed = (number.0 << 16 | u64::from(member.0)).wrapping_mul(ODD);
+    (mixed ^ mixed >> 32).wrapping_mul(ODD)
+}

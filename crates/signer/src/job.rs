@@ -1,0 +1,121 @@
+//! Curve arithmetic, which the driver runs away from the duties. All of a signer's randomness is drawn here.
+
+use std::sync::Arc;
+
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{
+    CeremonyId, MemberIndex, PlanNumber, Statement, ceremony::Ceremony, settlement::Observation,
+};
+use rand::{CryptoRng, RngCore};
+use threshold::{
+    Secret,
+    keygen::{Complaint, Dealing, GroupKey, Share},
+    signing::{self, Answer, PublicNonce, Request, SecretNonce, Session},
+};
+
+use crate::{LinkId, Mandate, Refusal, SessionId};
+
+/// A computation that needs nothing but its own fields.
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Job {
+    /// Makes our dealing.
+    Deal { ceremony: Arc<Ceremony>, me: MemberIndex },
+    /// Checks our share of each counted dealing.
+    Inspect { ceremony: Arc<Ceremony>, me: MemberIndex, secret: Arc<Secret> },
+    /// Derives our share of `key`.
+    Derive { ceremony: Arc<Ceremony>, key: Arc<GroupKey>, me: MemberIndex, secret: Arc<Secret> },
+    /// Proves that we hold it.
+    Prove { ceremony: CeremonyId, key: Arc<GroupKey>, share: Arc<Share>, observation: Observation },
+    /// Fills a coordinator's order.
+    Nonces { link: LinkId, count: usize },
+    /// Makes partial signatures, which uses up the nonces.
+    Sign {
+        link: LinkId,
+        session: SessionId,
+        mandate: Mandate,
+        share: Arc<Share>,
+        request: Request,
+        nonces: Vec<SecretNonce>,
+    },
+    /// Adds up the nonces of one of our sessions.
+    Start { session: SessionId, mandate: Mandate, nonces: Vec<(MemberIndex, Vec<PublicNonce>)> },
+    /// Adds up its answers, and verifies the result.
+    Finish { session: SessionId, answered: Box<Session> },
+    /// Verifies the signatures that a peer has shared.
+    Verify { link: LinkId, number: PlanNumber, mandate: Mandate, signatures: Vec<Signature>, ledger_ms: u32 },
+}
+
+/// The result of the [`Job`] in the same place.
+#[allow(missing_docs, reason = "the fields are those of the job")]
+pub enum Done {
+    Dealt { ceremony: CeremonyId, dealing: Vec<u8> },
+    Inspected { ceremony: CeremonyId, complaints: Vec<Complaint> },
+    Derived { ceremony: CeremonyId, key: Arc<GroupKey>, share: Option<Arc<Share>> },
+    Proved(Statement),
+    Nonces { link: LinkId, secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
+    Signed { link: LinkId, session: SessionId, answer: Result<Answer, Refusal> },
+    Started { session: SessionId, started: Result<Box<Session>, signing::Error> },
+    Finished { session: SessionId, signatures: Result<Vec<Signature>, signing::Error> },
+    Verified { link: LinkId, number: PlanNumber, signatures: Option<Vec<Signature>>, ledger_ms: u32 },
+}
+
+impl Job {
+    /// Roughly how many curve multiplications it takes.
+    pub fn weight(&self) -> usize {
+        match self {
+            Job::Deal { ceremony, .. } | Job::Derive { ceremony, .. } => 2 * ceremony.committee.members.len(),
+            Job::Inspect { ceremony, .. } => 10 * ceremony.dealings.len(),
+            Job::Prove { .. } => 2,
+            Job::Nonces { count, .. } => *count,
+            Job::Sign { mandate, .. } | Job::Verify { mandate, .. } => mandate.message_count(),
+            Job::Start { mandate, .. } => 2 * mandate.message_count(),
+            Job::Finish { answered, .. } => answered.request().message_count(),
+        }
+    }
+
+    /// Runs it. `rng` must never repeat itself, in this process or any other.
+    pub fn run(self, rng: &mut (impl RngCore + CryptoRng)) -> Done {
+        match self {
+            Job::Deal { ceremony, me } => Done::Dealt {
+                ceremony: ceremony.id,
+                dealing: Dealing::deal(&ceremony.context, me, rng).to_bytes(),
+            },
+            Job::Inspect { ceremony, me, secret } => {
+                let dealings = ceremony.dealings.values();
+                let complaints =
+                    dealings.filter_map(|d| d.inspect(&ceremony.context, me, &secret, rng).err());
+                Done::Inspected { ceremony: ceremony.id, complaints: complaints.collect() }
+            }
+            Job::Derive { ceremony, key, me, secret } => {
+                let share = Share::derive(&ceremony.context, &ceremony.counted(), me, &secret);
+                Done::Derived { ceremony: ceremony.id, key, share: share.ok().map(Arc::new) }
+            }
+            Job::Prove { ceremony, key, share, observation } => {
+                let proof = share.prove(&key, &observation.to_bytes(), rng);
+                Done::Proved(Statement::ShareProof { ceremony, observation, proof })
+            }
+            Job::Nonces { link, count } => {
+                let (secret, public) = signing::nonces(count, rng);
+                Done::Nonces { link, secret, public }
+            }
+            Job::Sign { link, session, mandate, share, request, nonces } => {
+                let answer = signing::sign(&share, mandate.key(), &request, &mandate.messages(), nonces);
+                Done::Signed { link, session, answer: answer.map_err(|_| Refusal::BadRequest) }
+            }
+            Job::Start { session, mandate, nonces } => {
+                let started = Session::start(mandate.key(), mandate.messages(), nonces).map(Box::new);
+                Done::Started { session, started }
+            }
+            Job::Finish { session, answered } => Done::Finished { session, signatures: answered.finish() },
+            Job::Verify { link, number, mandate, signatures, ledger_ms } => {
+                let (key, messages) = (mandate.key().output_key(), mandate.messages());
+                let valid = signatures.len() == messages.len()
+                    && messages
+                        .iter()
+                        .zip(&signatures)
+                        .all(|(m, signature)| threshold::verify(&key, m, signature));
+                Done::Verified { link, number, signatures: valid.then_some(signatures), ledger_ms }
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What may be signed. With the state machine's vault, this keeps P1.
+//!
+//! A share signs only the messages of a [`Mandate`], and a mandate can only be had from the signer's own state.
+
+use std::sync::Arc;
+
+use bitcoin::Txid;
+use federation::{
+    KeyId, PlanNumber, Planned, State,
+    ceremony::{Ceremony, Phase},
+};
+use serde::{Deserialize, Serialize};
+use threshold::keygen::GroupKey;
+
+use crate::{Lane, Refusal};
+
+/// The name of something to sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The proving message of this key.
+    Proof(KeyId),
+    /// Every input of a planned transaction. The txid keeps signers on a forked log from being taken for liars.
+    Transaction(PlanNumber, Txid),
+}
+
+impl Subject {
+    pub(crate) fn of(planned: &Planned) -> Self {
+        Self::Transaction(planned.number, planned.txid)
+    }
+}
+
+/// The log's order to sign something.
+#[derive(Clone, Debug)]
+pub struct Mandate {
+    ceremony: Arc<Ceremony>,
+    key: Arc<GroupKey>,
+    /// None for a key's proof.
+    planned: Option<Arc<Planned>>,
+}
+
+impl Mandate {
+    /// The mandate for a transaction that is in flight, or a key that is being proven, in this state.
+    pub fn find(state: &State, subject: Subject) -> Result<Self, Refusal> {
+        let (ceremony, planned) = match subject {
+            Subject::Proof(id) if id.0 >= state.watched_keys().len() as u64 => return Err(Refusal::Behind),
+            Subject::Proof(id) => {
+                let proving =
+                    |c: &&Arc<Ceremony>| matches!(c.phase, Phase::Proving { key_id, .. } if key_id == id);
+                (state.running_ceremony().filter(proving), None)
+            }
+            Subject::Transaction(number, _) if number >= state.vault().next_number() => {
+                return Err(Refusal::Behind);
+            }
+            Subject::Transaction(number, txid) => {
+                let flight = state.vault().flight(number).filter(|flight| flight.planned.txid == txid);
+                let planned = Arc::clone(&flight.ok_or(Refusal::NoMandate)?.planned);
+                // The key that signs is the coins' own, never "the current one".
+                (state.epoch(planned.signer).and_then(|epoch| state.ceremony(epoch.ceremony)), Some(planned))
+            }
+        };
+        let ceremony = Arc::clone(ceremony.ok_or(Refusal::NoMandate)?);
+        let key = Arc::clone(ceremony.key().ok_or(Refusal::NoMandate)?);
+        Ok(Self { ceremony, key, planned })
+    }
+
+    /// The messages to sign.
+    pub fn messages(&self) -> Vec<[u8; 32]> {
+        self.planned.as_ref().map_or_else(|| vec![self.key.proving_message()], |planned| planned.sighashes())
+    }
+
+    /// How many messages there are.
+    pub fn message_count(&self) -> usize {
+        self.planned.as_ref().map_or(1, |planned| planned.inputs.len())
+    }
+
+    /// The key to sign them with.
+    pub fn key(&self) -> &GroupKey {
+        &self.key
+    }
+
+    /// The ceremony that made the key.
+    pub fn ceremony(&self) -> &Ceremony {
+        &self.ceremony
+    }
+
+    pub(crate) fn lane(&self) -> Lane {
+        self.planned.as_deref().map_or(Lane::Urgent, lane_of)
+    }
+}
+
+pub(crate) fn lane_of(planned: &Planned) -> Lane {
+    if planned.is_payout() { Lane::Urgent } else { Lane::Background }
+}

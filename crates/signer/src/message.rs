@@ -1,0 +1,58 @@
+//! What signers say to one another. No message carries anything to be signed, only its name.
+
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{PlanNumber, Position};
+use serde::{Deserialize, Serialize};
+use threshold::signing::{Answer, PublicNonce, Request};
+
+use crate::Subject;
+
+/// The most nonces that one call can order: more than any planned transaction has inputs.
+pub(crate) const MAX_ORDER: usize = 2_048;
+
+/// A coordinator's number for one of its sessions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// From the signer that dialled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Call {
+    /// Asks for a pong once the peer has reached this position, so that a peer which lags looks slow.
+    Ping(Position),
+    /// Orders this many nonces. A link's nonces are numbered from 0, in the order in which they are delivered.
+    Order(usize),
+    /// Asks for partial signatures on `subject`, made with the nonces from `first_nonce` on.
+    Sign { session: SessionId, subject: Subject, first_nonce: u64, request: Request },
+    /// Shares a transaction's signatures, so that anyone can relay it. The receiver verifies them.
+    /// `ledger_ms` is how far the sender is from its ledger node: a receiver that is much nearer submits at once.
+    Signed { number: PlanNumber, signatures: Vec<Signature>, ledger_ms: u32 },
+}
+
+/// From the signer that accepted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// Answers a ping.
+    Pong,
+    /// Fills one order.
+    Nonces(Vec<PublicNonce>),
+    /// Answers a request to sign.
+    Answer(SessionId, Result<Answer, Refusal>),
+}
+
+/// Why a signer does not sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Its state has no such transaction in flight, or no such key being proven.
+    NoMandate,
+    /// Its log did not get that far in time.
+    Behind,
+    /// It has no share of that key.
+    NoShare,
+    /// The nonces were never made, or are used up.
+    NoNonce,
+    /// Too many of this link's calls are waiting.
+    Busy,
+    /// The request does not fit the key or the messages.
+    BadRequest,
+}

@@ -1,0 +1,193 @@
+//! Gets signed transactions to the ledger, and keeps them there until they settle. It keeps P4's order.
+//!
+//! Whoever signed a transaction submits it at once, and so do the first stand-bys for a payout. Every other holder
+//! submits only what it finds missing from its own ledger node.
+
+mod tracker;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bitcoin::{Transaction, secp256k1::schnorr::Signature};
+use federation::{PlanNumber, Planned, Purpose, State};
+pub(crate) use tracker::{Standing, Tracked, Tracker};
+
+use crate::{Action, Call, Time, coordinator::Peers, io::Step, ledger::Question, mandate::lane_of};
+
+/// The most submissions under way at once, besides the next payout's.
+const MAX_UNORDERED: usize = 4;
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LAST_RETRY: Duration = Duration::from_secs(2);
+/// Payouts are submitted one by one, so a relayer this much further from the ledger than we are needs our help.
+const FAR_MS: u32 = 25;
+
+/// The relayer duty.
+#[derive(Default)]
+pub(crate) struct Relayer {
+    pub tracker: Tracker,
+    signed: BTreeMap<PlanNumber, Signed>,
+    /// The submissions under way, and when each began.
+    submitting: BTreeMap<PlanNumber, Time>,
+    /// How long the ledger node took over the last few calls.
+    round_trips: VecDeque<Duration>,
+}
+
+/// Verified signatures for a transaction in flight.
+struct Signed {
+    signatures: Vec<Signature>,
+    /// Whether to submit it without first looking for it.
+    eager: bool,
+    /// Whether we made it, and the others have yet to be given it.
+    unshared: bool,
+    failures: u32,
+    retry_at: Time,
+    /// Whether the ledger's policy turned it down when it last came alone, as it does a fee that is too low.
+    needs_child: bool,
+}
+
+impl Signed {
+    fn new(signatures: Vec<Signature>, eager: bool, unshared: bool) -> Self {
+        Self { signatures, eager, unshared, failures: 0, retry_at: Time::ZERO, needs_child: false }
+    }
+}
+
+impl Relayer {
+    pub fn is_signed(&self, number: PlanNumber) -> bool {
+        self.signed.contains_key(&number)
+    }
+
+    /// The transactions that the ledger may lack, and that we could not give it.
+    pub fn unsigned(&self) -> impl Iterator<Item = &Tracked> {
+        self.tracker.open().filter(|tracked| !self.is_signed(tracked.planned.number))
+    }
+
+    /// P4: the first payout that our ledger node has not taken. No later one is submitted before it.
+    fn next_payout(&self, state: &State) -> Option<&Tracked> {
+        self.tracker.open().find(|tracked| holds_back_payouts(state, &tracked.planned))
+    }
+
+    /// Our ledger node has taken every payout below this number.
+    pub fn relayed(&self, state: &State) -> PlanNumber {
+        self.next_payout(state).map_or(state.vault().next_number(), |tracked| tracked.planned.number)
+    }
+
+    /// Takes the signatures from a session of our own.
+    pub fn made(&mut self, number: PlanNumber, signatures: Vec<Signature>) {
+        self.signed.insert(number, Signed::new(signatures, true, true));
+    }
+
+    /// Takes signatures that a peer has shared, once they are verified.
+    pub fn received(&mut self, number: PlanNumber, signatures: Vec<Signature>, sender_ledger_ms: u32) {
+        let eager = sender_ledger_ms > self.ledger_ms().saturating_mul(2).saturating_add(FAR_MS);
+        self.signed.entry(number).or_insert(Signed::new(signatures, eager, false));
+    }
+
+    fn ledger_ms(&self) -> u32 {
+        self.round_trips.iter().min().map_or(0, |least| least.as_millis() as u32)
+    }
+
+    /// Submits what is due. The lead and its stand-bys are `on_call`.
+    pub fn reconcile(&mut self, step: &mut Step, peers: &Peers, on_call: bool) {
+        let state = step.state;
+        let is_eager = |tracked: &Tracked| {
+            self.signed
+                .get(&tracked.planned.number)
+                .is_some_and(|s| s.eager || tracked.planned.is_payout() && on_call)
+        };
+        let waiting = self.tracker.open().filter(|tracked| tracked.planned.is_payout()).skip(1).any(is_eager);
+        // A payout of ours may be waiting behind those that we had left to others.
+        let payout = self
+            .next_payout(state)
+            .filter(|tracked| self.is_due(step, tracked, waiting || is_eager(tracked)));
+        let others = self.tracker.open().filter(|tracked| {
+            !holds_back_payouts(state, &tracked.planned)
+                && self.is_due(step, tracked, is_eager(tracked))
+                && !self.waits_for_parent(state, &tracked.planned)
+        });
+        let room = MAX_UNORDERED.saturating_sub(self.submitting.len());
+        let due: Vec<_> = payout.into_iter().chain(others.take(room)).map(|t| t.planned.clone()).collect();
+        for planned in due {
+            self.submit(step, &planned);
+        }
+        self.tracker.check(step, waiting);
+        self.share(step, peers);
+    }
+
+    /// Drops the signatures of every transaction that has settled.
+    pub fn forget_settled(&mut self, state: &State) {
+        self.signed.retain(|number, _| state.vault().flight(*number).is_some());
+    }
+
+    fn is_due(&self, step: &Step, tracked: &Tracked, eager: bool) -> bool {
+        let number = tracked.planned.number;
+        (eager || tracked.standing == Standing::Missing)
+            && !self.submitting.contains_key(&number)
+            && self.signed.get(&number).is_some_and(|signed| step.now >= signed.retry_at)
+    }
+
+    fn waits_for_parent(&self, state: &State, planned: &Planned) -> bool {
+        let Purpose::Child { parent } = &planned.purpose else { return false };
+        state.vault().flight_of(parent).is_some_and(|parent| self.tracker.is_open(parent.planned.number))
+    }
+
+    fn submit(&mut self, step: &mut Step, planned: &Planned) {
+        let Some(transaction) = self.transaction(planned) else { return };
+        let (number, vault) = (planned.number, step.state.vault());
+        let child = vault.flight(number).and_then(|flight| vault.flight_of(&flight.child?));
+        let child =
+            child.filter(|_| self.signed[&number].needs_child).and_then(|c| self.transaction(&c.planned));
+        self.submitting.insert(number, step.now);
+        step.act(Action::Ledger(Question::Submit { number, transaction, child }));
+    }
+
+    fn transaction(&self, planned: &Planned) -> Option<Transaction> {
+        Some(planned.signed(&self.signed.get(&planned.number)?.signatures))
+    }
+
+    pub fn submitted(&mut self, now: Time, number: PlanNumber, verdict: Result<(), chain::Error>) {
+        let began = self.submitting.remove(&number);
+        if let Some(began) = began.filter(|_| verdict.is_ok()) {
+            self.round_trips.truncate(7);
+            self.round_trips.push_front(now - began);
+        }
+        let Some(signed) = self.signed.get_mut(&number) else { return };
+        match verdict {
+            Err(error) if error.code() != Some(chain::code::ALREADY_IN_CHAIN) => {
+                tracing::debug!(%number, %error, "the ledger did not take a transaction");
+                signed.needs_child = !signed.needs_child && error.code() == Some(chain::code::REJECTED);
+                signed.retry_at = now + LAST_RETRY.min(FIRST_RETRY * (1 << signed.failures.min(8)));
+                signed.failures = signed.failures.saturating_add(1);
+            }
+            _ => {
+                (signed.failures, signed.needs_child) = (0, false);
+                self.tracker.taken(now, number);
+            }
+        }
+    }
+
+    /// Payouts and children go to everyone at once. A sweep costs the others too much to verify, so they learn of
+    /// it from their ledger nodes, and are sent it only if ours turns it down and they would sign it again.
+    fn share(&mut self, step: &mut Step, peers: &Peers) {
+        let ledger_ms = self.ledger_ms();
+        for planned in self.tracker.open().map(|tracked| &tracked.planned) {
+            let Some(signed) = self.signed.get_mut(&planned.number).filter(|signed| signed.unshared) else {
+                continue;
+            };
+            if matches!(planned.purpose, Purpose::Payout | Purpose::Child { .. }) || signed.failures > 0 {
+                signed.unshared = false;
+                let call =
+                    Call::Signed { number: planned.number, signatures: signed.signatures.clone(), ledger_ms };
+                peers
+                    .links_to_others(lane_of(planned))
+                    .for_each(|link| step.act(Action::Call(link, call.clone())));
+            }
+        }
+    }
+}
+
+fn holds_back_payouts(state: &State, planned: &Planned) -> bool {
+    planned.is_payout()
+        && state.vault().flight(planned.number).is_some_and(|flight| flight.holds_back_payouts())
+}

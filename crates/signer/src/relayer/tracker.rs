@@ -1,0 +1,203 @@
+//! Where each transaction in flight stands with our own ledger node. No peer's word gets in here.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use federation::{Height, PlanNumber, Planned};
+
+use crate::{Action, Time, io::Step, ledger::Question, watcher::Chain};
+
+/// A flight that we first see this soon after it was planned cannot have been signed long ago.
+const FRESH_MS: u64 = 1_000;
+/// A fresh flight is not looked for until it has had this long to be signed.
+const FIRST_CHECK_AFTER: Duration = Duration::from_millis(500);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+const HURRIED_CHECK_EVERY: Duration = Duration::from_millis(100);
+const MAX_CHECKED_OPEN: usize = 1_000;
+/// One missing transaction puts all in doubt, so a sample is enough to notice an emptied mempool.
+const MAX_CHECKED_POOLED: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// Just planned, and not looked for yet.
+    Fresh,
+    /// It may be anywhere: we have just started, or something has changed.
+    Unknown,
+    /// Neither in the mempool nor in a block.
+    Missing,
+    Pooled,
+    Mined,
+}
+
+impl Standing {
+    fn is_taken(self) -> bool {
+        matches!(self, Standing::Pooled | Standing::Mined)
+    }
+}
+
+pub(crate) struct Tracked {
+    pub planned: Arc<Planned>,
+    pub standing: Standing,
+    /// Since when it has been waiting for someone to sign or submit it.
+    pub since: Time,
+    checked_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Tracker {
+    flights: BTreeMap<PlanNumber, Tracked>,
+    /// Those that the ledger is not known to have taken.
+    open: BTreeSet<PlanNumber>,
+    next_number: PlanNumber,
+    settled_height: Height,
+    chain_version: u64,
+    check: Option<Check>,
+    asked_at: Time,
+    /// When the ledger was last seen to take something other than a payout.
+    pub progress_at: Time,
+}
+
+enum Check {
+    Asked(Vec<PlanNumber>),
+    /// These were not in the mempool. They are missing unless a block up to `tip` turns out to hold them.
+    Absent {
+        numbers: Vec<PlanNumber>,
+        tip: Height,
+    },
+}
+
+impl Tracker {
+    pub fn open(&self) -> impl Iterator<Item = &Tracked> {
+        self.open.iter().map(|number| &self.flights[number])
+    }
+
+    pub fn is_open(&self, number: PlanNumber) -> bool {
+        self.open.contains(&number)
+    }
+
+    /// Takes in new and settled flights, and new and lost blocks.
+    pub fn follow(&mut self, step: &Step, chain: &Chain) {
+        let (state, vault) = (step.state, step.state.vault());
+        // Flights end when a block settles, and come back when settlement is rewound.
+        let settled =
+            std::mem::replace(&mut self.settled_height, state.settled_height()) != state.settled_height();
+        let reread = std::mem::replace(&mut self.chain_version, chain.version) != chain.version;
+        if settled || reread {
+            self.flights.retain(|number, _| vault.flight(*number).is_some());
+            self.open.retain(|number| vault.flight(*number).is_some());
+            self.next_number = PlanNumber(0);
+        }
+        for planned in vault.flights_from(self.next_number).map(|flight| &flight.planned) {
+            let known = self.flights.get(&planned.number).map(|tracked| tracked.standing);
+            let standing = known.unwrap_or_else(|| self.add(step, planned));
+            match (chain.is_mined(&planned.txid), standing) {
+                (true, _) => self.set(step.now, planned.number, Standing::Mined),
+                (false, Standing::Mined) => self.set(step.now, planned.number, Standing::Unknown),
+                (false, _) => {}
+            }
+        }
+        self.next_number = vault.next_number();
+        self.conclude_check(step, chain);
+    }
+
+    fn add(&mut self, step: &Step, planned: &Arc<Planned>) -> Standing {
+        let is_fresh = step.caught_up && step.state.uptime().since(planned.planned_at) <= FRESH_MS;
+        let standing = if is_fresh { Standing::Fresh } else { Standing::Unknown };
+        let tracked = Tracked { planned: planned.clone(), standing, since: step.now, checked_at: step.now };
+        self.flights.insert(planned.number, tracked);
+        self.open.insert(planned.number);
+        standing
+    }
+
+    fn set(&mut self, now: Time, number: PlanNumber, standing: Standing) {
+        let Some(tracked) = self.flights.get_mut(&number) else { return };
+        if !standing.is_taken() && (tracked.standing.is_taken() || tracked.standing == Standing::Unknown) {
+            tracked.since = now;
+        }
+        (tracked.standing, tracked.checked_at) = (standing, now);
+        if !standing.is_taken() {
+            self.open.insert(number);
+        } else if self.open.remove(&number) && !tracked.planned.is_payout() {
+            self.progress_at = now;
+        }
+    }
+
+    /// Our ledger node has just shown that it has this transaction. Whether it is mined, only blocks tell.
+    pub fn taken(&mut self, now: Time, number: PlanNumber) {
+        if self.flights.get(&number).is_some_and(|tracked| tracked.standing != Standing::Mined) {
+            self.set(now, number, Standing::Pooled);
+        }
+    }
+
+    /// Looks in the mempool now and then, or soon if a payout of ours is waiting on the result.
+    pub fn check(&mut self, step: &mut Step, hurried: bool) {
+        let is_hurried = hurried || self.open().any(|tracked| tracked.standing == Standing::Unknown);
+        let interval = if is_hurried { HURRIED_CHECK_EVERY } else { CHECK_EVERY };
+        if self.check.is_some() || step.since(self.asked_at) < interval {
+            return;
+        }
+        self.asked_at = step.now;
+        let is_due = |t: &&Tracked| {
+            hurried || t.standing != Standing::Fresh || step.since(t.since) >= FIRST_CHECK_AFTER
+        };
+        let mut open: Vec<&Tracked> = self.open().filter(is_due).collect();
+        open.sort_by_key(|tracked| (tracked.standing == Standing::Missing, tracked.checked_at));
+        let mut pooled: Vec<&Tracked> =
+            self.flights.values().filter(|t| t.standing == Standing::Pooled).collect();
+        pooled.retain(|tracked| step.since(tracked.checked_at) >= CHECK_EVERY);
+        pooled.sort_by_key(|tracked| tracked.checked_at);
+        let due = open.iter().take(MAX_CHECKED_OPEN).chain(pooled.iter().take(MAX_CHECKED_POOLED));
+        let (numbers, txids): (Vec<_>, Vec<_>) = due.map(|t| (t.planned.number, t.planned.txid)).unzip();
+        if !numbers.is_empty() {
+            self.check = Some(Check::Asked(numbers));
+            step.act(Action::Ledger(Question::Mempool(txids)));
+        }
+    }
+
+    pub fn checked(&mut self, now: Time, answer: Option<(Vec<bool>, Height)>) {
+        let (Some(Check::Asked(asked)), Some((pooled, tip))) = (self.check.take(), answer) else { return };
+        let mut numbers = Vec::new();
+        for (number, is_pooled) in asked.into_iter().zip(pooled) {
+            if is_pooled { self.taken(now, number) } else { numbers.push(number) }
+        }
+        self.check = (!numbers.is_empty()).then_some(Check::Absent { numbers, tip });
+    }
+
+    fn conclude_check(&mut self, step: &Step, chain: &Chain) {
+        let Some(Check::Absent { numbers, tip }) = &mut self.check else { return };
+        let has_read = chain.top().unwrap_or(step.state.settled_height()) >= *tip;
+        // After a reorganisation there may be no block at that height to read.
+        if !(has_read || chain.is_current && step.since(self.asked_at) >= 3 * CHECK_EVERY) {
+            return;
+        }
+        let mut evicted = false;
+        for number in std::mem::take(numbers) {
+            match self.flights.get(&number).map(|tracked| (tracked.standing, tracked.checked_at)) {
+                None | Some((Standing::Mined, _)) => {}
+                // We submitted it ourselves while the question was out.
+                Some((Standing::Pooled, at)) if at >= self.asked_at => {}
+                Some((standing, _)) => {
+                    evicted |= standing == Standing::Pooled;
+                    self.set(step.now, number, Standing::Missing);
+                }
+            }
+        }
+        self.check = None;
+        if evicted {
+            self.doubt_the_mempool(step.now);
+        }
+    }
+
+    fn doubt_the_mempool(&mut self, now: Time) {
+        let pooled = self
+            .flights
+            .iter()
+            .filter(|(_, t)| t.standing == Standing::Pooled && t.checked_at < self.asked_at);
+        for number in pooled.map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.set(now, number, Standing::Unknown);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Puts the duties' questions to the ledger node.
+
+use std::time::Duration;
+
+use bitcoin::{Block, BlockHash, Network, Transaction, Txid, consensus::deserialize};
+use chain::{Client, Error, RpcError, code};
+use federation::{
+    FeeRate, Height, Key,
+    settlement::{Chunk, Summary, scan},
+};
+use serde_json::{Value, json};
+
+use crate::ledger::{Answer, Question, TIP_WAIT, Tip};
+
+/// The fee estimate is for confirmation within this many blocks.
+const FEE_TARGET_BLOCKS: u16 = 2;
+/// Later payouts wait behind a submission, and repeating one is harmless.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Fails on what only the operator can put right. A node that is down may yet come up.
+pub(super) async fn check(client: &Client, network: Network) -> Result<(), super::Error> {
+    match client.with_timeout(SUBMIT_TIMEOUT).get_blockchain_info().await {
+        Ok(info) if info.chain != network.to_core_arg() => {
+            Err(super::Error::WrongNetwork { ours: network.to_core_arg(), theirs: info.chain })
+        }
+        Err(Error::Unauthorized) => Err(Error::Unauthorized.into()),
+        Err(error) => {
+            tracing::warn!(%error, "the ledger node is not there yet");
+            Ok(())
+        }
+        Ok(_) => Ok(()),
+    }
+}
+
+pub(super) async fn ask(client: &Client, question: Question) -> Answer {
+    match question {
+        Question::Tip { known } => Answer::Tip(tip(client, known).await),
+        Question::Block { height, watched } => Answer::Block(block(client, height, watched).await),
+        Question::Mempool(txids) => Answer::Mempool(mempool(client, &txids).await),
+        Question::Submit { number, transaction, child } => {
+            Answer::Submit(number, submit(&client.with_timeout(SUBMIT_TIMEOUT), transaction, child).await)
+        }
+    }
+}
+
+async fn tip(client: &Client, known: Option<BlockHash>) -> Result<Tip, Error> {
+    let tip = match known {
+        Some(_) => client.wait_for_new_block(TIP_WAIT, known).await?,
+        None => client.get_blockchain_info().await?.tip(),
+    };
+    let estimate = client.estimate_smart_fee(FEE_TARGET_BLOCKS).await?;
+    let fee_rate = estimate.map(|rate| FeeRate(rate.to_sat_per_vb_ceil()));
+    Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate })
+}
+
+async fn block(client: &Client, height: Height, watched: Vec<Key>) -> Result<(Summary, Vec<Chunk>), Error> {
+    let malformed = |problem: &dyn ToString| Error::Malformed(problem.to_string());
+    let hash = client.get_block_hash(height.0.try_into().map_err(|error| malformed(&error))?).await?;
+    let bytes = client.get_block_bytes(hash).await?;
+    let scanned = tokio::task::spawn_blocking(move || {
+        deserialize::<Block>(&bytes).map(|block| scan(&block, height, watched.into_iter()))
+    });
+    let (summary, chunks) =
+        scanned.await.map_err(|error| malformed(&error))?.map_err(|error| malformed(&error))?;
+    if summary.hash == hash { Ok((summary, chunks)) } else { Err(malformed(&"it holds another block")) }
+}
+
+async fn mempool(client: &Client, txids: &[Txid]) -> Result<(Vec<bool>, Height), Error> {
+    let entries = txids.iter().map(|txid| ("getmempoolentry", json!([txid])));
+    let calls: Vec<_> = entries.chain([("getblockchaininfo", json!([]))]).collect();
+    let mut answers = client.batch::<Value>(&calls).await?;
+    let info = answers.pop().expect("a batch has an answer for each call")?;
+    let tip = info["blocks"].as_u64().ok_or_else(|| Error::Malformed("it gives no height".into()))?;
+    let is_pooled = |answer: Result<Value, Error>| match answer {
+        Err(error) if error.code() == Some(code::NOT_FOUND) => Ok(false),
+        answer => answer.map(|_| true),
+    };
+    Ok((answers.into_iter().map(is_pooled).collect::<Result<_, _>>()?, Height(tip)))
+}
+
+async fn submit(client: &Client, transaction: Transaction, child: Option<Transaction>) -> Result<(), Error> {
+    let Some(child) = child else { return client.send_raw_transaction(&transaction).await.map(drop) };
+    match client.submit_package(&[transaction, child]).await? {
+        result if result.is_success() => Ok(()),
+        result => Err(RpcError { code: code::REJECTED, message: result.message }.into()),
+    }
+}

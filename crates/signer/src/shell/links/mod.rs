@@ -1,0 +1,243 @@
+//! Keeps a link to each peer in each lane, and accepts theirs.
+//!
+//! A link never drops a message: if its peer falls too far behind, the link is closed and dialled again.
+
+mod secure;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use federation::{Digest, Key};
+use secure::{Credentials, Stream};
+use serde::{Serialize, de::DeserializeOwned};
+use socket2::{SockRef, TcpKeepalive};
+use threshold::Secret;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    task::AbortHandle,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{Input, Lane, LinkId};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The first and the longest pause between two tries. A peer that dials us ends the pause.
+const REDIAL_PAUSE: (Duration, Duration) = (Duration::from_millis(25), Duration::from_secs(2));
+/// A link is given up when what we sent has gone unacknowledged for this long. TCP's own backing off would keep
+/// it useless long after a partition has healed.
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(5);
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
+const MAX_QUEUED_BYTES: usize = 2 << 20;
+/// Beyond these, the oldest gives way. So strangers that say nothing cannot keep members out, and a peer's dead
+/// links cannot keep out its new ones. There is room for both lanes of two copies of a signer.
+const MAX_HANDSHAKES: usize = 512;
+const MAX_ACCEPTED_PER_PEER: usize = 6;
+
+pub(super) struct Links {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    credentials: Credentials,
+    inputs: mpsc::Sender<Input>,
+    table: Mutex<Table>,
+}
+
+struct Table {
+    peers: BTreeMap<Key, Peer>,
+    open: BTreeMap<LinkId, Outbox>,
+    next_link: LinkId,
+}
+
+struct Peer {
+    endpoint: String,
+    /// Wakes our diallers.
+    is_back: Arc<Notify>,
+    /// Dropping these ends them.
+    _diallers: [oneshot::Receiver<()>; 2],
+}
+
+/// Dropping it closes the link.
+struct Outbox {
+    peer: Key,
+    dialled: bool,
+    messages: mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)>,
+    /// One permit for each byte that may still be queued.
+    room: Arc<Semaphore>,
+    _open: oneshot::Receiver<()>,
+}
+
+impl Links {
+    pub fn start(
+        listener: TcpListener,
+        federation: Digest,
+        identity: Arc<Secret>,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
+        let table =
+            Mutex::new(Table { peers: BTreeMap::new(), open: BTreeMap::new(), next_link: LinkId::FIRST });
+        let shared = Arc::new(Shared { credentials: Credentials { federation, identity }, inputs, table });
+        tokio::spawn(Arc::clone(&shared).listen(listener));
+        Self { shared }
+    }
+
+    /// Dials new peers, and drops the links of those that have gone or moved.
+    pub fn connect(&self, peers: BTreeMap<Key, String>) {
+        let table = &mut *self.shared.table();
+        table.peers.retain(|identity, peer| peers.get(identity) == Some(&peer.endpoint));
+        table.open.retain(|_, outbox| table.peers.contains_key(&outbox.peer));
+        for (identity, endpoint) in peers {
+            table.peers.entry(identity).or_insert_with(|| {
+                let is_back = Arc::new(Notify::new());
+                let dial = |lane| {
+                    let (wanted, handle) = oneshot::channel();
+                    let shared = Arc::clone(&self.shared);
+                    tokio::spawn(shared.keep_dialling(
+                        identity,
+                        endpoint.clone(),
+                        lane,
+                        Arc::clone(&is_back),
+                        wanted,
+                    ));
+                    handle
+                };
+                Peer { _diallers: Lane::ALL.map(dial), endpoint, is_back }
+            });
+        }
+    }
+
+    pub fn send(&self, link: LinkId, message: &impl Serialize) {
+        let mut table = self.shared.table();
+        let Some(outbox) = table.open.get(&link) else { return };
+        let bytes = secure::encode(message);
+        let cost = bytes.len() + size_of::<(Vec<u8>, OwnedSemaphorePermit)>();
+        match Arc::clone(&outbox.room).try_acquire_many_owned(cost as u32) {
+            Ok(permit) => drop(outbox.messages.send((bytes, permit))),
+            Err(_) => drop(table.open.remove(&link)),
+        }
+    }
+}
+
+impl Shared {
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().expect("a panic ends the process")
+    }
+
+    async fn keep_dialling(
+        self: Arc<Self>,
+        peer: Key,
+        endpoint: String,
+        lane: Lane,
+        is_back: Arc<Notify>,
+        wanted: oneshot::Sender<()>,
+    ) {
+        let mut pause = REDIAL_PAUSE.0;
+        while !wanted.is_closed() {
+            let (woken, began) = (is_back.notified(), Instant::now());
+            let dial = async {
+                let socket = timeout(CONNECT_TIMEOUT + pause, TcpStream::connect(&endpoint)).await??;
+                timeout(HANDSHAKE_TIMEOUT, self.credentials.dial(tuned(socket)?, peer, lane)).await?
+            };
+            match dial.await {
+                Ok(stream) if !wanted.is_closed() => {
+                    self.carry(stream, true, Input::Reply).await;
+                    if began.elapsed() > REDIAL_PAUSE.1 {
+                        pause = REDIAL_PAUSE.0;
+                    }
+                }
+                Ok(_) => return,
+                Err(error) => tracing::debug!(endpoint, %error, "a peer could not be reached"),
+            }
+            let _ = timeout(pause, woken).await;
+            pause = REDIAL_PAUSE.1.min(pause * 2);
+        }
+    }
+
+    async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let mut handshakes: VecDeque<AbortHandle> = VecDeque::new();
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => {
+                    handshakes.push_back(tokio::spawn(Arc::clone(&self).greet(socket)).abort_handle())
+                }
+                // Most likely there are no file descriptors left just now.
+                Err(_) => sleep(REDIAL_PAUSE.0).await,
+            }
+            handshakes.retain(|handshake| !handshake.is_finished());
+            if handshakes.len() > MAX_HANDSHAKES {
+                handshakes.pop_front().inspect(|oldest| oldest.abort());
+            }
+        }
+    }
+
+    async fn greet(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        let is_welcome = |peer: &Key| self.table().peers.contains_key(peer);
+        let stream =
+            timeout(HANDSHAKE_TIMEOUT, self.credentials.accept(tuned(socket)?, is_welcome)).await??;
+        tokio::spawn(async move { self.carry(stream, false, Input::Call).await });
+        Ok(())
+    }
+
+    /// Carries messages both ways until the link ends.
+    async fn carry<T: DeserializeOwned>(&self, stream: Stream, dialled: bool, input: fn(LinkId, T) -> Input) {
+        let Stream { mut reader, mut writer, peer, lane } = stream;
+        let ((messages, mut queue), (mut open, _open)) = (mpsc::unbounded_channel(), oneshot::channel());
+        let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+        let Some(link) = self.table().add(Outbox { peer, dialled, messages, room, _open }) else { return };
+        let opened =
+            if dialled { Input::Dialled { link, peer, lane } } else { Input::Accepted { link, lane } };
+        drop(self.inputs.send(opened).await);
+        let read = async {
+            while self.inputs.send(input(link, reader.read().await?)).await.is_ok() {}
+            Ok(())
+        };
+        let write = async {
+            while let Some((message, _room)) = queue.recv().await {
+                writer.write(&message).await?;
+            }
+            Ok(())
+        };
+        let ended: io::Result<()> = tokio::select! {
+            ended = read => ended,
+            ended = write => ended,
+            () = open.closed() => Ok(()),
+        };
+        tracing::debug!(%peer, ?lane, dialled, ?ended, "a link has closed");
+        self.table().open.remove(&link);
+        drop(self.inputs.send(Input::Closed(link)).await);
+    }
+}
+
+impl Table {
+    fn add(&mut self, outbox: Outbox) -> Option<LinkId> {
+        let peer = self.peers.get(&outbox.peer)?;
+        if !outbox.dialled {
+            peer.is_back.notify_waiters();
+            let theirs = self.open.iter().filter(|(_, other)| other.peer == outbox.peer && !other.dialled);
+            if let Some((&oldest, _)) = theirs.rev().nth(MAX_ACCEPTED_PER_PEER - 1) {
+                self.open.remove(&oldest);
+            }
+        }
+        let link = self.next_link;
+        self.next_link.0 += 1;
+        self.open.insert(link, outbox);
+        Some(link)
+    }
+}
+
+fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_AFTER).with_interval(UNACKNOWLEDGED_LIMIT),
+    )?;
+    #[cfg(target_os = "linux")]
+    options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
+    Ok(socket)
+}

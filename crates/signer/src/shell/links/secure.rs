@@ -1,0 +1,191 @@
+//! An encrypted stream between two identities.
+//!
+//! Noise NN makes the session keys. Each side then signs the handshake's hash with its identity key, which shows
+//! that nobody stands in between. The hash covers the federation's id, and the signature also covers who is meant
+//! to be at the other end, and who dialled.
+
+use std::{io, sync::Arc};
+
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{Digest, Key};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use snow::{HandshakeState, StatelessTransportState};
+use threshold::Secret;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+};
+
+use crate::Lane;
+
+const PATTERN: &str = "Noise_NN_25519_AESGCM_SHA256";
+const PROTOCOL: &str = "custody/link/v1";
+const TAG_BYTES: usize = 16;
+/// A message is cut into frames of this many bytes, and ends with the first shorter one.
+const FRAME_BYTES: usize = u16::MAX as usize - TAG_BYTES;
+/// Enough for a request with the most nonces that a call can order.
+const MAX_MESSAGE_BYTES: usize = 512 << 10;
+/// All that a stranger can make us read.
+const MAX_GREETING_BYTES: usize = 256;
+
+/// The first encrypted message in each direction.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    identity: Key,
+    lane: Lane,
+    signature: Signature,
+}
+
+pub(super) struct Stream {
+    pub reader: Reader,
+    pub writer: Writer,
+    pub peer: Key,
+    pub lane: Lane,
+}
+
+pub(super) struct Reader {
+    socket: BufReader<OwnedReadHalf>,
+    noise: Arc<StatelessTransportState>,
+    frames: u64,
+}
+
+pub(super) struct Writer {
+    socket: OwnedWriteHalf,
+    noise: Arc<StatelessTransportState>,
+    frames: u64,
+}
+
+/// Who we are, and in which federation.
+pub(super) struct Credentials {
+    pub federation: Digest,
+    pub identity: Arc<Secret>,
+}
+
+impl Credentials {
+    /// Fails unless the other end is `peer`.
+    pub async fn dial(&self, socket: TcpStream, peer: Key, lane: Lane) -> io::Result<Stream> {
+        let (mut reader, mut writer, hash) = self.agree_on_keys(socket, true).await?;
+        writer.write(&self.greeting(&hash, peer, lane, true)).await?;
+        let greeting = self.read_greeting(&mut reader, &hash, false).await?;
+        if (greeting.identity, greeting.lane) != (peer, lane) {
+            return Err(invalid("another signer listens there"));
+        }
+        Ok(Stream { reader, writer, peer, lane })
+    }
+
+    /// Fails unless the other end proves an identity that `is_welcome`.
+    pub async fn accept(&self, socket: TcpStream, is_welcome: impl Fn(&Key) -> bool) -> io::Result<Stream> {
+        let (mut reader, mut writer, hash) = self.agree_on_keys(socket, false).await?;
+        let Greeting { identity: peer, lane, .. } = self.read_greeting(&mut reader, &hash, true).await?;
+        if !is_welcome(&peer) {
+            return Err(invalid("it is in no committee that we know"));
+        }
+        writer.write(&self.greeting(&hash, peer, lane, false)).await?;
+        Ok(Stream { reader, writer, peer, lane })
+    }
+
+    async fn agree_on_keys(&self, socket: TcpStream, dialled: bool) -> io::Result<(Reader, Writer, Vec<u8>)> {
+        let (read_half, mut write_half) = socket.into_split();
+        let mut read_half = BufReader::with_capacity(4 << 10, read_half);
+        let mut noise = self.handshake(dialled).map_err(invalid)?;
+        let mut buffer = [0; MAX_GREETING_BYTES];
+        while !noise.is_handshake_finished() {
+            if noise.is_my_turn() {
+                let length = noise.write_message(&[], &mut buffer).map_err(invalid)?;
+                write_half.write_all(&[&(length as u16).to_be_bytes(), &buffer[..length]].concat()).await?;
+            } else {
+                let frame = read_frame(&mut read_half, MAX_GREETING_BYTES).await?;
+                noise.read_message(&frame, &mut buffer).map_err(invalid)?;
+            }
+        }
+        let hash = noise.get_handshake_hash().to_vec();
+        let noise = Arc::new(noise.into_stateless_transport_mode().map_err(invalid)?);
+        let reader = Reader { socket: read_half, noise: Arc::clone(&noise), frames: 0 };
+        Ok((reader, Writer { socket: write_half, noise, frames: 0 }, hash))
+    }
+
+    fn handshake(&self, dialled: bool) -> Result<HandshakeState, snow::Error> {
+        let prologue = [PROTOCOL.as_bytes(), &self.federation.0].concat();
+        let builder = snow::Builder::new(PATTERN.parse()?).prologue(&prologue)?;
+        if dialled { builder.build_initiator() } else { builder.build_responder() }
+    }
+
+    fn greeting(&self, hash: &[u8], peer: Key, lane: Lane, dialled: bool) -> Vec<u8> {
+        let signature = self.identity.sign(&Digest::of(PROTOCOL, &(hash, peer, lane, dialled)).0);
+        encode(&Greeting { identity: self.identity.public().into(), lane, signature })
+    }
+
+    async fn read_greeting(
+        &self,
+        reader: &mut Reader,
+        hash: &[u8],
+        they_dialled: bool,
+    ) -> io::Result<Greeting> {
+        let greeting: Greeting = reader.read_at_most(MAX_GREETING_BYTES).await?;
+        let signed =
+            Digest::of(PROTOCOL, &(hash, Key::from(self.identity.public()), greeting.lane, they_dialled));
+        if greeting.identity.signed(&signed, &greeting.signature) {
+            Ok(greeting)
+        } else {
+            Err(invalid("it did not prove its identity to us"))
+        }
+    }
+}
+
+impl Reader {
+    pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.read_at_most(MAX_MESSAGE_BYTES).await
+    }
+
+    async fn read_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<T> {
+        let mut message = Vec::new();
+        loop {
+            let start = message.len();
+            let frame = read_frame(&mut self.socket, limit.saturating_sub(start)).await?;
+            message.resize(start + frame.len(), 0);
+            let length =
+                self.noise.read_message(self.frames, &frame, &mut message[start..]).map_err(invalid)?;
+            message.truncate(start + length);
+            self.frames += 1;
+            if length < FRAME_BYTES {
+                return postcard::from_bytes(&message).map_err(invalid);
+            }
+        }
+    }
+}
+
+impl Writer {
+    pub async fn write(&mut self, message: &[u8]) -> io::Result<()> {
+        let whole = message.chunks_exact(FRAME_BYTES);
+        let last = whole.remainder();
+        for part in whole.chain([last]) {
+            let mut frame = vec![0; 2 + part.len() + TAG_BYTES];
+            let length = self.noise.write_message(self.frames, part, &mut frame[2..]).map_err(invalid)?;
+            frame[..2].copy_from_slice(&(length as u16).to_be_bytes());
+            self.frames += 1;
+            self.socket.write_all(&frame).await?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("our messages always encode")
+}
+
+async fn read_frame(socket: &mut BufReader<OwnedReadHalf>, limit: usize) -> io::Result<Vec<u8>> {
+    let length = usize::from(socket.read_u16().await?);
+    if length > limit {
+        return Err(invalid("its message is too long"));
+    }
+    let mut frame = vec![0; length];
+    socket.read_exact(&mut frame).await?;
+    Ok(frame)
+}
+
+fn invalid(problem: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, problem.to_string())
+}

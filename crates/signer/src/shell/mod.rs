@@ -1,0 +1,225 @@
+//! Sockets, threads and the clock around a [`Signer`]. Nothing here decides anything.
+//!
+//! The duties, their links and their submissions share one thread, so a payout crosses no other. Reading the log,
+//! reading blocks and serving probes happen on a second, and large jobs on the `workers`.
+
+mod gauges;
+mod ledger;
+mod links;
+mod workers;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use federation::{Digest, Statement};
+use follower::{Follower, Options, Update, Writer};
+use keys::{KeyFile, Passphrase, SignerKeys};
+use links::Links;
+use service::{DataDir, Probes, config::resolve};
+use threshold::Secret;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::mpsc,
+    time::{Instant, interval, sleep_until, timeout},
+};
+use workers::Workers;
+
+use crate::{Action, Config, Input, Signer, io::REPOST_AFTER, ledger::Question};
+
+/// When this many inputs wait, links stop reading, and TCP holds their peers back.
+const QUEUED_INPUTS: usize = 256;
+/// A job this light takes less time than waking a thread on a busy host.
+const INLINE_WEIGHT: usize = 16;
+const PUBLISH_EVERY: Duration = Duration::from_millis(200);
+
+/// Why a signer cannot start, or has stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Keys(#[from] keys::Error),
+    #[error(transparent)]
+    Log(#[from] follower::Error),
+    #[error(transparent)]
+    Ledger(#[from] chain::Error),
+    #[error("the ledger node is on the network {theirs:?}, and the federation on {ours:?}")]
+    WrongNetwork { ours: &'static str, theirs: String },
+}
+
+/// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
+pub fn run(config: &Config, file: &Path) -> Result<(), Error> {
+    let aside = Builder::new_multi_thread().worker_threads(1).thread_name("aside").enable_all().build()?;
+    let main = Builder::new_current_thread().enable_all().build()?;
+    let outcome = main.block_on(async {
+        let shutdown = service::shutdown();
+        tokio::select! {
+            () = shutdown => Ok(()),
+            outcome = start(config, file, aside.handle().clone()) => outcome,
+        }
+    });
+    aside.shutdown_background();
+    main.shutdown_background();
+    outcome
+}
+
+async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error> {
+    let federation = config.follower.load(file)?;
+    let key_file = resolve(file, &config.key_file);
+    let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
+    let passphrase = Passphrase::find(passphrase_file.as_deref(), &key_file)?;
+    let SignerKeys { identity, encryption } = SignerKeys::open(&key_file, &passphrase)?;
+    let (id, identity) = (federation.genesis.id, Arc::new(identity));
+    let data_dir = DataDir::lock(resolve(file, &config.data_dir))?;
+
+    let listener = service::bind(config.listen)?;
+    let probes = Probes::install();
+    gauges::describe();
+    let writer = {
+        let _aside = aside.enter();
+        aside.spawn(probes.clone().serve(service::bind(config.metrics)?));
+        federation.writer()
+    };
+    // Each thread has connections of its own, so that neither waits for the other.
+    let (relay_client, watch_client) =
+        (chain::Client::new(&config.ledger)?, chain::Client::new(&config.ledger)?);
+    ledger::check(&relay_client, federation.genesis.charter.network).await?;
+    let options = Options {
+        data_dir: Some(data_dir.path().into()),
+        anchored: true,
+        identity: Some(Arc::clone(&identity)),
+        ..Options::default()
+    };
+    let follower = aside.spawn(async move { Follower::start(&federation, options).await });
+    let follower = follower.await.map_err(io::Error::other)??;
+
+    let (inputs, inbox) = mpsc::channel(QUEUED_INPUTS);
+    let shell = Shell {
+        signer: Signer::new(identity.public().into(), encryption.into_iter().map(Arc::new).collect()),
+        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone()),
+        workers: Workers::start(&inputs)?,
+        key_file: Arc::new((key_file, passphrase)),
+        origin: Instant::now(),
+        federation: id,
+        identity,
+        writer,
+        relay_client,
+        watch_client,
+        inputs,
+        aside,
+    };
+    shell.serve(follower, inbox, probes).await
+}
+
+struct Shell {
+    signer: Signer,
+    /// When the signer's clock read 0.
+    origin: Instant,
+    federation: Digest,
+    identity: Arc<Secret>,
+    key_file: Arc<(PathBuf, Passphrase)>,
+    writer: Writer,
+    links: Links,
+    workers: Workers,
+    relay_client: chain::Client,
+    watch_client: chain::Client,
+    inputs: mpsc::Sender<Input>,
+    aside: Handle,
+}
+
+impl Shell {
+    async fn serve(
+        mut self,
+        mut follower: Follower,
+        mut inbox: mpsc::Receiver<Input>,
+        probes: Probes,
+    ) -> Result<(), Error> {
+        let (progress, mut publish) = (follower.progress(), interval(PUBLISH_EVERY));
+        publish.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            let mut inputs = Vec::new();
+            tokio::select! {
+                update = follower.next() => {
+                    // P1: the duties see no state that the anchor does not cover.
+                    if let Update { state, caught_up, may_sign: true, .. } = update? {
+                        inputs.push(Input::Log { state, caught_up });
+                    }
+                }
+                _ = inbox.recv_many(&mut inputs, QUEUED_INPUTS) => {}
+                () = sleep_until(self.origin + self.signer.wake_at()) => {}
+                _ = publish.tick() => {
+                    probes.set_ready(progress.is_caught_up());
+                    gauges::publish(&self.signer.status());
+                }
+            }
+            self.step(inputs);
+        }
+    }
+
+    fn step(&mut self, mut inputs: Vec<Input>) {
+        loop {
+            for action in self.signer.step(self.origin.elapsed(), std::mem::take(&mut inputs)) {
+                inputs.extend(self.perform(action));
+            }
+            if inputs.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Returns the result, if there is one at once.
+    fn perform(&mut self, action: Action) -> Option<Input> {
+        match action {
+            Action::Run(_, job) if job.weight() <= INLINE_WEIGHT => return Some(workers::run(job)),
+            Action::Run(lane, job) => self.workers.queue(lane, job),
+            Action::Call(link, call) => self.links.send(link, &call),
+            Action::Reply(link, reply) => self.links.send(link, &reply),
+            Action::Connect(peers) => self.links.connect(peers),
+            Action::Post(statement) => self.post(statement),
+            Action::Ledger(question) => self.ask(question),
+            Action::ReadKeys => self.read_keys(),
+        }
+        None
+    }
+
+    /// The outcome does not matter: the duties look at the state, and post again if they must.
+    fn post(&self, statement: Statement) {
+        let (writer, federation, identity) =
+            (self.writer.clone(), self.federation, Arc::clone(&self.identity));
+        self.aside.spawn(async move {
+            if let Ok(Err(refused)) =
+                timeout(REPOST_AFTER, writer.append(statement.seal(&federation, &identity))).await
+            {
+                tracing::debug!(%refused, "a statement was not needed");
+            }
+        });
+    }
+
+    fn ask(&self, question: Question) {
+        let (runtime, client) = match question {
+            Question::Submit { .. } => (Handle::current(), self.relay_client.clone()),
+            _ => (self.aside.clone(), self.watch_client.clone()),
+        };
+        let inputs = self.inputs.clone();
+        runtime.spawn(
+            async move { drop(inputs.send(Input::Ledger(ledger::ask(&client, question).await)).await) },
+        );
+    }
+
+    fn read_keys(&self) {
+        let (key_file, inputs) = (Arc::clone(&self.key_file), self.inputs.clone());
+        self.aside.spawn_blocking(move || {
+            let (path, passphrase) = &*key_file;
+            tracing::warn!(file = %path.display(), "our card names a new encryption key; reading the key file again");
+            match SignerKeys::open(path, passphrase) {
+                Ok(keys) => drop(inputs.blocking_send(Input::Keys(keys.encryption.into_iter().map(Arc::new).collect()))),
+                Err(error) => tracing::warn!(%error, "the key file could not be read"),
+            }
+        });
+    }
+}

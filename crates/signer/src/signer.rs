@@ -1,0 +1,255 @@
+//! The duties, put together.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use federation::{CeremonyId, Height, Key, PlanNumber, Position, State};
+use threshold::Secret;
+
+use crate::{
+    Action, Done, Input, Lane, LinkId, Time,
+    ceremony::Ceremonies,
+    coordinator::{Coordinator, Turn},
+    io::Step,
+    ledger::Answer,
+    relayer::Relayer,
+    signing::Signing,
+    watcher::Watcher,
+};
+
+/// Duties set no timers: they look at the clock in every step, and steps come at least this often.
+const URGENT_TICK: Duration = Duration::from_millis(15);
+const IDLE_TICK: Duration = Duration::from_millis(200);
+
+/// One member, without its I/O. The same inputs at the same times always give the same actions.
+pub struct Signer {
+    me: Key,
+    /// None until the log has been caught up with once. Until then we neither vote, report nor answer.
+    state: Option<Arc<State>>,
+    caught_up: bool,
+    duties: Duties,
+    wake_at: Time,
+}
+
+#[derive(Default)]
+struct Duties {
+    /// The ceremonies whose keys are being made, are unretired, or have something in flight.
+    live: Vec<CeremonyId>,
+    /// Whether we are a member of any of them.
+    involved: bool,
+    rank: Option<usize>,
+    ceremonies: Ceremonies,
+    watcher: Watcher,
+    signing: Signing,
+    coordinator: Coordinator,
+    relayer: Relayer,
+}
+
+/// What a signer shows its operator. The counts start at 0 with the process.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// The log position that it acts on.
+    pub position: Position,
+    /// The tip of its ledger node.
+    pub chain_height: Option<Height>,
+    /// Whether the federation still needs it.
+    pub serving: bool,
+    /// Its place among the coordinators of payouts. The lead has 0.
+    pub rank: Option<usize>,
+    /// The keys that it holds a share of.
+    pub shares: usize,
+    /// The other signers that it has an urgent link to.
+    pub peers: usize,
+    /// Its ledger node has taken every payout below this number.
+    pub relayed: PlanNumber,
+    /// Transactions in flight that its ledger node is not known to have.
+    pub unrelayed: usize,
+    /// Requests that it has answered with partial signatures.
+    pub answers: u64,
+    /// Sessions that it has started.
+    pub sessions: u64,
+    /// Those of them that it started beside a stalled one.
+    pub hedges: u64,
+    /// Signatures that its sessions have made.
+    pub signatures: u64,
+    /// Times that it caught a member sending a bad partial signature.
+    pub liars: u64,
+}
+
+impl Signer {
+    /// The signer with this identity and these encryption keys. It never sees its identity's secret.
+    pub fn new(identity: Key, encryption_keys: Vec<Arc<Secret>>) -> Self {
+        let mut duties = Duties::default();
+        duties.ceremonies.add_keys(encryption_keys);
+        for lane in Lane::ALL {
+            duties.coordinator.peers.dialled(LinkId::loopback(lane), identity, lane);
+            duties.signing.accept(LinkId::loopback(lane), lane);
+        }
+        Self { me: identity, state: None, caught_up: false, duties, wake_at: Time::ZERO }
+    }
+
+    /// Takes in what has happened, if anything, and says what to do about it.
+    pub fn step(&mut self, now: Time, inputs: impl IntoIterator<Item = Input>) -> Vec<Action> {
+        let (mut inputs, mut outward): (Vec<Input>, _) = (inputs.into_iter().collect(), Vec::new());
+        loop {
+            let mut actions = Vec::new();
+            for input in inputs.drain(..) {
+                self.take(now, input, &mut actions);
+            }
+            let mut is_urgent = false;
+            if let Some(state) = &self.state {
+                let mut step =
+                    Step { now, me: self.me, state, caught_up: self.caught_up, actions: &mut actions };
+                is_urgent = self.duties.reconcile(&mut step);
+            }
+            for action in actions {
+                match action {
+                    Action::Call(link, call) if link < LinkId::FIRST => inputs.push(Input::Call(link, call)),
+                    Action::Reply(link, reply) if link < LinkId::FIRST => {
+                        inputs.push(Input::Reply(link, reply))
+                    }
+                    action => outward.push(action),
+                }
+            }
+            if inputs.is_empty() {
+                self.wake_at = now + if is_urgent { URGENT_TICK } else { IDLE_TICK };
+                return outward;
+            }
+        }
+    }
+
+    /// When the next step is due, even if nothing happens.
+    pub fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+
+    fn take(&mut self, now: Time, input: Input, actions: &mut Vec<Action>) {
+        let duties = &mut self.duties;
+        let step = self.state.as_ref().map(|state| Step {
+            now,
+            me: self.me,
+            state,
+            caught_up: self.caught_up,
+            actions,
+        });
+        match (input, step) {
+            (Input::Log { caught_up: false, .. }, None) => {}
+            (Input::Log { state, caught_up }, _) => {
+                duties.follow(&mut Step { now, me: self.me, state: &state, caught_up, actions });
+                (self.state, self.caught_up) = (Some(state), caught_up);
+            }
+            (Input::Keys(keys), _) => duties.ceremonies.add_keys(keys),
+            (Input::Dialled { link, peer, lane }, _) => duties.coordinator.peers.dialled(link, peer, lane),
+            (Input::Accepted { link, lane }, _) => duties.signing.accept(link, lane),
+            (Input::Closed(link), _) => {
+                duties.coordinator.peers.closed(link);
+                duties.signing.close(link);
+            }
+            (Input::Call(link, call), _) => duties.signing.called(now, link, call, actions),
+            (Input::Ledger(answer), _) => duties.take_answer(now, answer),
+            (Input::Reply(link, reply), Some(mut step)) => duties.coordinator.replied(&mut step, link, reply),
+            (Input::Done(done), Some(mut step)) => duties.take_result(&mut step, done),
+            // Without a state we have asked for nothing.
+            (Input::Reply(..) | Input::Done(_), None) => {}
+        }
+    }
+
+    /// The figures for its metrics.
+    pub fn status(&self) -> Status {
+        let Duties { ceremonies, watcher, signing, coordinator, relayer, rank, .. } = &self.duties;
+        let Some(state) = &self.state else { return Status::default() };
+        Status {
+            position: state.position(),
+            chain_height: watcher.chain.tip.map(|tip| tip.height),
+            serving: state.is_serving(&self.me),
+            rank: *rank,
+            shares: ceremonies.shares_held(),
+            peers: coordinator.peers.links_to_others(Lane::Urgent).count(),
+            relayed: relayer.relayed(state),
+            unrelayed: relayer.tracker.open().count(),
+            answers: signing.answers,
+            sessions: coordinator.sessions(),
+            hedges: coordinator.hedges,
+            signatures: coordinator.signatures,
+            liars: coordinator.liars,
+        }
+    }
+}
+
+impl Duties {
+    /// Works out, once for each state, which committees matter and so whom to be linked with.
+    fn follow(&mut self, step: &mut Step) {
+        let state = step.state;
+        self.relayer.forget_settled(state);
+        let in_flight: BTreeSet<_> = state.vault().flights().map(|flight| flight.planned.signer).collect();
+        let epochs =
+            state.epochs().filter(|epoch| epoch.retired_time.is_none() || in_flight.contains(&epoch.epoch));
+        let live: Vec<_> =
+            epochs.map(|epoch| epoch.ceremony).chain(state.running_ceremony().map(|c| c.id)).collect();
+        if live == self.live {
+            return;
+        }
+        // A member's newest card has the last word on its endpoint.
+        let cards = live.iter().filter_map(|id| state.ceremony(*id)).flat_map(|c| &c.committee.members);
+        let mut peers: BTreeMap<Key, String> =
+            cards.map(|card| (card.identity, card.endpoint.clone())).collect();
+        (self.live, self.involved) = (live, peers.remove(&step.me).is_some());
+        step.act(Action::Connect(if self.involved { peers } else { BTreeMap::new() }));
+    }
+
+    /// Returns whether something urgent is waiting on the clock.
+    fn reconcile(&mut self, step: &mut Step) -> bool {
+        self.watcher.chain.reconcile(step, self.involved);
+        self.ceremonies.reconcile(step, &self.live, self.watcher.observation(step.state));
+        if !self.involved {
+            self.rank = None;
+            return false;
+        }
+        self.relayer.tracker.follow(step, &self.watcher.chain);
+        self.signing.reconcile(step, &self.ceremonies, &self.relayer);
+        let turn = self.coordinator.turn(step);
+        self.rank = turn.as_ref().map(|turn| turn.rank);
+        self.relayer.reconcile(step, &self.coordinator.peers, turn.as_ref().is_some_and(Turn::is_on_call));
+        self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, self.signing.busy_at);
+        if step.caught_up && step.state.is_serving(&step.me) {
+            self.watcher.report(step, self.relayer.relayed(step.state));
+            if let Some(turn) = &turn {
+                self.watcher.post_chunks(step, turn.rank, turn.pace.patience());
+            }
+        }
+        self.coordinator.has_urgent_work() || self.relayer.unsigned().any(|flight| flight.planned.is_payout())
+    }
+
+    fn take_result(&mut self, step: &mut Step, done: Done) {
+        match done {
+            Done::Dealt { ceremony, dealing } => self.ceremonies.dealt(ceremony, dealing),
+            Done::Inspected { ceremony, complaints } => self.ceremonies.inspected(ceremony, complaints),
+            Done::Derived { ceremony, key, share } => self.ceremonies.derived(ceremony, &key, share),
+            Done::Proved(proof) => step.act(Action::Post(proof)),
+            Done::Nonces { link, secret, public } => self.signing.nonces_made(step, link, secret, public),
+            Done::Signed { link, session, answer } => self.signing.signed(step, link, session, answer),
+            Done::Started { session, started } => self.coordinator.started(step, session, started),
+            Done::Finished { session, signatures } => {
+                self.coordinator.finished(step, session, signatures, &mut self.relayer);
+            }
+            Done::Verified { link, number, signatures, ledger_ms } => {
+                self.signing.verified(link);
+                if let Some(signatures) = signatures {
+                    self.relayer.received(number, signatures, ledger_ms);
+                }
+            }
+        }
+    }
+
+    fn take_answer(&mut self, now: Time, answer: Answer) {
+        match answer {
+            Answer::Tip(tip) => self.watcher.chain.tip_read(now, tip.ok()),
+            Answer::Block(block) => self.watcher.chain.block_read(now, block.ok()),
+            Answer::Mempool(pooled) => self.relayer.tracker.checked(now, pooled.ok()),
+            Answer::Submit(number, verdict) => self.relayer.submitted(now, number, verdict),
+        }
+    }
+}

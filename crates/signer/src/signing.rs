@@ -1,0 +1,198 @@
+//! Answering other signers' calls. Every secret nonce lives here.
+//!
+//! P5: a nonce is made for one link, leaves that link's stock when a request names it, and is consumed by the one
+//! job that it is moved into. A closed link takes its stock with it, and so does a restart.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use federation::Position;
+use threshold::signing::{Answer, PublicNonce, SecretNonce};
+
+use crate::{
+    Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time, ceremony::Ceremonies,
+    io::Step, message::MAX_ORDER, relayer::Relayer,
+};
+
+/// The most secret nonces kept for one link. The oldest go first, which clears out any that were skipped.
+const MAX_STOCK: usize = 2 * MAX_ORDER;
+/// The most calls of one link that wait for the log or for a thread.
+const MAX_CALLS: usize = 64;
+/// The most signatures and nonces that those calls are for.
+const MAX_LOAD: usize = 4 * MAX_ORDER;
+/// How long a call that is ahead of our log waits for it.
+const LOG_WAIT: Duration = Duration::from_secs(5);
+
+/// The signing duty.
+#[derive(Default)]
+pub(crate) struct Signing {
+    callers: BTreeMap<LinkId, Caller>,
+    /// When we last did background work for anyone. It tells a busy host from an idle coordinator.
+    pub busy_at: Time,
+    pub answers: u64,
+}
+
+/// The far end of an accepted link.
+struct Caller {
+    lane: Lane,
+    stock: BTreeMap<u64, SecretNonce>,
+    next_nonce: u64,
+    ping: Option<Position>,
+    waiting: Vec<(Time, Call)>,
+    /// The weight of each running job. Which is which does not matter.
+    running: Vec<usize>,
+}
+
+impl Signing {
+    pub fn accept(&mut self, link: LinkId, lane: Lane) {
+        let caller = Caller {
+            lane,
+            stock: BTreeMap::new(),
+            next_nonce: 0,
+            ping: None,
+            waiting: Vec::new(),
+            running: Vec::new(),
+        };
+        self.callers.insert(link, caller);
+    }
+
+    pub fn close(&mut self, link: LinkId) {
+        self.callers.remove(&link);
+    }
+
+    /// Queues a call. This may come before there is any state to answer from.
+    pub fn called(&mut self, now: Time, link: LinkId, call: Call, actions: &mut Vec<Action>) {
+        let Some(caller) = self.callers.get_mut(&link) else { return };
+        match call {
+            Call::Ping(position) => caller.ping = Some(position),
+            call if caller.has_room_for(&call) => caller.waiting.push((now, call)),
+            Call::Sign { session, .. } => {
+                actions.push(Action::Reply(link, Reply::Answer(session, Err(Refusal::Busy))))
+            }
+            Call::Order(_) => actions.push(Action::Reply(link, Reply::Nonces(Vec::new()))),
+            Call::Signed { .. } => {}
+        }
+    }
+
+    /// Serves every call that the state allows by now.
+    pub fn reconcile(&mut self, step: &mut Step, ceremonies: &Ceremonies, relayer: &Relayer) {
+        for (&link, caller) in &mut self.callers {
+            if caller.ping.take_if(|position| *position <= step.state.position()).is_some() {
+                step.act(Action::Reply(link, Reply::Pong));
+            }
+            for (arrived, call) in std::mem::take(&mut caller.waiting) {
+                if step.since(arrived) < LOG_WAIT && is_early(step, ceremonies, &call) {
+                    caller.waiting.push((arrived, call));
+                } else if let Some(job) = caller.serve(step, link, call, ceremonies, relayer) {
+                    caller.running.push(job.weight());
+                    step.act(Action::Run(caller.lane, job));
+                }
+            }
+            if caller.lane == Lane::Background && !caller.running.is_empty() {
+                self.busy_at = step.now;
+            }
+        }
+    }
+
+    pub fn nonces_made(
+        &mut self,
+        step: &mut Step,
+        link: LinkId,
+        secret: Vec<SecretNonce>,
+        public: Vec<PublicNonce>,
+    ) {
+        let Some(caller) = self.job_done(link) else { return };
+        caller.stock.extend((caller.next_nonce..).zip(secret));
+        caller.next_nonce += public.len() as u64;
+        while caller.stock.len() > MAX_STOCK {
+            caller.stock.pop_first();
+        }
+        step.act(Action::Reply(link, Reply::Nonces(public)));
+    }
+
+    pub fn signed(
+        &mut self,
+        step: &mut Step,
+        link: LinkId,
+        session: SessionId,
+        answer: Result<Answer, Refusal>,
+    ) {
+        self.job_done(link);
+        self.answers += u64::from(answer.is_ok());
+        step.act(Action::Reply(link, Reply::Answer(session, answer)));
+    }
+
+    pub fn verified(&mut self, link: LinkId) {
+        self.job_done(link);
+    }
+
+    fn job_done(&mut self, link: LinkId) -> Option<&mut Caller> {
+        let caller = self.callers.get_mut(&link)?;
+        caller.running.remove(0);
+        Some(caller)
+    }
+}
+
+impl Caller {
+    fn has_room_for(&self, call: &Call) -> bool {
+        let waiting = self.waiting.iter().map(|(_, call)| size(call));
+        size(call) <= MAX_ORDER
+            && self.waiting.len() + self.running.len() < MAX_CALLS
+            && waiting.chain(self.running.iter().copied()).sum::<usize>() < MAX_LOAD
+    }
+
+    fn serve(
+        &mut self,
+        step: &mut Step,
+        link: LinkId,
+        call: Call,
+        ceremonies: &Ceremonies,
+        relayer: &Relayer,
+    ) -> Option<Job> {
+        match call {
+            Call::Ping(_) => None,
+            Call::Order(count) => Some(Job::Nonces { link, count }),
+            Call::Sign { session, subject, first_nonce, request } => {
+                // The nonces go first, so that they are gone whatever comes of the request.
+                let job = self.take_nonces(first_nonce, request.message_count()).and_then(|nonces| {
+                    let mandate = Mandate::find(step.state, subject)?;
+                    let share = ceremonies.share(&mandate)?;
+                    Ok(Job::Sign { link, session, mandate, share, request, nonces })
+                });
+                job.map_err(|refusal| step.act(Action::Reply(link, Reply::Answer(session, Err(refusal)))))
+                    .ok()
+            }
+            Call::Signed { number, signatures, ledger_ms } => {
+                let flight = step.state.vault().flight(number).filter(|_| !relayer.is_signed(number))?;
+                let mandate = Mandate::find(step.state, Subject::of(&flight.planned)).ok()?;
+                Some(Job::Verify { link, number, mandate, signatures, ledger_ms })
+            }
+        }
+    }
+
+    fn take_nonces(&mut self, first: u64, count: usize) -> Result<Vec<SecretNonce>, Refusal> {
+        let numbers = first..first.saturating_add(count as u64);
+        let nonces: Vec<SecretNonce> = numbers.filter_map(|number| self.stock.remove(&number)).collect();
+        if nonces.len() == count { Ok(nonces) } else { Err(Refusal::NoNonce) }
+    }
+}
+
+/// Whether a call names something that our log has not reached, or a share that is still being derived.
+fn is_early(step: &Step, ceremonies: &Ceremonies, call: &Call) -> bool {
+    match call {
+        Call::Sign { subject, .. } => {
+            let share = Mandate::find(step.state, *subject).and_then(|mandate| ceremonies.share(&mandate));
+            matches!(share, Err(Refusal::Behind))
+        }
+        Call::Signed { number, .. } => *number >= step.state.vault().next_number(),
+        Call::Ping(_) | Call::Order(_) => false,
+    }
+}
+
+fn size(call: &Call) -> usize {
+    match call {
+        Call::Ping(_) => 0,
+        Call::Order(count) => *count,
+        Call::Sign { request, .. } => request.message_count().max(request.signers().len()),
+        Call::Signed { signatures, .. } => signatures.len(),
+    }
+}

@@ -1,0 +1,179 @@
+//! Our ledger node's best chain, from the last settled block to the tip, with what each block holds for us.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bitcoin::Txid;
+use federation::{
+    Digest, Height, State,
+    settlement::{Chunk, MAX_REPORT_BLOCKS, OUTPUTS_PER_CHUNK, Output, Summary},
+};
+
+use crate::{
+    Action, Time,
+    io::Step,
+    ledger::{Question, Tip},
+};
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// Past the blocks that a report needs, reading stops at this many blocks and outputs, until some have settled.
+const MAX_HELD: usize = 200_000;
+
+/// Consecutive blocks, each the parent of the next.
+#[derive(Default)]
+pub(crate) struct Chain {
+    pub tip: Option<Tip>,
+    blocks: BTreeMap<Height, Scanned>,
+    /// Every transaction in `blocks` that pays us.
+    mined: BTreeSet<Txid>,
+    /// The blocks and outputs in `blocks`.
+    held: usize,
+    /// Changes whenever a block comes or goes.
+    pub version: u64,
+    asking_tip: bool,
+    /// While a block is being read, how many keys it is scanned for.
+    reading: Option<usize>,
+    /// Whether the last look found nothing more to read.
+    pub is_current: bool,
+    retry_at: Time,
+}
+
+struct Scanned {
+    summary: Summary,
+    outputs: Vec<Output>,
+    watched_keys: usize,
+}
+
+impl Chain {
+    /// A spare follows only the tip. Once it is `involved`, it reads blocks too.
+    pub fn reconcile(&mut self, step: &mut Step, involved: bool) {
+        self.trim(step.state);
+        let next = self.next_to_read(step.state).filter(|_| involved);
+        self.is_current = self.tip.is_some() && involved && next.is_none();
+        if step.now < self.retry_at {
+            return;
+        }
+        if !std::mem::replace(&mut self.asking_tip, true) {
+            step.act(Action::Ledger(Question::Tip { known: self.tip.map(|tip| tip.hash) }));
+        }
+        if let (Some(height), None) = (next, self.reading) {
+            let watched: Vec<_> = step.state.watched_keys().map(|watched| watched.key).collect();
+            self.reading = Some(watched.len());
+            step.act(Action::Ledger(Question::Block { height, watched }));
+        }
+    }
+
+    pub fn tip_read(&mut self, now: Time, tip: Option<Tip>) {
+        self.asking_tip = false;
+        let Some(tip) = tip else { return self.retry_at = now + RETRY_AFTER };
+        self.tip = Some(tip);
+        let differs = self.blocks.get(&tip.height).is_some_and(|block| block.summary.hash != tip.hash);
+        self.drop_from(if differs { tip.height } else { tip.height + 1 });
+    }
+
+    pub fn block_read(&mut self, now: Time, block: Option<(Summary, Vec<Chunk>)>) {
+        let (Some(watched_keys), Some((summary, chunks))) = (self.reading.take(), block) else {
+            return self.retry_at = now + RETRY_AFTER;
+        };
+        let (height, below) = (summary.height, Height(summary.height.0.saturating_sub(1)));
+        if self.blocks.get(&height).is_some_and(|old| old.summary.hash != summary.hash) {
+            self.drop_from(height);
+        }
+        match self.blocks.get(&below) {
+            // A reorganisation: walk back, a block at a time, until the branches meet.
+            Some(parent) if parent.summary.hash != summary.parent => return self.drop_from(below),
+            None if self.first().is_some_and(|first| first != height) => return,
+            _ => {}
+        }
+        self.remove(height);
+        let outputs: Vec<Output> = chunks.into_iter().flat_map(|chunk| chunk.outputs).collect();
+        self.mined.extend(outputs.iter().map(|output| output.outpoint.txid));
+        self.held += 1 + outputs.len();
+        self.version += 1;
+        self.blocks.insert(height, Scanned { summary, outputs, watched_keys });
+    }
+
+    /// Keeps the last settled block, which shows whether it has been lost, and those after it.
+    fn trim(&mut self, state: &State) {
+        while let Some(first) = self.first().filter(|first| *first < floor(state)) {
+            self.remove(first);
+        }
+        if self.first().is_some_and(|first| first > floor(state)) {
+            self.drop_from(Height(0));
+        }
+    }
+
+    fn next_to_read(&self, state: &State) -> Option<Height> {
+        let (tip, agreed) = (self.tip?, state.agreed_height());
+        let needed = MAX_REPORT_BLOCKS as u64 + state.params().confirmation_depth;
+        let unagreed = self.blocks.range(agreed + 1..).take(needed as usize);
+        let mut stale = unagreed.filter(|(_, block)| block.watched_keys != state.watched_keys().len());
+        let next = self.top().map_or(floor(state), |top| top + 1);
+        let has_room = next <= agreed + needed || self.held < MAX_HELD;
+        stale.next().map(|(height, _)| *height).or((next <= tip.height && has_room).then_some(next))
+    }
+
+    fn first(&self) -> Option<Height> {
+        self.blocks.keys().next().copied()
+    }
+
+    /// The last block read.
+    pub fn top(&self) -> Option<Height> {
+        self.blocks.keys().next_back().copied()
+    }
+
+    fn drop_from(&mut self, height: Height) {
+        while let Some(top) = self.top().filter(|top| *top >= height) {
+            self.remove(top);
+        }
+    }
+
+    fn remove(&mut self, height: Height) {
+        let Some(block) = self.blocks.remove(&height) else { return };
+        for output in &block.outputs {
+            self.mined.remove(&output.outpoint.txid);
+        }
+        self.held -= 1 + block.outputs.len();
+        self.version += 1;
+    }
+
+    /// Whether a transaction of ours is in one of these blocks.
+    pub fn is_mined(&self, txid: &Txid) -> bool {
+        self.mined.contains(txid)
+    }
+
+    pub fn summary(&self, height: Height) -> Option<&Summary> {
+        self.blocks.get(&height).map(|block| &block.summary)
+    }
+
+    /// P3: the unagreed blocks that are deep enough to vote on. Depth counts only blocks that we have read and
+    /// found to descend from them: the tip alone may be on another branch.
+    pub fn deep_blocks(&self, state: &State) -> impl Iterator<Item = &Summary> {
+        let (top, depth) = (self.top().unwrap_or_default(), state.params().confirmation_depth);
+        let watched_keys = state.watched_keys().len();
+        let unagreed = self.blocks.range(state.agreed_height() + 1..).take(MAX_REPORT_BLOCKS);
+        unagreed
+            .take_while(move |(height, block)| {
+                **height + depth <= top + 1 && block.watched_keys == watched_keys
+            })
+            .map(|(_, block)| &block.summary)
+    }
+
+    /// A chunk of an agreed block. The vote may have been taken when fewer keys were watched than we scanned for.
+    pub fn chunk(&self, height: Height, digest: &Digest) -> Option<Chunk> {
+        let block = self.blocks.get(&height)?;
+        (0..=block.watched_keys as u64).rev().find_map(|keys| {
+            let outputs: Vec<_> =
+                block.outputs.iter().filter(|output| output.key.0 < keys).cloned().collect();
+            let mut chunks =
+                outputs.chunks(OUTPUTS_PER_CHUNK).map(|part| Chunk { height, outputs: part.to_vec() });
+            chunks.find(|chunk| chunk.digest() == *digest)
+        })
+    }
+}
+
+fn floor(state: &State) -> Height {
+    state.settled_height() + u64::from(state.settled_hash(state.settled_height()).is_none())
+}
