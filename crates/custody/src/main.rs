@@ -3,6 +3,8 @@
 mod audit;
 mod bench;
 mod bulletin;
+mod demo;
+mod devnet;
 mod gateway;
 mod ledger;
 mod log;
@@ -22,6 +24,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a small federation, pay withdrawals while its signers change, audit it, and clean up.
+    Demo(demo::Args),
+    /// Run a whole federation in one folder, for trying and testing.
+    Devnet(devnet::Args),
     /// Run the stand-in for a Bitcoin node.
     Ledger(ledger::Args),
     /// Run one replica of the bulletin.
@@ -42,6 +48,8 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Demo(args) => demo::run(args),
+        Command::Devnet(args) => devnet::run(args),
         Command::Ledger(args) => ledger::run(args),
         Command::Bulletin(args) => bulletin::run(args),
         Command::Gateway(args) => gateway::run(args),

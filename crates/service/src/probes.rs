@@ -17,6 +17,8 @@ use tokio::net::TcpListener;
 
 const SECONDS_BUCKETS: &[f64] =
     &[0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 120.0];
+const CPU_TIME: &str = "process_cpu_time_seconds";
+const PEAK_MEMORY: &str = "process_peak_resident_memory_bytes";
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
@@ -25,6 +27,8 @@ static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
         .and_then(PrometheusBuilder::install_recorder)
         .expect("nothing else installs a metrics recorder");
     Collector::default().describe();
+    metrics::describe_gauge!(CPU_TIME, "CPU time so far, with the fractions that the usual counter drops.");
+    metrics::describe_gauge!(PEAK_MEMORY, "The most memory that has been resident at once.");
     // Histograms keep every sample until they are drained, even if nobody ever scrapes them.
     let upkeep = handle.clone();
     std::thread::spawn(move || {
@@ -35,6 +39,16 @@ static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     });
     handle
 });
+
+fn measure_process() {
+    Collector::default().collect();
+    metrics::gauge!(CPU_TIME).set(cpu_time::ProcessTime::now().as_duration());
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    if let Some(kib) = peak.and_then(|kib| kib.trim().parse::<f64>().ok()) {
+        metrics::gauge!(PEAK_MEMORY).set(kib * 1024.0);
+    }
+}
 
 /// A node's probes. Clones share their readiness; the metrics belong to the whole process.
 #[derive(Clone, Debug)]
@@ -77,7 +91,7 @@ impl Probes {
             }
         };
         let metrics = move || async move {
-            Collector::default().collect();
+            measure_process();
             ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], RECORDER.render() + &more())
         };
         Router::new()

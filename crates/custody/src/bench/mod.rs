@@ -1,11 +1,14 @@
 //! `custody bench`: measurements that anyone can repeat.
 
+mod handover;
 mod ledger;
 mod signing;
 
 /// The benchmarks.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Measure how long withdrawals wait while a cluster of real processes hands its coins to a new committee.
+    Handover(Box<handover::Args>),
     /// Measure the CPU time of key generation and signing, playing all roles on one thread.
     Signing(signing::Args),
     /// Measure how fast the stand-in ledger takes a sweep, and how long payouts wait meanwhile.
@@ -14,6 +17,7 @@ pub enum Command {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Handover(args) => handover::run(*args),
         Command::Signing(args) => signing::run(args),
         Command::Ledger(args) => ledger::run(args),
     }

@@ -1,0 +1,100 @@
+//! `custody bench handover`: how long withdrawals wait while the coins change hands.
+
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    process::exit,
+    time::Instant,
+};
+
+use anyhow::{Context, Result, bail};
+use lab::{
+    Devnet, Options,
+    bench::{Plan, Report, Wait},
+};
+
+use crate::devnet::{block_on, open};
+
+#[derive(clap::Args)]
+#[command(
+    mut_arg("signers", |arg| arg.default_value("64")),
+    mut_arg("gateways", |arg| arg.default_value("2")),
+    mut_arg("coins", |arg| arg.default_value("40000")),
+    mut_arg("depositors", |arg| arg.default_value("2000000")),
+    mut_arg("spares", |arg| arg.help("Further signers, in no committee yet. There are at least as many as --replace needs")),
+)]
+pub struct Args {
+    #[command(flatten)]
+    plan: Plan,
+    /// Drive the running devnet in this folder, instead of starting one.
+    #[arg(long, value_name = "DIR", conflicts_with = "devnet")]
+    attach: Option<PathBuf>,
+    /// Write every request's wait to this file, as CSV.
+    #[arg(long, value_name = "FILE")]
+    waits: Option<PathBuf>,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Devnet options")]
+    devnet: Options,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    // For its file descriptors: a heavy load keeps thousands of connections open.
+    service::harden();
+    let report = block_on(async {
+        tokio::select! {
+            () = service::shutdown() => bail!("interrupted"),
+            report = measure(&args) => report,
+        }
+    })?;
+    if let Some(file) = &args.waits {
+        write_waits(file, &report.waits).with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    print(&report, args.json)?;
+    report.violations.iter().for_each(|violation| eprintln!("{violation}"));
+    eprintln!("worst_5s_p99_ms={:.1} sweep_s={:.2}", report.figures.worst_5s_p99_ms, report.figures.sweep_s);
+    if !report.correct {
+        exit(1);
+    }
+    Ok(())
+}
+
+async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Report> {
+    let start = Instant::now();
+    let say = |what: String| eprintln!("{:6.1} s  {what}", start.elapsed().as_secs_f64());
+    let devnet = match attach {
+        Some(dir) => open(dir)?,
+        None => {
+            let needed = if plan.steady.is_some() { 0 } else { plan.replace.min(options.signers) };
+            let options = Options { spares: options.spares.max(needed), ..options.clone() };
+            say(format!("starting and funding a federation of {} signers", options.signers));
+            Devnet::temporary(std::env::current_exe()?, &options).await?
+        }
+    };
+    lab::bench::run(&devnet, plan, &say).await
+}
+
+fn print(report: &Report, json: bool) -> Result<()> {
+    let text = serde_json::to_string_pretty(report)?;
+    if json {
+        println!("{text}");
+        return Ok(());
+    }
+    let top_level = text.lines().filter_map(|line| line.strip_prefix("  \"")?.split_once("\": "));
+    for (name, value) in top_level.filter(|(_, value)| !value.starts_with('[')) {
+        println!("{name:<32}{}", value.trim_end_matches(','));
+    }
+    Ok(())
+}
+
+fn write_waits(file: &Path, waits: &[Wait]) -> Result<()> {
+    let mut out = BufWriter::new(File::create(file)?);
+    writeln!(out, "scheduled_s,wait_ms,send_lag_ms,acceptance_ms,planning_ms")?;
+    for Wait { scheduled_us, wait_ms, send_lag_ms, acceptance_ms, planning_ms, .. } in waits {
+        let scheduled_s = (scheduled_us - waits[0].scheduled_us) as f64 / 1e6;
+        writeln!(out, "{scheduled_s},{wait_ms},{send_lag_ms},{acceptance_ms},{planning_ms}")?;
+    }
+    Ok(out.flush()?)
+}

@@ -1,0 +1,209 @@
+//! Failures at the worst moment: in the middle of the sweep.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::mpsc::{self, RecvTimeoutError},
+    thread::JoinHandle,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use federation::{Epoch, Purpose, State};
+use futures::{FutureExt, future::select_ok};
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::usage::Usage;
+use crate::{
+    Devnet, Recorder, Role,
+    devnet::{Carried, Node},
+    patiently,
+    probes::Metrics,
+};
+
+const SLOW_SIGNERS: usize = 4;
+/// A slow signer runs for the second of these after standing still for the first.
+const SLOW_CYCLE: [(Signal, Duration); 2] =
+    [(Signal::STOP, Duration::from_millis(180)), (Signal::CONT, Duration::from_millis(20))];
+
+/// A failure. Its nodes must run on this machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// Kill the signer that coordinates payouts.
+    KillLead,
+    /// Pause the signer that coordinates payouts.
+    PauseLead,
+    /// Kill a replica. They lead in turn, so it is soon the leader.
+    KillReplica,
+    /// Pause a replica.
+    PauseReplica,
+    /// Kill a gateway.
+    KillGateway,
+    /// Pause a gateway.
+    PauseGateway,
+    /// Pause as many members as both committees can spare: 21 of 64.
+    PauseSigners,
+    /// Let four members run only a tenth of the time.
+    SlowSigners,
+}
+
+/// The victims, chosen beforehand so that a failure strikes at once.
+pub(super) struct Targets<'a> {
+    pids: HashMap<&'a str, Pid>,
+    /// As many as may fail, of those that serve in every unretired committee.
+    members: Vec<&'a Node>,
+    replica: Option<&'a Node>,
+    gateway: Option<&'a Node>,
+}
+
+impl<'a> Targets<'a> {
+    pub(super) fn of(devnet: &'a Devnet, state: &State, seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let running = devnet.processes();
+        let mut shuffled = |role| {
+            let mut nodes: Vec<&Node> = devnet.with_role(role).collect();
+            nodes.retain(|node| running.iter().any(|(other, _)| other.name == node.name));
+            nodes.shuffle(rng);
+            nodes
+        };
+        let committees =
+            || state.epochs().filter(|epoch| epoch.retired_time.is_none()).map(|epoch| &epoch.committee);
+        let mut members = shuffled(Role::Signer);
+        members.retain(|node| committees().all(|all| all.members.iter().any(|card| card.name == node.name)));
+        members.truncate(committees().map(|committee| committee.slack()).min().unwrap_or(0));
+        Self {
+            members,
+            replica: shuffled(Role::Bulletin).pop(),
+            gateway: shuffled(Role::Gateway).pop(),
+            pids: running.iter().map(|(node, pid)| (node.name.as_str(), *pid)).collect(),
+        }
+    }
+}
+
+/// Waits until the ledger has taken sweeps of a third of the old key's coins, or there is nothing left to sweep.
+pub(super) async fn await_mid_sweep(devnet: &Devnet, recorder: &Recorder, rotation: &Carried) -> Result<()> {
+    let (old, mut taken) = (Epoch(rotation.epoch.0 - 1), HashSet::new());
+    let watch = async {
+        loop {
+            taken.extend(devnet.ledger().client().get_raw_mempool().await?);
+            let state = recorder.state();
+            let (mut swept, mut all) = (0, state.vault().pool(old).map_or(0, |pool| pool.count() as usize));
+            for sweep in
+                state.vault().flights().map(|it| &it.planned).filter(|it| it.purpose == Purpose::Sweep)
+            {
+                all += sweep.inputs.len();
+                swept += if taken.contains(&sweep.txid) { sweep.inputs.len() } else { 0 };
+            }
+            if 3 * swept >= all || state.epoch(old).is_none_or(|old| old.retired_time.is_some()) {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        }
+    };
+    patiently("the sweep to get under way", watch).await
+}
+
+/// What has been done to a devnet. Dropping it wakes the nodes that it paused.
+pub(super) struct Damage<'a> {
+    devnet: &'a Devnet,
+    killed: Vec<&'a Node>,
+    paused: Vec<Pid>,
+    slowed: Vec<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+impl<'a> Damage<'a> {
+    pub(super) fn new(devnet: &'a Devnet) -> Self {
+        Self { devnet, killed: Vec::new(), paused: Vec::new(), slowed: Vec::new() }
+    }
+
+    /// Says what it did.
+    pub(super) async fn inflict(
+        &mut self,
+        fault: Fault,
+        targets: &Targets<'a>,
+        usage: &mut Usage<'a>,
+    ) -> Result<String> {
+        let nodes: Vec<&Node> = match fault {
+            Fault::KillLead | Fault::PauseLead => vec![find_lead(self.devnet).await?],
+            Fault::KillReplica | Fault::PauseReplica => {
+                vec![targets.replica.context("no replica runs here")?]
+            }
+            Fault::KillGateway | Fault::PauseGateway => {
+                vec![targets.gateway.context("no gateway runs here")?]
+            }
+            Fault::PauseSigners => targets.members.clone(),
+            Fault::SlowSigners => targets.members.iter().take(SLOW_SIGNERS).copied().collect(),
+        };
+        let pid = |node: &&Node| {
+            targets.pids.get(node.name.as_str()).copied().context("the node does not run here")
+        };
+        let pids = nodes.iter().map(pid).collect::<Result<Vec<Pid>>>()?;
+        let verb = match fault {
+            Fault::KillLead | Fault::KillReplica | Fault::KillGateway => {
+                if nodes[0].role == Role::Signer {
+                    usage.close(nodes[0]).await;
+                }
+                kill_process(pids[0], Signal::KILL)?;
+                self.killed.push(nodes[0]);
+                "killed"
+            }
+            Fault::SlowSigners => {
+                self.slowed.push(slow_down(pids));
+                "slowed"
+            }
+            Fault::PauseLead | Fault::PauseReplica | Fault::PauseGateway | Fault::PauseSigners => {
+                self.paused.extend(&pids);
+                pids.iter().try_for_each(|pid| kill_process(*pid, Signal::STOP))?;
+                "paused"
+            }
+        };
+        Ok(format!("{verb} {}", nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ")))
+    }
+
+    pub(super) async fn heal(self) -> Result<()> {
+        for node in &self.killed {
+            self.devnet.start(&node.name).await?;
+            self.devnet.await_ready(&node.name).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Damage<'_> {
+    fn drop(&mut self) {
+        for (stop, thread) in self.slowed.drain(..) {
+            drop(stop);
+            let _panicked = thread.join();
+        }
+        signal_all(&self.paused, Signal::CONT);
+    }
+}
+
+/// Ends with the processes awake, when the sender is dropped.
+fn slow_down(pids: Vec<Pid>) -> (mpsc::Sender<()>, JoinHandle<()>) {
+    let (stop, stopped) = mpsc::channel();
+    let cycle = move || {
+        for (signal, time) in SLOW_CYCLE.into_iter().cycle() {
+            signal_all(&pids, signal);
+            if stopped.recv_timeout(time) != Err(RecvTimeoutError::Timeout) {
+                return signal_all(&pids, Signal::CONT);
+            }
+        }
+    };
+    (stop, std::thread::spawn(cycle))
+}
+
+fn signal_all(pids: &[Pid], signal: Signal) {
+    for pid in pids {
+        let _already_dead = kill_process(*pid, signal);
+    }
+}
+
+async fn find_lead(devnet: &Devnet) -> Result<&Node> {
+    let claims = async |node| {
+        let leads = Metrics::of(node).await?.value("signer_payout_lead").is_some_and(|lead| lead > 0.0);
+        leads.then_some(node).context("no signer says that it leads payouts")
+    };
+    Ok(select_ok(devnet.with_role(Role::Signer).map(|node| claims(node).boxed_local())).await?.0)
+}

@@ -1,0 +1,72 @@
+//! How long each request waited: from its scheduled send to the ledger's first acceptance of its payout.
+//!
+//! The schedule fixes the start and the ledger's own record the end, so a measuring process that is short of
+//! processor time can make a wait longer, but never shorter.
+
+use std::collections::HashMap;
+
+use federation::{Event, Sequence};
+
+use super::ENDLESS;
+use crate::{Answer, History, check::ledger::Ledger};
+
+/// One request's wait.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    /// When it was due to be sent, in Unix microseconds.
+    pub scheduled_us: u64,
+    /// Its number, if it was accepted.
+    pub sequence: Option<Sequence>,
+    /// [`ENDLESS`] if it was refused or never paid.
+    pub wait_ms: f64,
+    /// The part of the wait before it was first sent.
+    pub send_lag_ms: f64,
+    /// The part of the wait before the log accepted it.
+    pub acceptance_ms: f64,
+    /// The part of the wait before the log planned its payout.
+    pub planning_ms: f64,
+    /// Blocks from its scheduled send to the one that holds its payout.
+    pub mined_blocks: f64,
+}
+
+pub(super) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
+    let (mut accepted, mut planned) = (HashMap::new(), HashMap::new());
+    for (block, event) in history.events() {
+        match event {
+            Event::Accepted { sequence, .. } => drop(accepted.insert(*sequence, block.time_us)),
+            Event::Planned { transaction } => {
+                planned.extend(
+                    transaction.payments.iter().map(|it| (it.sequence, (block.time_us, transaction.txid))),
+                );
+            }
+            _ => {}
+        }
+    }
+    let mut waits = Vec::new();
+    for exchange in &history.exchanges {
+        let scheduled_us = exchange.scheduled_us;
+        let since =
+            |time_us: Option<u64>| time_us.map_or(ENDLESS, |it| it.saturating_sub(scheduled_us) as f64 / 1e3);
+        let sequence = exchange.answers.iter().find_map(|answer| match answer {
+            Answer::Accepted(sequence) => Some(*sequence),
+            _ => None,
+        });
+        let plan = sequence.and_then(|sequence| planned.get(&sequence));
+        let payout = plan.and_then(|(_, txid)| ledger.get(txid));
+        let tips_before = history.tips.partition_point(|(time_us, _)| *time_us <= scheduled_us);
+        let tip = history.tips.get(tips_before.saturating_sub(1)).map(|(_, tip)| *tip).unwrap_or_default();
+        waits.push(Wait {
+            scheduled_us,
+            sequence,
+            wait_ms: since(payout.and_then(|payout| payout.taken).map(|(_, time_us)| time_us)),
+            send_lag_ms: since(Some(exchange.sent_us)),
+            acceptance_ms: since(sequence.and_then(|sequence| accepted.get(&sequence).copied())),
+            planning_ms: since(plan.map(|(time_us, _)| *time_us)),
+            mined_blocks: payout
+                .and_then(|payout| payout.mined)
+                .map_or(ENDLESS, |mined| mined.since(tip) as f64),
+        });
+    }
+    waits.sort_by_key(|wait| wait.scheduled_us);
+    waits
+}

@@ -1,0 +1,250 @@
+//! P3: every payment to one of our addresses is credited once, after the confirmation depth, or held and reported.
+//! Its fate is worked out afresh from the chain.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut};
+use federation::{
+    Amount, Body, Event, Height, Key, Position, Statement,
+    deposits::{Deposit, HoldReason},
+};
+
+use crate::History;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    Credited(Key),
+    Reserve,
+    Held(HoldReason),
+}
+
+/// An activated key's address. Places count the log's events, which are finer than its positions.
+struct Window {
+    opened: usize,
+    last_height: Option<Height>,
+    retired: usize,
+}
+
+/// What the log says became of a deposit.
+struct Claim<'a> {
+    deposit: &'a Deposit,
+    fate: Option<Fate>,
+    place: usize,
+    position: Position,
+}
+
+#[derive(Default)]
+struct Log<'a> {
+    windows: HashMap<ScriptBuf, Window>,
+    claims: BTreeMap<OutPoint, Claim<'a>>,
+    /// The outputs that our own transactions made for us.
+    own: HashSet<OutPoint>,
+    released: HashSet<OutPoint>,
+    /// The place at which each height that still stands was settled.
+    settled: BTreeMap<Height, (usize, bitcoin::BlockHash)>,
+    /// Whether a reorganisation went deeper than the depth. What was decided before it stands, wherever it lies now.
+    halted: bool,
+}
+
+pub(super) fn check(history: &History) -> Vec<String> {
+    let mut found = Vec::new();
+    let log = read_log(history, &mut found);
+    check_depth(history, &mut found);
+    check_chain(history, &log, &mut found);
+    check_listings(history, &log, &mut found);
+    found
+}
+
+fn read_log<'a>(history: &'a History, found: &mut Vec<String>) -> Log<'a> {
+    let (mut log, mut scripts) = (Log::default(), Vec::new());
+    let params = &history.genesis.charter.params;
+    for (place, (block, event)) in history.events().enumerate() {
+        let mut claim = |deposit: &'a Deposit, fate| {
+            if log
+                .claims
+                .insert(deposit.outpoint, Claim { deposit, fate, place, position: block.position })
+                .is_some()
+            {
+                found.push(format!("deposit {} is counted twice", deposit.outpoint));
+            }
+        };
+        match event {
+            Event::DepositCredited { deposit } => claim(deposit, deposit.account.map(Fate::Credited)),
+            Event::ReserveFunded { deposit } => claim(deposit, Some(Fate::Reserve)),
+            Event::DepositHeld { deposit, reason } => claim(deposit, Some(Fate::Held(*reason))),
+            Event::DepositReleased { deposit: Deposit { outpoint, .. }, .. } => {
+                let held =
+                    log.claims.get(outpoint).is_some_and(|claim| matches!(claim.fate, Some(Fate::Held(_))));
+                if !held || !log.released.insert(*outpoint) {
+                    found.push(format!("deposit {outpoint} is released, but it is not held"));
+                }
+            }
+            Event::Activated { epoch, group_key, last_grace_height } => {
+                if let Some(old) = scripts.last().and_then(|script| log.windows.get_mut(script)) {
+                    old.last_height = *last_grace_height;
+                    let least = lowest_proven_tip(history, block.position) + params.grace_blocks;
+                    if last_grace_height.is_none_or(|last| last < least) {
+                        found.push(format!(
+                            "the grace window before epoch {epoch} ends before height {least}"
+                        ));
+                    }
+                }
+                scripts.push(group_key.script());
+                log.windows.insert(
+                    group_key.script(),
+                    Window { opened: place, last_height: None, retired: usize::MAX },
+                );
+            }
+            Event::Retired { epoch } => {
+                if let Some(window) =
+                    scripts.get(epoch.0 as usize).and_then(|script| log.windows.get_mut(script))
+                {
+                    window.retired = place;
+                }
+            }
+            Event::Planned { transaction } => {
+                log.own.extend(transaction.change_coins().map(|coin| coin.outpoint))
+            }
+            Event::BlockSettled { height, hash } => {
+                let last = log.settled.last_key_value().map_or(params.start_height, |(last, _)| *last);
+                if *height != last + 1 {
+                    found.push(format!("block {height} is settled after block {last}"));
+                }
+                log.settled.insert(*height, (place, *hash));
+            }
+            Event::Halted { .. } => log.halted = true,
+            Event::Resumed { height } => drop(log.settled.split_off(&(*height + 1))),
+            _ => {}
+        }
+    }
+    log
+}
+
+/// The lowest tip in the share proofs for the ceremony that was activated at this position.
+fn lowest_proven_tip(history: &History, activated: Position) -> Height {
+    let entries =
+        history.log.iter().take_while(|block| block.position <= activated).flat_map(|block| &block.entries);
+    let proofs = entries.filter_map(|entry| match entry.body() {
+        Body::Statement(Statement::ShareProof { ceremony, observation, .. }) => {
+            Some((std::cmp::Reverse(*ceremony), observation.tip))
+        }
+        _ => None,
+    });
+    proofs.min().map_or(Height(0), |(_, tip)| tip)
+}
+
+fn check_depth(history: &History, found: &mut Vec<String>) {
+    let depth = history.genesis.charter.params.confirmation_depth;
+    for early in history.sightings.iter().filter(|seen| seen.settled + (depth - 1) > seen.highest_tip) {
+        found.push(format!("block {} was settled while the tip was {}", early.settled, early.highest_tip));
+    }
+}
+
+fn check_chain(history: &History, log: &Log, found: &mut Vec<String>) {
+    let mut on_chain = HashSet::new();
+    for (&height, &(place, hash)) in &log.settled {
+        let Some(block) = history.chain.get(height.0 as usize) else { break };
+        if block.block_hash() != hash {
+            if !log.halted {
+                found.push(format!("settled block {height} is not on the chain, and nothing has halted"));
+            }
+            continue;
+        }
+        for transaction in &block.txdata {
+            let txid = transaction.compute_txid();
+            for (vout, output) in transaction.output.iter().enumerate() {
+                let coin = OutPoint::new(txid, vout as u32);
+                let claim = log.claims.get(&coin);
+                let window = log.windows.get(&output.script_pubkey);
+                // A key that never activated is known only from the log's claim. An early one is watched from proving on.
+                let watched = claim.is_some() || window.is_some_and(|window| window.opened < place);
+                if !watched || (claim.is_none() && log.own.contains(&coin)) {
+                    continue;
+                }
+                on_chain.insert(coin);
+                let Some(claim) = claim else {
+                    found.push(format!("deposit {coin} in block {height} is neither credited nor held"));
+                    continue;
+                };
+                let decided_at = if log.halted { claim.deposit.height } else { height };
+                let due = fate(
+                    transaction,
+                    vout,
+                    decided_at,
+                    claim.place,
+                    window,
+                    history.genesis.charter.params.min_deposit,
+                );
+                if log.own.contains(&coin) {
+                    found.push(format!("our own output {coin} is taken for a deposit"));
+                } else if (claim.fate, claim.deposit.amount, claim.deposit.height)
+                    != (Some(due), output.value, decided_at)
+                {
+                    found.push(format!(
+                        "deposit {coin} of {} in block {height} should be {due:?}, not {:?} as {:?}",
+                        output.value, claim.fate, claim.deposit
+                    ));
+                }
+            }
+        }
+    }
+    let known = |claim: &&Claim| !log.halted && (claim.deposit.height.0 as usize) < history.chain.len();
+    for claim in log.claims.values().filter(known).filter(|claim| !on_chain.contains(&claim.deposit.outpoint))
+    {
+        found.push(format!("deposit {} is in no settled block", claim.deposit.outpoint));
+    }
+}
+
+fn fate(
+    transaction: &Transaction,
+    vout: usize,
+    height: Height,
+    place: usize,
+    window: Option<&Window>,
+    least: Amount,
+) -> Fate {
+    if transaction.is_coinbase() {
+        return Fate::Held(HoldReason::Coinbase);
+    }
+    let Some(window) = window.filter(|window| window.opened < place) else {
+        return Fate::Held(HoldReason::Early);
+    };
+    // An epoch retires inside its window only if custodians have rewound the chain.
+    if window.last_height.is_some_and(|last| height > last) || window.retired < place {
+        return Fate::Held(HoldReason::Late);
+    }
+    match transaction.output[vout + 1..].iter().find_map(memo) {
+        None => Fate::Held(HoldReason::NoMemo),
+        Some(Fate::Credited(_)) if transaction.output[vout].value < least => Fate::Held(HoldReason::Dust),
+        Some(fate) => fate,
+    }
+}
+
+fn memo(output: &TxOut) -> Option<Fate> {
+    let instructions: Vec<_> = output.script_pubkey.instructions().collect::<Result<_, _>>().ok()?;
+    let [_, push] = instructions.as_slice() else { return None };
+    match push.push_bytes().filter(|_| output.script_pubkey.is_op_return())?.as_bytes().strip_prefix(b"LL")? {
+        [0] => Some(Fate::Reserve),
+        [1, account @ ..] => Some(Fate::Credited(Key(account.try_into().ok()?))),
+        _ => None,
+    }
+}
+
+/// What gateways show must be what the log decided, and no held deposit may go unreported.
+fn check_listings(history: &History, log: &Log, found: &mut Vec<String>) {
+    for listing in &history.listings {
+        let mut listed = HashSet::new();
+        for &(coin, credited) in &listing.deposits {
+            let held = log.claims.get(&coin).map(|claim| matches!(claim.fate, Some(Fate::Held(_))));
+            if !listed.insert(coin) || (held != Some(!credited) && !log.released.contains(&coin)) {
+                found.push(format!("a gateway lists deposit {coin} twice, or not as the log has it"));
+            }
+        }
+        let due = log.claims.values().filter(|claim| claim.position <= listing.position);
+        for claim in
+            due.filter(|claim| claim.fate != Some(Fate::Reserve) && !listed.contains(&claim.deposit.outpoint))
+        {
+            found.push(format!("a gateway does not list deposit {}", claim.deposit.outpoint));
+        }
+    }
+}

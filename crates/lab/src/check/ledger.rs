@@ -1,0 +1,123 @@
+//! The ledger's record and chain, indexed.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::{
+    OutPoint, ScriptBuf, TapSighashType, Transaction, TxOut, Txid,
+    hashes::Hash,
+    secp256k1::{XOnlyPublicKey, schnorr::Signature},
+    sighash::{Prevouts, SighashCache},
+};
+use federation::{Event, Height};
+
+use crate::History;
+
+/// One transaction, however often and with whichever witnesses it was submitted.
+pub(crate) struct Seen<'a> {
+    pub(crate) txid: Txid,
+    /// One for each witness.
+    pub(crate) versions: Vec<&'a Transaction>,
+    /// The index and time of its first acceptance.
+    pub(crate) taken: Option<(usize, u64)>,
+    pub(crate) mined: Option<Height>,
+}
+
+impl<'a> Seen<'a> {
+    pub(crate) fn transaction(&self) -> &'a Transaction {
+        self.versions[0]
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        self.taken.is_some() || self.mined.is_some()
+    }
+
+    pub(crate) fn inputs(&self) -> impl Iterator<Item = OutPoint> + use<'a> {
+        self.transaction().input.iter().map(|input| input.previous_output)
+    }
+}
+
+pub(crate) struct Ledger<'a> {
+    /// In the order of first appearance.
+    pub(crate) transactions: Vec<Seen<'a>>,
+    index: HashMap<Txid, usize>,
+    /// The scripts of all activated keys.
+    ours: HashSet<ScriptBuf>,
+}
+
+impl<'a> Ledger<'a> {
+    pub(crate) fn of(history: &'a History) -> Self {
+        let activated = history.events().filter_map(|(_, event)| match event {
+            Event::Activated { group_key, .. } => Some(group_key.script()),
+            _ => None,
+        });
+        let mut ledger = Self { transactions: Vec::new(), index: HashMap::new(), ours: activated.collect() };
+        for (index, submitted) in history.submissions.iter().enumerate() {
+            let seen = ledger.note(&submitted.transaction);
+            if submitted.accepted {
+                seen.taken.get_or_insert((index, submitted.time_us));
+            }
+        }
+        for (block, height) in history.chain.iter().zip(0..) {
+            for transaction in &block.txdata {
+                ledger.note(transaction).mined = Some(Height(height));
+            }
+        }
+        ledger
+    }
+
+    fn note(&mut self, transaction: &'a Transaction) -> &mut Seen<'a> {
+        let txid = transaction.compute_txid();
+        let index = *self.index.entry(txid).or_insert(self.transactions.len());
+        if index == self.transactions.len() {
+            self.transactions.push(Seen { txid, versions: Vec::new(), taken: None, mined: None });
+        }
+        let seen = &mut self.transactions[index];
+        if !seen.versions.contains(&transaction) {
+            seen.versions.push(transaction);
+        }
+        seen
+    }
+
+    pub(crate) fn get(&self, txid: &Txid) -> Option<&Seen<'a>> {
+        self.index.get(txid).map(|index| &self.transactions[*index])
+    }
+
+    pub(crate) fn output(&self, coin: &OutPoint) -> Option<&'a TxOut> {
+        self.get(&coin.txid)?.transaction().output.get(coin.vout as usize)
+    }
+
+    pub(crate) fn is_ours(&self, output: &TxOut) -> bool {
+        self.ours.contains(&output.script_pubkey)
+    }
+
+    pub(crate) fn is_our_coin(&self, coin: &OutPoint) -> bool {
+        self.output(coin).is_some_and(|output| self.is_ours(output))
+    }
+
+    /// The transactions for which the federation has signed. Anyone can submit one that it has not.
+    pub(crate) fn signed(&self) -> impl Iterator<Item = &Seen<'a>> {
+        let spending =
+            self.transactions.iter().filter(|seen| seen.inputs().any(|coin| self.is_our_coin(&coin)));
+        spending.filter(|seen| {
+            seen.is_valid() || seen.versions.iter().any(|version| self.has_our_signature(version))
+        })
+    }
+
+    fn has_our_signature(&self, transaction: &Transaction) -> bool {
+        let spent = transaction.input.iter().map(|input| self.output(&input.previous_output));
+        // What cannot be verified is held against the federation.
+        let Some(spent) = spent.collect::<Option<Vec<&TxOut>>>() else { return true };
+        let mut cache = SighashCache::new(transaction);
+        let mut verify = |index: usize| {
+            let key = XOnlyPublicKey::from_slice(&spent[index].script_pubkey.as_bytes()[2..]).ok()?;
+            let signature = Signature::from_slice(transaction.input[index].witness.nth(0)?).ok()?;
+            let hash = cache.taproot_key_spend_signature_hash(
+                index,
+                &Prevouts::All(&spent),
+                TapSighashType::Default,
+            );
+            Some(threshold::verify(&key, &hash.ok()?.to_byte_array(), &signature))
+        };
+        (0..spent.len()).any(|index| self.is_ours(spent[index]) && verify(index) == Some(true))
+    }
+}

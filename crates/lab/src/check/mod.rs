@@ -1,0 +1,68 @@
+//! The history checker: one part for each promise, and a pure function of the [`History`].
+//!
+//! It shares no logic with the state machine, so that a bug there cannot excuse itself here. The state machine's
+//! events are claims, held against the log's entries, the ledger and the clients.
+
+mod coins;
+mod deposits;
+mod keys;
+pub(crate) mod ledger;
+mod secrets;
+mod withdrawals;
+
+use std::fmt;
+
+use serde::Serialize;
+
+use self::ledger::Ledger;
+use crate::History;
+
+/// One bug can break a promise a million times.
+const MAX_VIOLATIONS_PER_PROMISE: usize = 20;
+
+/// The promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Promise {
+    /// A coin is spent by at most one signed transaction.
+    P1,
+    /// A key activates only once its transcript verifies and its committee has proven that it can sign.
+    P2,
+    /// A deposit is credited exactly once, after the confirmation depth, or held and reported.
+    P3,
+    /// An accepted withdrawal is paid, in order.
+    P4,
+    /// Nothing reveals a signing key.
+    P5,
+}
+
+/// One way in which a history breaks a promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// What happened.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} is broken: {}", self.promise, self.detail)
+    }
+}
+
+/// The first few violations of each promise. There are none if the history keeps them all.
+pub fn check(history: &History) -> Vec<Violation> {
+    let ledger = Ledger::of(history);
+    let ceremonies = keys::activations(history);
+    let parts = [
+        (Promise::P1, coins::check(history, &ledger)),
+        (Promise::P2, keys::check(history, &ceremonies)),
+        (Promise::P3, deposits::check(history)),
+        (Promise::P4, withdrawals::check(history, &ledger)),
+        (Promise::P5, secrets::check(history, &ledger, &ceremonies)),
+    ];
+    let label = |(promise, found): (Promise, Vec<String>)| {
+        found.into_iter().take(MAX_VIOLATIONS_PER_PROMISE).map(move |detail| Violation { promise, detail })
+    };
+    parts.into_iter().flat_map(label).collect()
+}

@@ -1,0 +1,44 @@
+//! P5, as far as a history can show it: no small group knows a key, and nothing that was published gives one away.
+//! What lies in nodes' memory and on their disks takes a scan.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{Ledger, keys::Activation};
+use crate::History;
+
+pub(super) fn check(history: &History, ledger: &Ledger, activations: &[Activation]) -> Vec<String> {
+    let mut found = Vec::new();
+
+    // Both a threshold of members and the counted dealers together know the key.
+    for Activation { epoch, committee, dealers, .. } in activations {
+        let Some(committee) = committee else { continue };
+        if 3 * committee.quorum() <= 2 * committee.members.len() {
+            found.push(format!("epoch {epoch}'s threshold is not above two thirds"));
+        }
+        if dealers.len() < committee.quorum() {
+            found.push(format!("epoch {epoch}'s key is known to only {} dealers", dealers.len()));
+        }
+    }
+
+    // From two different signatures with one nonce, anyone can compute the key.
+    let mut signatures = HashMap::new();
+    for seen in ledger.signed() {
+        for input in seen.versions.iter().flat_map(|version| &version.input) {
+            let Some((nonce, rest)) = input.witness.nth(0).and_then(|bytes| bytes.split_at_checked(32))
+            else {
+                continue;
+            };
+            if let Some((other, _)) =
+                signatures.insert(nonce, (seen.txid, rest)).filter(|(_, other)| *other != rest)
+            {
+                found.push(format!("signatures in {other} and {} share a nonce", seen.txid));
+            }
+        }
+    }
+
+    let mut used = HashSet::new();
+    for repeat in history.nonce_uses.iter().filter(|answer| !used.insert(&answer.nonce)) {
+        found.push(format!("{} answered twice with one nonce", repeat.signer));
+    }
+    found
+}

@@ -1,0 +1,164 @@
+//! P4: what a client is told is final, and the ledger takes each accepted withdrawal once, in order and in time.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::Txid;
+use federation::{Amount, Body, Event, Key, Request, Sequence};
+
+use super::Ledger;
+use crate::{Answer, History};
+
+/// The log's accepted requests, by sequence, each with its time.
+type Accepted<'a> = Vec<(&'a Request, u64)>;
+
+pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
+    let mut found = Vec::new();
+    let accepted = check_acceptance(history, &mut found);
+    check_answers(history, &accepted, &mut found);
+    check_balances(history, &mut found);
+    check_payments(history, ledger, &accepted, &mut found);
+    found
+}
+
+/// Each was signed by its account, is accepted once, and has the next number.
+fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> Accepted<'a> {
+    let (mut accepted, mut decided, mut signed) = (Vec::new(), HashSet::new(), HashMap::<_, Vec<_>>::new());
+    for block in &history.log {
+        for entry in &block.entries {
+            if let Body::Request(request) = entry.body() {
+                signed.entry(request.id).or_default().push(request);
+            }
+        }
+        for event in &block.events {
+            let (Event::Accepted { request, .. } | Event::Refused { request, .. }) = event else { continue };
+            if !decided.insert((request.account, request.id)) {
+                found.push(format!("request {} is decided twice", request.id));
+            }
+            let Event::Accepted { sequence, .. } = event else { continue };
+            if !signed.get(&request.id).is_some_and(|all| all.contains(&request)) {
+                found.push(format!("withdrawal {sequence} was not signed by its account"));
+            }
+            if sequence.0 != accepted.len() as u64 {
+                found.push(format!("withdrawal {sequence} is accepted where {} is next", accepted.len()));
+            }
+            accepted.push((request, block.time_us));
+        }
+    }
+    accepted
+}
+
+fn check_answers(history: &History, accepted: &Accepted, found: &mut Vec<String>) {
+    let by_id: HashMap<_, _> =
+        accepted.iter().map(|(request, _)| ((request.account, request.id), *request)).collect();
+    for exchange in &history.exchanges {
+        let request = &exchange.request;
+        for answer in &exchange.answers {
+            let is_true = match answer {
+                Answer::Accepted(sequence) => {
+                    accepted.get(sequence.0 as usize).is_some_and(|(it, _)| *it == request)
+                }
+                Answer::Refused(_) | Answer::Conflict => {
+                    by_id.get(&(request.account, request.id)) != Some(&request)
+                }
+                Answer::Invalid(_) | Answer::Undecided(_) | Answer::None => true,
+            };
+            if !is_true {
+                found.push(format!(
+                    "request {} was answered with {answer:?}, which the log contradicts",
+                    request.id
+                ));
+            }
+        }
+    }
+}
+
+/// No account is overdrawn, and each balance that was read is the sum of what the log shows up to its position.
+fn check_balances(history: &History, found: &mut Vec<String>) {
+    let fee = history.genesis.charter.params.withdrawal_fee;
+    let opening = |account: &Key| history.opening.balance(account).unwrap_or_default();
+    let mut changes: HashMap<Key, Vec<_>> = HashMap::new();
+    for (block, event) in history.events() {
+        let (account, credit, debit) = match event {
+            Event::DepositCredited { deposit } => {
+                (deposit.account.unwrap_or_default(), deposit.amount, Amount::ZERO)
+            }
+            Event::DepositReleased { deposit, account } => (*account, deposit.amount, Amount::ZERO),
+            Event::Accepted { request, .. } => (request.account, Amount::ZERO, request.amount + fee),
+            _ => continue,
+        };
+        let changes = changes.entry(account).or_default();
+        let before = changes.last().map_or_else(|| opening(&account), |(_, balance)| *balance);
+        let after = (before + credit).checked_sub(debit);
+        if after.is_none() {
+            found.push(format!("account {account} is overdrawn at position {}", block.position));
+        }
+        changes.push((block.position, after.unwrap_or_default()));
+    }
+    for read in &history.readings {
+        let last =
+            changes.get(&read.account).and_then(|all| all.iter().rfind(|(at, _)| *at <= read.position));
+        let due = last.map_or_else(|| opening(&read.account), |(_, balance)| *balance);
+        if read.balance != due {
+            found.push(format!(
+                "account {} showed {} at position {}, not {due}",
+                read.account, read.balance, read.position
+            ));
+        }
+    }
+}
+
+/// Every output of ours that leaves the federation must be one accepted withdrawal, exactly.
+fn check_payments(history: &History, ledger: &Ledger, accepted: &Accepted, found: &mut Vec<String>) {
+    let (mut payouts, mut passed) = (HashMap::<Txid, Vec<Sequence>>::new(), HashSet::new());
+    for (_, event) in history.events() {
+        match event {
+            Event::Planned { transaction } => {
+                payouts.insert(transaction.txid, transaction.payments.iter().map(|it| it.sequence).collect());
+            }
+            Event::PayoutPassed { txid } => passed.extend(payouts.get(txid).into_iter().flatten().copied()),
+            _ => {}
+        }
+    }
+
+    let mut paid = vec![None; accepted.len()];
+    for seen in ledger.signed() {
+        let mut sequences = payouts.get(&seen.txid).into_iter().flatten();
+        for (vout, output) in
+            seen.transaction().output.iter().enumerate().filter(|(_, it)| !ledger.is_ours(it))
+        {
+            let index = sequences.next().map_or(usize::MAX, |sequence| sequence.0 as usize);
+            let asked = accepted.get(index).map(|(request, _)| (request.amount, &request.script));
+            if asked != Some((output.value, &output.script_pubkey)) {
+                found.push(format!("output {}:{vout} pays what no accepted request asks for", seen.txid));
+            } else if paid[index].replace((seen, vout)).is_some() {
+                found.push(format!("withdrawal {index} is paid twice"));
+            }
+        }
+    }
+
+    let (mut latest, mut skipped) = (None, None);
+    for (sequence, (paid, (_, accepted_us))) in (0..).map(Sequence).zip(paid.iter().zip(accepted)) {
+        if passed.contains(&sequence) {
+            continue;
+        }
+        let Some((seen, vout)) = paid.filter(|(seen, _)| seen.is_valid()) else {
+            skipped.get_or_insert(sequence);
+            if sequence < history.due {
+                found.push(format!("withdrawal {sequence} was accepted, but the ledger never took it"));
+            }
+            continue;
+        };
+        // A block that was mined by hand may hold a payout that nobody submitted.
+        let Some((index, taken_us)) = seen.taken else { continue };
+        if let Some(earlier) = skipped.take() {
+            found.push(format!("the ledger took withdrawal {sequence}, but not {earlier}"));
+        }
+        if latest.replace((index, vout)) > Some((index, vout)) {
+            found.push(format!("the ledger took withdrawal {sequence} ahead of the one before it"));
+        }
+        let waited_ms = taken_us.saturating_sub(*accepted_us) / 1_000;
+        if history.max_wait_ms.is_some_and(|limit| waited_ms > limit) {
+            found.push(format!("withdrawal {sequence} waited {waited_ms} ms for the ledger"));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Gives a new federation its coins. It mines the blocks itself, so the ledger's own pace does not matter.
+
+use std::{collections::HashSet, fs, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{
+    OutPoint, Transaction, TxOut, Txid,
+    consensus::{deserialize, serialize},
+};
+use federation::{Amount, Height, Key, Position, State, settlement::Memo, transaction::DUST};
+use follower::Follower;
+use futures::future::join_all;
+
+use super::{COINS, Devnet, Node, Role, money, votes::catch_up};
+use crate::{patiently, probes};
+
+/// The faucet's transactions, saved before any is sent: an interrupted funding resends the same ones.
+const TRANSACTIONS: &str = "funding.bin";
+const FUNDED: &str = "funded";
+const OUTPUT_VBYTES: u64 = 43;
+const POLL: Duration = Duration::from_millis(50);
+
+impl Devnet {
+    /// Pays the coins to epoch 0 under the reserve memo, and waits until they and the planner's splits of them
+    /// have settled. It does nothing if that has been done.
+    pub async fn fund(&self) -> Result<()> {
+        let one_at_a_time = fs::File::create(self.dir.join(".funding.lock"))?;
+        ensure!(one_at_a_time.try_lock().is_ok(), "another command is funding this devnet");
+        if self.dir.join(FUNDED).exists() {
+            return Ok(());
+        }
+        let coins = money::read_lines(&self.dir.join(COINS), money::amount)?;
+        patiently("the ledger to answer", self.await_ledger()).await?;
+        let mut follower = self.follow().await?;
+        patiently("the log to answer", catch_up(&mut follower)).await?;
+        let founded = until(&mut follower, |state| state.active().is_some());
+        let state = patiently("the founding ceremony", founded).await?;
+        let key = state.active().context("no key is active")?.group_key;
+        for transaction in self.funding_transactions(&coins, key).await? {
+            self.submit(&transaction).await?;
+        }
+        let position = self.settle_pool(&mut follower).await?;
+        join_all(self.with_role(Role::Gateway).map(|gateway| await_position(gateway, position))).await;
+        Ok(service::write_atomically(self.dir.join(FUNDED), "")?)
+    }
+
+    async fn await_ledger(&self) -> Result<()> {
+        while self.ledger.client().get_blockchain_info().await.is_err() {
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    async fn funding_transactions(&self, coins: &[Amount], key: Key) -> Result<Vec<Transaction>> {
+        let file = self.dir.join(TRANSACTIONS);
+        if let Ok(saved) = fs::read(&file) {
+            return Ok(deserialize(&saved)?);
+        }
+        let block_vbytes = self.federation.genesis.charter.params.block_vbytes;
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Reserve.script() };
+        let mut transactions = Vec::new();
+        for coins in coins.chunks((block_vbytes / 2 / OUTPUT_VBYTES).min(2_000) as usize) {
+            let outputs = coins.iter().map(|&value| TxOut { value, script_pubkey: key.script() });
+            let outputs: Vec<TxOut> = outputs.chain([memo.clone()]).collect();
+            transactions.push(self.ledger.pay(&outputs, false).await?);
+        }
+        service::write_atomically(file, serialize(&transactions))?;
+        Ok(transactions)
+    }
+
+    /// A coins file may list dust, which only a miner can let in.
+    async fn submit(&self, transaction: &Transaction) -> Result<()> {
+        let (ledger, txid) = (self.ledger.client(), transaction.compute_txid());
+        let faucet_coin = transaction.input.first().context("the faucet spent nothing")?.previous_output;
+        if transaction.output.iter().any(|output| output.script_pubkey.is_p2tr() && output.value < DUST) {
+            if ledger.get_tx_out(faucet_coin, true).await?.is_some() {
+                ledger.generate_block(&chain::sim::nobody(), std::slice::from_ref(transaction)).await?;
+            }
+            return Ok(());
+        }
+        match ledger.send_raw_transaction(transaction).await {
+            Err(error) if error.code() != Some(chain::code::ALREADY_IN_CHAIN) => {
+                Err(error).with_context(|| format!("the ledger does not take the funding transaction {txid}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Buries all that waits, and then all that the planner makes of it, until it makes nothing more.
+    async fn settle_pool(&self, follower: &mut Follower) -> Result<Position> {
+        loop {
+            let height = self.bury_mempool().await?;
+            let settled = until(follower, |state| state.settled_height() >= height && !state.is_urgent());
+            let state = patiently("the coins to settle", settled).await?;
+            if state.vault().flights().next().is_none() {
+                return Ok(state.position());
+            }
+            patiently("the signers to split large coins", self.await_flights(&state)).await?;
+        }
+    }
+
+    /// Mines what is in the mempool now to the confirmation depth, and returns the height that must then settle.
+    async fn bury_mempool(&self) -> Result<Height> {
+        let ledger = self.ledger.client();
+        let mut waiting: HashSet<Txid> = ledger.get_raw_mempool().await?.into_iter().collect();
+        while !waiting.is_empty() {
+            self.ledger.mine(1).await?;
+            let before = std::mem::take(&mut waiting);
+            waiting.extend(ledger.get_raw_mempool().await?.into_iter().filter(|txid| before.contains(txid)));
+            ensure!(waiting.len() < before.len(), "the ledger mines none of the waiting transactions");
+        }
+        let height = ledger.get_blockchain_info().await?.blocks;
+        self.ledger.mine(self.federation.genesis.charter.params.confirmation_depth as u32 - 1).await?;
+        Ok(Height(height.into()))
+    }
+
+    /// Waits until the ledger has taken every transaction in flight.
+    async fn await_flights(&self, state: &State) -> Result<()> {
+        for flight in state.vault().flights() {
+            let (planned, ledger) = (&flight.planned, self.ledger.client());
+            let (input, output) = (planned.inputs[0].outpoint, OutPoint::new(planned.txid, 0));
+            while ledger.get_tx_out(output, true).await?.is_none()
+                && ledger.get_tx_out(input, true).await?.is_some()
+            {
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn until(follower: &mut Follower, reached: impl Fn(&State) -> bool) -> Result<Arc<State>> {
+    loop {
+        let update = follower.next().await?;
+        if reached(&update.state) {
+            return Ok(update.state);
+        }
+    }
+}
+
+/// So that a client's first read shows the funded federation. A dead gateway is not waited for.
+async fn await_position(gateway: &Node, position: Position) {
+    let reached = async {
+        while probes::position(gateway).await? < position {
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    };
+    let _dead_or_stuck = patiently("a gateway to catch up", reached).await;
+}

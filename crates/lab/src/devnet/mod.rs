@@ -1,0 +1,267 @@
+//! A federation of real processes in one folder: what `custody devnet` drives, and what tests stand on.
+//!
+//! ```text
+//! devnet.json  genesis.toml  balances.bin      public
+//! cards.json  coins.txt  depositors.json       for rotations, funding and load
+//! custodians/s1.key …                          for votes
+//! s1/{config.toml, node.key, passphrase, log, data/} …
+//! ```
+
+mod bundle;
+mod funding;
+mod init;
+mod manifest;
+mod money;
+mod options;
+mod process;
+mod votes;
+
+use std::{
+    ffi::OsStr,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use chain::sim::Sim;
+use federation::Card;
+use follower::{Federation, Follower, Recovery};
+pub use manifest::{Manifest, Node, Role};
+pub use options::{Options, Usage, expand_names};
+use process::Watchdog;
+use rustix::process::Signal;
+use tempfile::TempDir;
+pub use votes::{Carried, Rotation};
+
+use crate::{Depositors, PATIENCE, probes};
+
+const GENESIS: &str = "genesis.toml";
+const BALANCES: &str = "balances.bin";
+const CARDS: &str = "cards.json";
+const COINS: &str = "coins.txt";
+const DEPOSITORS: &str = "depositors.json";
+const CUSTODIANS: &str = "custodians";
+const PASSPHRASE: &str = "passphrase";
+/// If this variable is set, temporary devnets leave their folders, with the nodes' logs.
+const KEEP: &str = "CUSTODY_KEEP_DEVNET";
+
+/// A handle on a devnet's folder. Nodes outlive it, unless the devnet is a temporary one.
+pub struct Devnet {
+    binary: PathBuf,
+    dir: PathBuf,
+    manifest: Manifest,
+    federation: Federation,
+    ledger: Sim,
+    _ports: Option<service::Ports>,
+    temporary: Option<(TempDir, Watchdog)>,
+}
+
+impl Devnet {
+    /// Whether `dir` holds a devnet.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(manifest::FILE).exists()
+    }
+
+    /// Writes a new devnet into `dir`, and starts nothing. `binary` is the `custody` that its nodes will run.
+    pub fn init(binary: impl AsRef<Path>, dir: &Path, options: &Options) -> Result<Self> {
+        let ports = init::init(dir, options)?;
+        let mut devnet = Self::open(binary, dir)?;
+        devnet._ports = ports;
+        Ok(devnet)
+    }
+
+    /// Opens the devnet in `dir`, whether its nodes run or not.
+    pub fn open(binary: impl AsRef<Path>, dir: &Path) -> Result<Self> {
+        let manifest = Manifest::load(dir)?;
+        let dir = dir.canonicalize()?;
+        let replicas = manifest.nodes.iter().filter(|node| node.role == Role::Bulletin);
+        let config = follower::Config {
+            recovery: Some(Recovery::from_founding(replicas.map(Node::url).collect())),
+            ..follower::Config::new(manifest.genesis.clone())
+        };
+        Ok(Self {
+            binary: std::path::absolute(binary)?,
+            federation: config.load(dir.join(manifest::FILE))?,
+            ledger: Sim::new(chain::Client::new(&manifest.ledger)?.with_timeout(Duration::from_secs(60))),
+            dir,
+            manifest,
+            _ports: None,
+            temporary: None,
+        })
+    }
+
+    /// Writes a temporary devnet, and starts nothing. Its nodes and folder go when it is dropped, and also if
+    /// this process is killed.
+    pub fn scratch(binary: impl AsRef<Path>, options: &Options) -> Result<Self> {
+        let keep = std::env::var_os(KEEP).is_some();
+        let folder = tempfile::Builder::new().prefix("custody-devnet-").disable_cleanup(keep).tempdir()?;
+        let watchdog = Watchdog::start(binary.as_ref(), folder.path())?;
+        let mut devnet = Self::init(binary, folder.path(), options)?;
+        devnet.temporary = Some((folder, watchdog));
+        Ok(devnet)
+    }
+
+    /// A temporary devnet that is up and funded.
+    pub async fn temporary(binary: impl AsRef<Path>, options: &Options) -> Result<Self> {
+        let devnet = Self::scratch(binary, options)?;
+        devnet.up().await?;
+        Ok(devnet)
+    }
+
+    /// Starts this machine's nodes that are down, funds the federation unless that has been done, and waits
+    /// until those nodes are ready. A bundle only starts its nodes: they may have to wait for other hosts.
+    pub async fn up(&self) -> Result<()> {
+        let local: Vec<&Node> = self.nodes().iter().filter(|node| process::is_local(node)).collect();
+        let started = self.start_all(&local)?;
+        if !self.dir.join(COINS).exists() {
+            return self.await_probe(&started, "healthz").await;
+        }
+        let ready = async {
+            self.await_probe(&started, "healthz").await?;
+            self.fund().await?;
+            self.await_probe(&started, "readyz").await
+        };
+        tokio::select! {
+            ready = ready => ready,
+            error = self.first_exit(&started) => Err(error),
+        }
+    }
+
+    /// Waits until this node says that it is ready.
+    pub async fn await_ready(&self, name: &str) -> Result<()> {
+        self.await_probe(&[self.node(name)?], "readyz").await
+    }
+
+    async fn await_probe(&self, nodes: &[&Node], probe: &str) -> Result<()> {
+        let start = Instant::now();
+        for node in nodes {
+            while probes::get(node, probe).await.is_err() {
+                if process::is_local(node) && self.pid(&node.name).is_none() {
+                    return Err(self.exited(node));
+                } else if start.elapsed() > PATIENCE {
+                    bail!("{} does not pass /{probe}; its log ends:\n{}", node.name, self.log_tail(node));
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn first_exit(&self, nodes: &[&Node]) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let running = self.processes();
+            if let Some(node) = nodes.iter().find(|node| running.iter().all(|(up, _)| up.name != node.name)) {
+                return self.exited(node);
+            }
+        }
+    }
+
+    fn exited(&self, node: &Node) -> anyhow::Error {
+        anyhow::anyhow!("{} has stopped; its log ends:\n{}", node.name, self.log_tail(node))
+    }
+
+    /// The last lines that a node wrote.
+    pub fn log_tail(&self, node: &Node) -> String {
+        let log = fs::read_to_string(self.dir.join(node.log_file())).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(8)..].join("\n")
+    }
+
+    /// The devnet's folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// `devnet.json`, as it was when the devnet was opened. [`Self::pid`] has the current processes.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Every node.
+    pub fn nodes(&self) -> &[Node] {
+        &self.manifest.nodes
+    }
+
+    /// The nodes with this role, in the order of their numbers.
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes().iter().filter(move |node| node.role == role)
+    }
+
+    /// Their names.
+    pub fn names(&self, role: Role) -> Vec<String> {
+        self.with_role(role).map(|node| node.name.clone()).collect()
+    }
+
+    /// The node with this name.
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        let node = self.nodes().iter().find(|node| node.name == name);
+        Ok(node.ok_or_else(|| Usage(format!("the devnet has no node {name}")))?)
+    }
+
+    /// The genesis file, and the way to the log.
+    pub fn federation(&self) -> &Federation {
+        &self.federation
+    }
+
+    /// The stand-in ledger.
+    pub fn ledger(&self) -> &Sim {
+        &self.ledger
+    }
+
+    /// A client of the gateway at this index: 0 is `g1`.
+    pub fn gateway(&self, index: usize) -> gateway::Client {
+        gateway::Client::new([&self.manifest.gateways[index]])
+    }
+
+    /// The generated depositors.
+    pub fn depositors(&self) -> Result<Depositors> {
+        self.read_json(DEPOSITORS)
+    }
+
+    /// Every signer's card, spares included.
+    pub fn cards(&self) -> Result<Vec<Card>> {
+        self.read_json(CARDS)
+    }
+
+    /// `custody` with these arguments, to be run in the devnet's folder.
+    pub fn custody(&self, arguments: &[impl AsRef<OsStr>]) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).current_dir(&self.dir);
+        command
+    }
+
+    /// Follows the log itself rather than ask a gateway, which may be dead.
+    async fn follow(&self) -> Result<Follower> {
+        Ok(Follower::start(&self.federation, follower::Options::default()).await?)
+    }
+
+    fn read_json<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let file = self.dir.join(name);
+        let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    /// Excludes other threads and processes until the file is dropped.
+    fn lock(&self, name: &str) -> Result<File> {
+        let file = File::create(self.dir.join(name))?;
+        file.lock()?;
+        Ok(file)
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        if self.temporary.is_none() {
+            return;
+        }
+        if let Err(error) = self.end_all(Signal::KILL) {
+            eprintln!("cannot take the devnet down: {error:#}");
+        }
+        if std::env::var_os(KEEP).is_some() {
+            eprintln!("the devnet is kept in {}", self.dir.display());
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! A new federation's coins and opening balances: read from files, or generated.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use federation::{Amount, Digest, Key};
+use rand::Rng;
+use rand_distr::{Distribution, LogNormal};
+
+use super::Options;
+use crate::{Depositors, load::BUSY_ACCOUNTS};
+
+/// Generated coins come to at least this, so that a small devnet can pay withdrawals for a long time.
+const MIN_VAULT: Amount = Amount::from_int_btc(500);
+const MEAN_COIN: Amount = Amount::from_sat(20_000_000);
+const MIN_COIN: Amount = Amount::from_sat(1_000);
+
+pub(super) struct Money {
+    pub(super) coins: Vec<Amount>,
+    pub(super) balances: Vec<(Key, Amount)>,
+    pub(super) depositors: Depositors,
+}
+
+impl Money {
+    pub(super) fn of(options: &Options) -> Result<Self> {
+        let listed = options.balances_file.as_deref().map(read_balances).transpose()?;
+        let owed = total(listed.iter().flatten().map(|(_, balance)| *balance))?;
+        let coins = match &options.coins_file {
+            Some(file) => read_lines(file, amount)?,
+            None => generate_coins(options.coins, owed),
+        };
+        let vault = total(coins.iter().copied())?;
+        let count = if listed.is_none() && vault > Amount::ZERO { options.depositors } else { 0 };
+        let depositors = Depositors { seed: Digest(rand::random()), count };
+        let balances = listed.unwrap_or_else(|| generate_balances(&depositors, vault / 10 * 9));
+        Ok(Self { coins, balances, depositors })
+    }
+}
+
+fn generate_coins(count: u64, owed: Amount) -> Vec<Amount> {
+    let vault = (MEAN_COIN * count).max(MIN_VAULT).max(owed + owed / 9).min(Amount::MAX_MONEY);
+    let shares = share_out(vault - MIN_COIN * count, count, 2.0);
+    shares.into_iter().map(|share| share + MIN_COIN).collect()
+}
+
+/// The busy accounts hold half of the money, so that a long run does not drain them.
+fn generate_balances(depositors: &Depositors, owed: Amount) -> Vec<(Key, Amount)> {
+    let busy = BUSY_ACCOUNTS.min(depositors.count);
+    let balances = share_out(owed / 2, busy, 0.0).into_iter();
+    let balances = balances.chain(share_out(owed / 2, depositors.count - busy, 1.5));
+    depositors.accounts().into_iter().zip(balances).collect()
+}
+
+/// Cuts `whole` into log-normal shares, rounded down.
+fn share_out(whole: Amount, count: u64, sigma: f64) -> Vec<Amount> {
+    let spread = LogNormal::new(0.0, sigma).expect("sigma is not negative");
+    let weights: Vec<f64> = spread.sample_iter(rand::thread_rng()).take(count as usize).collect();
+    let unit = whole.to_sat() as f64 / weights.iter().sum::<f64>();
+    weights.iter().map(|weight| Amount::from_sat((weight * unit) as u64)).collect()
+}
+
+fn total(mut amounts: impl Iterator<Item = Amount>) -> Result<Amount> {
+    let sum = amounts.try_fold(Amount::ZERO, Amount::checked_add).filter(|sum| *sum <= Amount::MAX_MONEY);
+    sum.context("the amounts come to more than 21 million coins")
+}
+
+fn read_balances(file: &Path) -> Result<Vec<(Key, Amount)>> {
+    read_lines(file, |line| {
+        let (account, balance) = line.split_once(',').context("expected `account,amount`")?;
+        Ok((account.trim().parse().context("an account is 64 hex digits")?, amount(balance)?))
+    })
+}
+
+pub(super) fn amount(text: &str) -> Result<Amount> {
+    let amount = Amount::from_sat(text.trim().parse().context("an amount is a whole number of satoshis")?);
+    ensure!(amount <= Amount::MAX_MONEY, "the amount is more than 21 million coins");
+    Ok(amount)
+}
+
+/// Parses each line that is not blank or a `#` comment.
+pub(super) fn read_lines<T>(file: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let lines =
+        text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
+    lines.map(|(line, number)| parse(line).with_context(|| format!("{}:{number}", file.display()))).collect()
+}
+
+/// Random text for a password or a passphrase.
+pub(super) fn random_word() -> String {
+    format!("{:032x}", rand::thread_rng().r#gen::<u128>())
+}

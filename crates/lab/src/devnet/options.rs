@@ -1,0 +1,174 @@
+//! What a devnet is made of, as the command line gives it.
+
+use std::{fmt::Display, path::PathBuf};
+
+use clap::{Args, Command, FromArgMatches, value_parser};
+use federation::Params;
+use serde::{Serialize, de::DeserializeOwned};
+use threshold::MAX_MEMBERS;
+use toml::{Table, Value};
+
+/// The ledger's config fields that the devnet chooses itself.
+const NOT_PARAMETERS: [&str; 3] = ["listen", "password", "data_dir"];
+
+/// Options that make no sense, as opposed to an action that failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Usage(pub String);
+
+/// The shape of a devnet.
+#[derive(Args, Clone, Debug)]
+#[command(after_help = parameters_help(), about = None, long_about = None)]
+#[group(id = "devnet")]
+pub struct Options {
+    /// Members of epoch 0, named s1 to sN.
+    #[arg(long, value_name = "N", default_value_t = 7, value_parser = value_parser!(u16).range(1..=MAX_MEMBERS as i64))]
+    pub signers: u16,
+    /// Members needed to sign [default: the least above two thirds].
+    #[arg(long, value_name = "T")]
+    pub threshold: Option<u16>,
+    /// Further signers, which are in no committee yet.
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=1_000))]
+    pub spares: u16,
+    /// Bulletin replicas, named b1 to bN.
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=64))]
+    pub replicas: u16,
+    /// Gateways, named g1 to gN.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=64))]
+    pub gateways: u16,
+    /// Coins to generate, with heavy-tailed amounts.
+    #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=10_000_000))]
+    pub coins: u64,
+    /// Depositors to generate. They share nine tenths of the coins, and the rest is the reserve.
+    #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u64).range(..=100_000_000))]
+    pub depositors: u64,
+    /// The coins, one amount a line, instead of generated ones.
+    #[arg(long, value_name = "FILE", conflicts_with = "coins")]
+    pub coins_file: Option<PathBuf>,
+    /// The opening balances, as `account,amount` lines, instead of generated ones.
+    #[arg(long, value_name = "FILE", conflicts_with = "depositors")]
+    pub balances_file: Option<PathBuf>,
+    /// Where nodes run, as `node,host` lines [default: all on loopback]. The ledger's name is `ledger`.
+    #[arg(long, value_name = "FILE")]
+    pub hosts: Option<PathBuf>,
+    /// The first of the consecutive ports that nodes listen on [default: free ones].
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
+    pub base_port: Option<u16>,
+    /// Give the bulletin timeouts for replicas in several regions.
+    #[arg(long)]
+    pub regions: bool,
+    /// Set a genesis or ledger parameter. They are listed below.
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub set: Vec<String>,
+}
+
+/// The command line's defaults.
+impl Default for Options {
+    fn default() -> Self {
+        let no_arguments = Self::augment_args(Command::new("devnet")).get_matches_from(["devnet"]);
+        Self::from_arg_matches(&no_arguments).expect("every option has a default")
+    }
+}
+
+impl Options {
+    /// A small devnet with fast blocks, for tests: 3-of-4, 300 coins, four blocks a second, depth 3.
+    pub fn quick() -> Self {
+        Self { signers: 4, coins: 300, depositors: 200, ..Self::default() }
+            .with("block_interval_ms", 250)
+            .with("confirmation_depth", 3)
+            .with("pool_coins", 200)
+    }
+
+    /// The same with one more `--set`. The last value of a parameter counts.
+    pub fn with(mut self, name: &str, value: impl Display) -> Self {
+        self.set.push(format!("{name}={value}"));
+        self
+    }
+
+    /// Applies each `--set` to the genesis parameters, the ledger's config, or both.
+    pub(super) fn parameters(&self, ledger: ledger::Config) -> Result<(Params, ledger::Config), Usage> {
+        let mut tables = [table(&Params::default()), table(&ledger)];
+        for setting in &self.set {
+            let bad = |problem: &str| Usage(format!("--set {setting}: {problem}"));
+            let (name, text) = setting.split_once('=').ok_or_else(|| bad("expected NAME=VALUE"))?;
+            let fields: Vec<_> = tables.iter_mut().filter_map(|table| table.get_mut(name)).collect();
+            if fields.is_empty() || NOT_PARAMETERS.contains(&name) {
+                return Err(bad("no such parameter; --help lists them"));
+            }
+            for field in fields {
+                *field = text.parse().unwrap_or_else(|_| Value::String(text.into()));
+            }
+        }
+        let [params, ledger] = tables;
+        let params: Params = untable(params)?;
+        params.check().map_err(|error| Usage(error.to_string()))?;
+        let ledger: ledger::Config = untable(ledger)?;
+        ledger.check().map_err(|error| Usage(error.to_string()))?;
+        Ok((params, ledger))
+    }
+}
+
+fn table(value: &impl Serialize) -> Table {
+    Table::try_from(value).expect("parameters are plain data")
+}
+
+fn untable<T: DeserializeOwned>(table: Table) -> Result<T, Usage> {
+    table.try_into().map_err(|error| Usage(format!("--set: {}", error.to_string().trim().replace('\n', " "))))
+}
+
+fn parameters_help() -> String {
+    let mut all = table(&ledger::Config::new(([127, 0, 0, 1], 0).into(), "", ""));
+    all.retain(|name, _| !NOT_PARAMETERS.contains(&name));
+    all.extend(table(&Params::default()));
+    let line = |(name, value): (String, Value)| format!("\n  {name}={}", value.to_string().trim_matches('"'));
+    let lines: String = all.into_iter().map(line).collect();
+    format!("Parameters for --set, with their defaults (block_timing is `fixed` or `exponential`):{lines}")
+}
+
+/// Expands a list like `s1-s6,s9` into names.
+pub fn expand_names(list: &str) -> Result<Vec<String>, Usage> {
+    let number = |name: &str| name.strip_prefix('s').unwrap_or(name).parse::<u16>().ok();
+    let mut names = Vec::new();
+    for part in list.split(',').map(str::trim) {
+        let (first, last) = part.split_once('-').unwrap_or((part, part));
+        match (number(first), number(last)) {
+            (Some(first), Some(last)) if first <= last => {
+                names.extend((first..=last).map(|number| format!("s{number}")));
+            }
+            _ => return Err(Usage(format!("`{part}` is neither a signer like s9 nor a range like s1-s6"))),
+        }
+    }
+    Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parameters(options: Options) -> Result<(Params, ledger::Config), Usage> {
+        options.parameters(ledger::Config::new(([127, 0, 0, 1], 1).into(), "secret", "data"))
+    }
+
+    #[test]
+    fn a_shared_parameter_reaches_genesis_and_ledger() {
+        let options = Options::quick().with("block_interval_ms", 70).with("block_timing", "exponential");
+        let (params, ledger) = parameters(options).unwrap();
+        assert_eq!((params.block_interval_ms, ledger.block_interval_ms), (70, 70));
+    }
+
+    #[test]
+    fn a_bad_setting_is_named() {
+        for (name, value) in
+            [("depth", "1"), ("password", "x"), ("grace_blocks", "x"), ("confirmation_depth", "0")]
+        {
+            let error = parameters(Options::default().with(name, value)).err().unwrap().to_string();
+            assert!(error.contains(name), "{error}");
+        }
+    }
+
+    #[test]
+    fn ranges_expand() {
+        assert_eq!(expand_names("s1-s3,s9").unwrap(), ["s1", "s2", "s3", "s9"]);
+        assert!(["", "s3-s1", "b1", "s1-"].iter().all(|list| expand_names(list).is_err()));
+    }
+}

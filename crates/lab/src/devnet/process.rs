@@ -1,0 +1,200 @@
+//! Starting, signalling and stopping nodes.
+//!
+//! A recorded pid proves nothing: the system may have given it to another program since, and an outside program
+//! may have restarted the node. So a node's process is whichever one runs its command in the devnet's folder.
+
+use std::{
+    fs::{self, OpenOptions},
+    io::ErrorKind,
+    net::{TcpListener, UdpSocket},
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
+
+use super::{Devnet, Manifest, Node};
+
+/// How long a node has to stop by itself, before it is killed.
+const STOP_GRACE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(20);
+
+impl Devnet {
+    /// Starts a node, unless it is running. It does not wait for the node to be ready.
+    pub async fn start(&self, name: &str) -> Result<()> {
+        self.start_all(&[self.node(name)?]).map(drop)
+    }
+
+    /// Kills a node, as in a crash, and waits until it is gone.
+    pub async fn kill(&self, name: &str) -> Result<()> {
+        self.end(name, Signal::KILL).await
+    }
+
+    /// Asks a node to stop, and waits until it is gone.
+    pub async fn stop(&self, name: &str) -> Result<()> {
+        self.end(name, Signal::TERM).await
+    }
+
+    /// Kills a node and starts it again.
+    pub async fn restart(&self, name: &str) -> Result<()> {
+        self.kill(name).await?;
+        self.start(name).await
+    }
+
+    /// Kills a node and deletes its data. Its keys and config stay.
+    pub async fn wipe(&self, name: &str) -> Result<()> {
+        self.kill(name).await?;
+        match fs::remove_dir_all(self.dir.join(&self.node(name)?.data_dir)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Freezes a running node. Its sockets stay open.
+    pub fn pause(&self, name: &str) -> Result<()> {
+        Ok(kill_process(self.running_pid(name)?, Signal::STOP)?)
+    }
+
+    /// Wakes a paused node.
+    pub fn resume(&self, name: &str) -> Result<()> {
+        Ok(kill_process(self.running_pid(name)?, Signal::CONT)?)
+    }
+
+    /// The node's process on this machine, running or paused.
+    pub fn pid(&self, name: &str) -> Option<Pid> {
+        find(&self.dir, &[self.node(name).ok()?]).first().map(|(_, pid)| *pid)
+    }
+
+    /// Every node that has a process on this machine, with that process. One call is as cheap as [`Self::pid`].
+    pub fn processes(&self) -> Vec<(&Node, Pid)> {
+        find(&self.dir, &self.nodes().iter().collect::<Vec<_>>())
+    }
+
+    /// Stops every node on this machine, paused ones too, and keeps their data. Returns how many there were.
+    pub fn down(&self) -> Result<usize> {
+        self.end_all(Signal::TERM)
+    }
+
+    pub(super) fn end_all(&self, signal: Signal) -> Result<usize> {
+        let nodes: Vec<&Node> = self.nodes().iter().collect();
+        let ended = end(&self.dir, &nodes, signal)?;
+        self.record_pids(nodes.iter().map(|node| (*node, None)))?;
+        Ok(ended)
+    }
+
+    /// Starts those of `nodes` that are not running, and returns them.
+    pub(super) fn start_all<'a>(&self, nodes: &[&'a Node]) -> Result<Vec<&'a Node>> {
+        let mut running = find(&self.dir, nodes);
+        let is_down = |node: &&Node| running.iter().all(|(other, _)| other.name != node.name);
+        let down: Vec<&Node> = nodes.iter().copied().filter(is_down).collect();
+        for node in &down {
+            running.push((node, self.spawn(node).with_context(|| format!("cannot start {}", node.name))?));
+        }
+        self.record_pids(running.into_iter().map(|(node, pid)| (node, Some(pid))))?;
+        Ok(down)
+    }
+
+    /// The node gets a process group of its own, so that a Ctrl-C meant for us does not reach it. It stays in our
+    /// session: Linux shares processors equally between sessions, whatever their threads' priorities.
+    fn spawn(&self, node: &Node) -> Result<Pid> {
+        let log = OpenOptions::new().create(true).append(true).open(self.dir.join(node.log_file()))?;
+        let mut command = self.custody(&node.command);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let mut child = command.spawn()?;
+        let pid = Pid::from_child(&child);
+        // Until it is waited for, a killed child would look alive to outside programs.
+        std::thread::spawn(move || child.wait());
+        Ok(pid)
+    }
+
+    async fn end(&self, name: &str, signal: Signal) -> Result<()> {
+        let (dir, node) = (self.dir.clone(), self.node(name)?.clone());
+        tokio::task::spawn_blocking(move || end(&dir, &[&node], signal)).await??;
+        self.record_pids([(self.node(name)?, None)])
+    }
+
+    fn running_pid(&self, name: &str) -> Result<Pid> {
+        self.pid(name).with_context(|| format!("{name} is not running"))
+    }
+
+    fn record_pids<'a>(&self, pids: impl IntoIterator<Item = (&'a Node, Option<Pid>)>) -> Result<()> {
+        let _one_writer = self.lock(".manifest.lock")?;
+        let mut manifest = Manifest::load(&self.dir)?;
+        for (node, pid) in pids {
+            if let Some(listed) = manifest.nodes.iter_mut().find(|listed| listed.name == node.name) {
+                listed.pid = pid.map(|pid| pid.as_raw_nonzero().get() as u32);
+            }
+        }
+        manifest.save(&self.dir)
+    }
+}
+
+/// Whether the node's host is this machine.
+pub(super) fn is_local(node: &Node) -> bool {
+    UdpSocket::bind(node.address(0)).is_ok()
+}
+
+fn find<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
+    let wanted = ProcessRefreshKind::nothing().without_tasks();
+    let wanted = wanted.with_cmd(UpdateKind::Always).with_cwd(UpdateKind::Always);
+    let mut system = System::new().expect("this system lists its processes");
+    system.refresh_processes_specifics(ProcessesToUpdate::All, true, wanted);
+    let in_dir = system.processes().values().filter(|process| process.cwd() == Some(dir));
+    let identify = |process: &sysinfo::Process| {
+        let node = nodes
+            .iter()
+            .find(|node| process.cmd().iter().skip(1).eq(node.command.iter().map(String::as_str)))?;
+        Some((*node, Pid::from_raw(process.pid().as_u32() as i32)?))
+    };
+    in_dir.filter_map(identify).collect()
+}
+
+fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
+    let (found, start) = (find(dir, nodes), Instant::now());
+    let mut left = found.clone();
+    // A dying process loses its command line before it closes its sockets.
+    let holds_a_port = |(node, _): &(&Node, Pid)| {
+        let in_use = |error: std::io::Error| error.kind() == ErrorKind::AddrInUse;
+        node.ports.iter().any(|port| TcpListener::bind(node.address(*port)).is_err_and(in_use))
+    };
+    let send = |to: &[(&Node, Pid)], signal| {
+        for (_, pid) in to {
+            let _already_gone = kill_process(*pid, signal);
+        }
+    };
+    send(&left, signal);
+    send(&left, Signal::CONT);
+    while !left.is_empty() || (found.iter().any(holds_a_port) && start.elapsed() < STOP_GRACE) {
+        if start.elapsed() > 3 * STOP_GRACE {
+            bail!("{} does not stop", left[0].0.name);
+        } else if start.elapsed() > STOP_GRACE {
+            send(&left, Signal::KILL);
+        }
+        std::thread::sleep(POLL);
+        left = find(dir, nodes);
+    }
+    Ok(found.len())
+}
+
+/// Takes a temporary devnet down and deletes it, if we die without doing so. It waits for the end of a pipe
+/// that only we hold, which the system closes however we end.
+pub(super) struct Watchdog(Child);
+
+impl Watchdog {
+    pub(super) fn start(binary: &Path, dir: &Path) -> Result<Self> {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"read -r _; "$0" devnet down "$1"; rm -rf -- "$1""#]).arg(binary).arg(dir);
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+        Ok(Self(command.spawn().context("cannot start the devnet's watchdog")?))
+    }
+}
+
+impl Drop for Watchdog {
+    fn drop(&mut self) {
+        let _already_gone = self.0.kill().and_then(|()| self.0.wait());
+    }
+}

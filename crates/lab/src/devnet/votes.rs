@@ -1,0 +1,142 @@
+//! Votes, with all the custodians' keys at hand.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use federation::{
+    CeremonyId, Committee, Digest, Epoch, Event, Position, State, Statement,
+    governance::{Action, Motion},
+};
+use follower::Follower;
+use futures::future::try_join_all;
+use keys::{CustodianKey, KeyFile};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::{CUSTODIANS, Devnet, PASSPHRASE, Usage, expand_names};
+use crate::patiently;
+
+const MOTION_LIFETIME_MS: u64 = 3_600_000;
+
+/// The committee that a rotation proposes.
+#[derive(Clone, Debug, Default)]
+pub struct Rotation {
+    /// The members' names.
+    pub members: Vec<String>,
+    /// By default the least above two thirds.
+    pub threshold: Option<u16>,
+    /// By default a quarter of the way from the threshold to everyone.
+    pub min_ready: Option<u16>,
+    /// By default the active epoch. Any other is refused.
+    pub parent: Option<Epoch>,
+}
+
+impl Rotation {
+    /// A rotation to a list like `s1-s6,s9`, with the usual numbers.
+    pub fn to(members: &str) -> Result<Self, Usage> {
+        Ok(Self { members: expand_names(members)?, ..Self::default() })
+    }
+}
+
+/// A motion that has taken effect.
+#[derive(Clone, Debug, Serialize)]
+pub struct Carried {
+    /// Its id.
+    pub motion: Digest,
+    /// The position of its last approval.
+    pub position: Position,
+    /// The newest ceremony at that position: the one that a rotation started, or that an abort ended.
+    pub ceremony: CeremonyId,
+    /// The epoch that this ceremony is for.
+    pub epoch: Epoch,
+}
+
+impl Devnet {
+    /// Starts a ceremony, and returns once its last approval is on the log.
+    pub async fn rotate(&self, rotation: &Rotation) -> Result<Carried> {
+        let cards = self.cards()?;
+        let card = |name: &String| {
+            let card = cards.iter().find(|card| card.name == *name).cloned();
+            card.ok_or_else(|| Usage(format!("the devnet has no signer {name}")))
+        };
+        let members = rotation.members.iter().map(card).collect::<Result<_, _>>()?;
+        let committee = Arc::new(Committee::new(members, rotation.threshold, rotation.min_ready));
+        committee.check().map_err(|error| Usage(error.to_string()))?;
+        self.carry(|active| Action::Rotate { parent: rotation.parent.unwrap_or(active), committee }).await
+    }
+
+    /// Aborts the running ceremony.
+    pub async fn abort(&self) -> Result<Carried> {
+        self.vote(Action::Abort).await
+    }
+
+    /// Proposes and approves any motion. Fails if the state machine does not carry it.
+    pub async fn vote(&self, action: Action) -> Result<Carried> {
+        self.carry(|_| action).await
+    }
+
+    async fn carry(&self, action: impl FnOnce(Epoch) -> Action) -> Result<Carried> {
+        let mut follower = self.follow().await?;
+        let state = patiently("the log to answer", catch_up(&mut follower)).await?;
+        let active = state.active().context("the federation has no active key yet")?;
+        let expires = state.now() + MOTION_LIFETIME_MS;
+        let motion = Motion { ceremony: state.newest_ceremony().id, expires, action: action(active.epoch) };
+        state.check_motion(&motion)?;
+        let (id, keys) = (motion.id(), self.custodian_keys(&active.committee)?);
+
+        let writer = self.federation.writer();
+        let say =
+            |statement: Statement, key: &CustodianKey| writer.append(statement.seal(state.id(), &key.0));
+        let approve = async {
+            say(Statement::Propose(motion), &keys[0]).await?;
+            try_join_all(keys[1..].iter().map(|key| say(Statement::Approve(id), key))).await
+        };
+        let vote = async {
+            tokio::select! {
+                outcome = outcome(&mut follower, id) => outcome,
+                Err(refused) = approve => Err(refused.into()),
+            }
+        };
+        patiently("the motion to be carried", vote).await
+    }
+
+    /// The keys of just enough custodians.
+    fn custodian_keys(&self, committee: &Committee) -> Result<Vec<CustodianKey>> {
+        let folder = self.dir.join(CUSTODIANS);
+        let files =
+            committee.members[..committee.quorum()].par_iter().map(|card| format!("{}.key", card.name));
+        files
+            .map(|file| Ok(CustodianKey::unlock(folder.join(file), Some(&folder.join(PASSPHRASE)))?))
+            .collect()
+    }
+}
+
+pub(super) async fn catch_up(follower: &mut Follower) -> Result<Arc<State>> {
+    loop {
+        let update = follower.next().await?;
+        if update.caught_up {
+            return Ok(update.state);
+        }
+    }
+}
+
+async fn outcome(follower: &mut Follower, id: Digest) -> Result<Carried> {
+    loop {
+        let update = follower.next().await?;
+        for event in &update.events {
+            match event {
+                Event::MotionCarried { motion } if *motion == id => {
+                    let (position, newest) = (update.state.position(), update.state.newest_ceremony());
+                    return Ok(Carried { motion: id, position, ceremony: newest.id, epoch: newest.epoch });
+                }
+                Event::MotionFailed { motion, reason } if *motion == id => {
+                    bail!("the motion failed: {reason}")
+                }
+                Event::CeremonyStarted { .. } | Event::Activated { .. } => {
+                    bail!("the motion is void: a ceremony started or ended during the vote")
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! All that can be seen of a run from outside the nodes, as plain data.
+//!
+//! Times are Unix microseconds. The recorder moves the ledger's and the log's onto the clients' clock.
+
+use std::sync::Arc;
+
+use bitcoin::{Block, OutPoint, Transaction};
+use federation::{
+    Amount, Entry, Event, Genesis, Height, Key, Position, Request, Sequence, accounts::Accounts,
+};
+
+/// What clients sent and got back, the ledger's record and chain, and the log.
+#[derive(Clone)]
+pub struct History {
+    /// The genesis file.
+    pub genesis: Genesis,
+    /// The opening balances.
+    pub opening: Accounts,
+    /// The log from genesis on, at least as far as everything else here. Empty blocks may be left out.
+    pub log: Vec<LogBlock>,
+    /// Every request that a client sent.
+    pub exchanges: Vec<Exchange>,
+    /// Balances that clients read.
+    pub readings: Vec<Reading>,
+    /// Deposits as gateways listed them.
+    pub listings: Vec<Listing>,
+    /// The ledger's whole record, in order, rejected transactions too.
+    pub submissions: Vec<Submitted>,
+    /// The best chain, by height from 0. It may end at any settled block.
+    pub chain: Vec<Arc<Block>>,
+    /// When the ledger had which tip.
+    pub tips: Vec<(u64, Height)>,
+    /// How high the ledger had been by the time that blocks were settled.
+    pub sightings: Vec<Sighting>,
+    /// Signers' answers, where a build that traces nonces has told of them.
+    pub nonce_uses: Vec<NonceUse>,
+    /// The run has waited for every withdrawal before this one, so the ledger must have taken them.
+    pub due: Sequence,
+    /// The longest that an accepted withdrawal may wait for the ledger. `None` is for runs whose faults leave too
+    /// few signers for so long that P4 sets no limit.
+    pub max_wait_ms: Option<u64>,
+}
+
+/// P4's limit on a wait.
+pub const MAX_WAIT_MS: u64 = 120_000;
+
+/// One block of the log.
+#[derive(Clone, Debug)]
+pub struct LogBlock {
+    /// Its height.
+    pub position: Position,
+    /// Its timestamp.
+    pub time_us: u64,
+    /// Its well-signed entries.
+    pub entries: Vec<Entry>,
+    /// What the state machine made of it. To the checker these are claims.
+    pub events: Vec<Event>,
+}
+
+/// One request, with all that came back.
+#[derive(Clone, Debug)]
+pub struct Exchange {
+    /// What was asked.
+    pub request: Request,
+    /// When it was due to be sent. Its wait runs from here, however late the client was.
+    pub scheduled_us: u64,
+    /// When it was first sent.
+    pub sent_us: u64,
+    /// Every answer, in order.
+    pub answers: Vec<Answer>,
+}
+
+/// What came of sending a request once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// 200.
+    Accepted(Sequence),
+    /// 422, with its code.
+    Refused(String),
+    /// 409.
+    Conflict,
+    /// 400, with its code.
+    Invalid(String),
+    /// 503, with its code.
+    Undecided(String),
+    /// The connection failed, or the gateway was silent.
+    None,
+}
+
+impl Answer {
+    /// Whether a client stops sending the request.
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::Undecided(_) | Self::None)
+    }
+}
+
+/// A balance that a gateway gave.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// Whose it is.
+    pub account: Key,
+    /// The position that the answer reflected.
+    pub position: Position,
+    /// The balance.
+    pub balance: Amount,
+}
+
+/// One gateway's whole list of deposits.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// The gateway had reached this position before the list was read.
+    pub position: Position,
+    /// Each deposit, and whether it was shown as credited.
+    pub deposits: Vec<(OutPoint, bool)>,
+}
+
+/// One verdict of the ledger.
+#[derive(Clone, Debug)]
+pub struct Submitted {
+    /// When it was given.
+    pub time_us: u64,
+    /// Who submitted the transaction.
+    pub user: String,
+    /// The transaction. Repeats share it.
+    pub transaction: Arc<Transaction>,
+    /// Whether the ledger took it.
+    pub accepted: bool,
+}
+
+/// A client saw that a block was settled, and *then* asked the ledger for its tip.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    /// The settled block.
+    pub settled: Height,
+    /// The highest tip that the ledger had had until then.
+    pub highest_tip: Height,
+}
+
+/// A signer's answer with one nonce.
+#[derive(Clone, Debug)]
+pub struct NonceUse {
+    /// The signer.
+    pub signer: String,
+    /// The public nonce.
+    pub nonce: Vec<u8>,
+}
+
+impl History {
+    /// Every event, with its block.
+    pub fn events(&self) -> impl Iterator<Item = (&LogBlock, &Event)> {
+        self.log.iter().flat_map(|block| block.events.iter().map(move |event| (block, event)))
+    }
+}

@@ -1,0 +1,49 @@
+//! Everything that tries a federation from outside.
+//!
+//! A [`Devnet`] runs real processes. A [`Recorder`] acts as their clients, sends them [`load`], and writes down
+//! a [`History`]. [`check`] holds that history against the five promises, and [`mod@bench`] measures it.
+//!
+//! ```no_run
+//! # use lab::{Devnet, Options, Recorder, Rotation, load::Profile};
+//! # async fn scenario(custody: &str) -> anyhow::Result<()> {
+//! let devnet = Devnet::temporary(custody, &Options { spares: 1, ..Options::quick() }).await?;
+//! let recorder = Recorder::start(&devnet).await?;
+//! let load = recorder.load(Profile::default()).await?;
+//! devnet.kill("s1").await?;
+//! let rotation = devnet.rotate(&Rotation::to("s2-s5")?).await?;
+//! recorder.await_handover(&rotation).await?;
+//! load.stop().await;
+//! assert_eq!(lab::check(&recorder.finish().await?), []);
+//! # Ok(()) }
+//! ```
+
+pub mod bench;
+mod check;
+mod depositors;
+pub mod devnet;
+pub mod history;
+pub mod load;
+pub mod probes;
+mod recorder;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+pub use check::{Promise, Violation, check};
+pub use depositors::Depositors;
+pub use devnet::{Devnet, Options, Role, Rotation};
+pub use history::{Answer, History};
+pub use recorder::Recorder;
+
+/// How long anything that should happen may take, on however slow a machine.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Gives `work` all our [`PATIENCE`], and then says what we waited for.
+pub async fn patiently<T>(what: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = tokio::time::timeout(PATIENCE, work).await.ok();
+    outcome.with_context(|| format!("waited {} s for {what}", PATIENCE.as_secs()))?
+}
+
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("a thread panicked while holding the lock")
+}

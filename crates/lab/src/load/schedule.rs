@@ -1,0 +1,192 @@
+//! What depositors do, and when. It is fixed by a seed and depends on no answer, so the load is open-loop.
+
+use std::collections::HashMap;
+
+use bitcoin::{Address, Network, PubkeyHash, ScriptBuf, ScriptHash, WPubkeyHash, WScriptHash, hashes::Hash};
+use federation::{Amount, Digest, Key, Request, RequestId, State, Timestamp, accounts::Accounts};
+use gateway::api::SignedRequest;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::{Exp1, StandardNormal};
+
+use crate::Depositors;
+
+/// The first few depositors are exchanges, which send three requests in ten.
+pub const BUSY_ACCOUNTS: u64 = 8;
+const BUSY_SHARE: f64 = 0.3;
+/// Bursts last half a second on average and calms nine times that. Their rates average out to the profile's.
+const BURST: Spell = Spell { mean_s: 0.5, rate: 4.6 };
+const CALM: Spell = Spell { mean_s: 4.5, rate: 0.6 };
+const MIN_AMOUNT: Amount = Amount::from_sat(1_000);
+
+#[derive(Clone, Copy, PartialEq)]
+struct Spell {
+    mean_s: f64,
+    rate: f64,
+}
+
+/// The shape of a load.
+#[derive(Clone, Debug)]
+pub struct Profile {
+    /// Withdrawals a second, on average. It must be above 0.
+    pub rate: f64,
+    /// Whether they come at random and in bursts, or evenly.
+    pub bursty: bool,
+    /// Deposits a second.
+    pub deposit_rate: f64,
+    /// Fixes everything but the ids' times.
+    pub seed: u64,
+}
+
+impl Default for Profile {
+    fn default() -> Self {
+        Self { rate: 50.0, bursty: true, deposit_rate: 2.0, seed: rand::random() }
+    }
+}
+
+/// One thing that a depositor does.
+#[derive(Clone, Debug)]
+pub enum Order {
+    /// Sends a request until it is decided.
+    Withdraw {
+        /// The request.
+        request: Request,
+        /// The same as the API takes it.
+        signed: SignedRequest,
+        /// Whether the client then acts as if the answer had been lost, and asks again.
+        repeat: bool,
+    },
+    /// Pays in.
+    Deposit {
+        /// The account in the memo.
+        account: Key,
+        /// The amount.
+        amount: Amount,
+        /// Whether to pay the previous address, if its grace window is still open.
+        stale: bool,
+    },
+}
+
+/// Orders with their Unix times in microseconds, until the accounts have run dry.
+///
+/// It asks only for what accounts can pay, so a federation has no reason to refuse any of it.
+pub struct Schedule {
+    profile: Profile,
+    rng: ChaCha8Rng,
+    federation: Digest,
+    network: Network,
+    fee: Amount,
+    min_deposit: Amount,
+    depositors: Depositors,
+    balances: Accounts,
+    spent: HashMap<u64, Amount>,
+    start_us: u64,
+    spell: Spell,
+    /// These three are in seconds from the start.
+    spell_ends: f64,
+    next_withdrawal: f64,
+    next_deposit: f64,
+}
+
+impl Schedule {
+    /// A schedule from `start_us` on, for `depositors` with the balances in `state`. There must be at least one.
+    pub fn new(profile: Profile, depositors: Depositors, state: &State, start_us: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(profile.seed);
+        Self {
+            federation: *state.id(),
+            network: state.network(),
+            fee: state.params().withdrawal_fee,
+            min_deposit: state.params().min_deposit,
+            depositors,
+            balances: state.accounts().clone(),
+            spent: HashMap::new(),
+            start_us,
+            spell: CALM,
+            spell_ends: CALM.mean_s * rng.sample::<f64, _>(Exp1),
+            next_withdrawal: 0.0,
+            next_deposit: 1.0 / profile.deposit_rate,
+            profile,
+            rng,
+        }
+    }
+
+    /// Changes the rate of withdrawals from the next one on.
+    pub fn set_rate(&mut self, rate: f64) {
+        self.profile.rate = rate;
+    }
+
+    fn advance_withdrawals(&mut self) {
+        if !self.profile.bursty {
+            return self.next_withdrawal += 1.0 / self.profile.rate;
+        }
+        loop {
+            self.next_withdrawal += self.rng.sample::<f64, _>(Exp1) / (self.profile.rate * self.spell.rate);
+            if self.next_withdrawal < self.spell_ends {
+                return;
+            }
+            self.next_withdrawal = self.spell_ends;
+            self.spell = if self.spell == CALM { BURST } else { CALM };
+            self.spell_ends += self.spell.mean_s * self.rng.sample::<f64, _>(Exp1);
+        }
+    }
+
+    /// Log-normal: one in a hundred is 60 times the median.
+    fn amount(&mut self, median_sats: f64) -> Amount {
+        let factor = (1.8 * self.rng.sample::<f64, _>(StandardNormal).min(4.0)).exp();
+        Amount::from_sat((median_sats * factor) as u64)
+    }
+
+    fn depositor(&mut self) -> u64 {
+        let among = if self.rng.gen_bool(BUSY_SHARE) { BUSY_ACCOUNTS } else { u64::MAX };
+        self.rng.gen_range(0..among.min(self.depositors.count))
+    }
+
+    /// The five standard types, the common ones more often.
+    fn script(&mut self) -> ScriptBuf {
+        match self.rng.gen_range(0..20) {
+            0..9 => ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(self.rng.r#gen())),
+            9..14 => Key(self.rng.r#gen()).script(),
+            14..17 => ScriptBuf::new_p2sh(&ScriptHash::from_byte_array(self.rng.r#gen())),
+            17..19 => ScriptBuf::new_p2pkh(&PubkeyHash::from_byte_array(self.rng.r#gen())),
+            _ => ScriptBuf::new_p2wsh(&WScriptHash::from_byte_array(self.rng.r#gen())),
+        }
+    }
+
+    fn withdrawal(&mut self, time_us: u64) -> Option<Order> {
+        let (secret, amount) = (0..1_000).find_map(|_| {
+            let (index, wanted) = (self.depositor(), self.amount(50_000.0));
+            let (secret, spent) = (self.depositors.secret(index), self.spent.entry(index).or_default());
+            let left = self.balances.balance(&secret.public().into())?.checked_sub(*spent + self.fee)?;
+            let amount = Some(wanted.min(left / 4).max(MIN_AMOUNT)).filter(|amount| *amount <= left)?;
+            *spent += amount + self.fee;
+            Some((secret, amount))
+        })?;
+        let (id, script) = (RequestId::new(Timestamp(time_us / 1_000), self.rng.r#gen()), self.script());
+        let address = Address::from_script(&script, self.network).expect("a standard script has an address");
+        let signed = SignedRequest::with_id(&self.federation, &secret, id, &address, amount);
+        let request = Request { account: signed.account, id, amount, script };
+        Some(Order::Withdraw { request, signed, repeat: self.rng.gen_ratio(1, 100) })
+    }
+
+    /// One depositor in ten is new.
+    fn deposit(&mut self) -> Order {
+        let index =
+            if self.rng.gen_ratio(1, 10) { self.rng.gen_range(1 << 40..1 << 41) } else { self.depositor() };
+        let amount = self.amount(1_000_000.0) + self.min_deposit.max(MIN_AMOUNT);
+        Order::Deposit { account: self.depositors.account(index), amount, stale: self.rng.gen_ratio(1, 3) }
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = (u64, Order);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let time_us = self.start_us + (self.next_deposit.min(self.next_withdrawal) * 1e6) as u64;
+        if self.next_deposit < self.next_withdrawal {
+            self.next_deposit += self.rng.sample::<f64, _>(Exp1) / self.profile.deposit_rate;
+            return Some((time_us, self.deposit()));
+        }
+        self.advance_withdrawals();
+        Some((time_us, self.withdrawal(time_us)?))
+    }
+}

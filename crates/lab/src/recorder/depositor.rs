@@ -1,0 +1,69 @@
+//! Does what depositors do, and notes what they get back.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use bitcoin::{OutPoint, TxOut};
+use chain::sim::Sim;
+use federation::{Amount, Key, Request, State, settlement::Memo};
+use gateway::api::SignedRequest;
+use tokio::sync::watch;
+
+use crate::{
+    Answer,
+    history::Exchange,
+    load::{Order, client::Clients},
+    lock,
+};
+
+pub(crate) struct Depositor {
+    pub(super) clients: Clients,
+    pub(super) ledger: Sim,
+    pub(super) state: watch::Receiver<Arc<State>>,
+    pub(super) exchanges: Mutex<Vec<Exchange>>,
+}
+
+impl Depositor {
+    pub(crate) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order) {
+        match order {
+            Order::Withdraw { request, signed, repeat } => {
+                self.withdraw(request, &signed, scheduled_us, repeat).await;
+            }
+            Order::Deposit { account, amount, stale } => {
+                // The checker reads deposits off the chain, so one that fails here is simply not one.
+                let _ledger_is_down = self.deposit(&self.address(stale), account, amount).await;
+            }
+        }
+    }
+
+    pub(super) async fn withdraw(
+        &self,
+        request: Request,
+        signed: &SignedRequest,
+        scheduled_us: u64,
+        repeat: bool,
+    ) -> Answer {
+        let sent_us = service::now_us();
+        let mut answers = self.clients.withdraw(signed).await;
+        if repeat {
+            answers.extend(self.clients.withdraw(signed).await);
+        }
+        let last = answers.last().cloned().unwrap_or(Answer::None);
+        lock(&self.exchanges).push(Exchange { request, scheduled_us, sent_us, answers });
+        last
+    }
+
+    pub(super) async fn deposit(&self, key: &Key, account: Key, amount: Amount) -> Result<OutPoint> {
+        let payment = TxOut { value: amount, script_pubkey: key.script() };
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
+        Ok(OutPoint::new(self.ledger.pay(&[payment, memo], true).await?.compute_txid(), 0))
+    }
+
+    /// The active key or, if `stale`, the oldest whose grace window is open.
+    pub(super) fn address(&self, stale: bool) -> Key {
+        let state = self.state.borrow();
+        let open = |last| stale && state.tip() < last;
+        let epoch = state.epochs().find(|epoch| epoch.last_grace_height.is_none_or(open));
+        epoch.expect("recording starts once a key is active").group_key
+    }
+}

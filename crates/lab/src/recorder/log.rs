@@ -1,0 +1,78 @@
+//! Follows the log from genesis, and keeps every entry and event.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use bulletin::{Block, Reader};
+use federation::{Entry, State, Timestamp};
+use follower::Federation;
+use rayon::prelude::*;
+use tokio::{runtime::Handle, sync::watch};
+
+use crate::{history::LogBlock, lock};
+
+/// Fewer entries are not worth waking other threads for.
+const ENTRIES_PER_THREAD: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Kept {
+    pub(super) blocks: Vec<LogBlock>,
+    /// The least by which our clock was ahead of a block's when it arrived: the offset between the two clocks,
+    /// and a few milliseconds of consensus.
+    pub(super) clock_offset_us: Option<i64>,
+    pub(super) fork: Option<String>,
+}
+
+/// The thread ends when the last receiver of states is dropped.
+pub(super) fn follow(
+    federation: &Federation,
+    mut state: State,
+    kept: Arc<Mutex<Kept>>,
+) -> watch::Receiver<Arc<State>> {
+    let (states, receiver) = watch::channel(Arc::new(state.clone()));
+    let (mut reader, runtime) = (Reader::new(federation.cluster.clone(), None), Handle::current());
+    let run = async move {
+        loop {
+            let block = tokio::select! {
+                block = reader.next() => block,
+                () = states.closed() => return,
+            };
+            match block {
+                Ok(block) => apply(&mut state, &block, &kept),
+                Err(fork) => return lock(&kept).fork = Some(fork.to_string()),
+            }
+            states.send_replace(Arc::new(state.clone()));
+        }
+    };
+    std::thread::spawn(move || runtime.block_on(run));
+    receiver
+}
+
+fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
+    let (id, time_us) = (*state.id(), block.timestamp_ms * 1_000);
+    let offset_us = service::now_us() as i64 - time_us as i64;
+    let entries = block.entries.par_iter().with_min_len(ENTRIES_PER_THREAD);
+    let entries: Vec<Entry> = entries.filter_map(|bytes| Entry::open(bytes, &id).ok()).collect();
+    let events = state.apply(Timestamp(block.timestamp_ms), &entries);
+    let mut kept = lock(kept);
+    kept.clock_offset_us = Some(kept.clock_offset_us.map_or(offset_us, |least| least.min(offset_us)));
+    if !entries.is_empty() || !events.is_empty() {
+        kept.blocks.push(LogBlock { position: state.position(), time_us, entries, events });
+    }
+}
+
+/// Waits, for as long as it takes, for a state that passes the test.
+pub(super) async fn until(
+    states: &watch::Receiver<Arc<State>>,
+    kept: &Mutex<Kept>,
+    mut test: impl FnMut(&State) -> bool,
+) -> Result<Arc<State>> {
+    let mut states = states.clone();
+    loop {
+        let state = Arc::clone(&states.borrow_and_update());
+        if test(&state) {
+            return Ok(state);
+        }
+        states.changed().await.ok().with_context(|| lock(kept).fork.clone().unwrap_or_default())?;
+    }
+}

@@ -1,0 +1,242 @@
+//! Stands outside a running federation, acts as its clients, and writes down a [`History`].
+
+mod depositor;
+mod ledger;
+mod log;
+
+use std::{
+    collections::BTreeSet,
+    str::FromStr,
+    sync::{Arc, Mutex},
+};
+
+use anyhow::{Context, Result, bail};
+use bitcoin::{Address, OutPoint};
+use bulletin::Reader;
+pub(crate) use depositor::Depositor;
+use federation::{
+    Amount, Event, Key, Position, Request, State, accounts::Accounts, ceremony::Phase, epochs::EpochState,
+};
+use follower::Federation;
+use gateway::api::{DepositStatus, SignedRequest};
+use tokio::task::JoinSet;
+
+use crate::{
+    Answer, Depositors, Devnet, History,
+    devnet::Carried,
+    history::{Listing, MAX_WAIT_MS, Reading},
+    load::{Load, Profile, Schedule, client::Clients},
+    lock, patiently,
+};
+
+/// A devnet without generated depositors gets this many, by deposits.
+const OPENED_ACCOUNTS: u64 = 100;
+const OPENING_DEPOSIT: Amount = Amount::from_int_btc(5);
+const MAX_READINGS: usize = 200;
+
+/// Records from the moment it starts. The log and the ledger are read from their beginnings.
+pub struct Recorder {
+    federation: Federation,
+    opening: Accounts,
+    depositors: Depositors,
+    depositor: Arc<Depositor>,
+    log: Arc<Mutex<log::Kept>>,
+    ledger: Arc<Mutex<ledger::Watched>>,
+    _watchers: JoinSet<()>,
+}
+
+impl Recorder {
+    /// Returns once it has caught up with the log, and a key is active. It needs a multi-threaded runtime.
+    pub async fn start(devnet: &Devnet) -> Result<Self> {
+        let (federation, kept) = (devnet.federation().clone(), Arc::default());
+        let state = federation.opening_state()?;
+        let opening = state.accounts().clone();
+        let states = log::follow(&federation, state, Arc::clone(&kept));
+        let mut recorder = Self {
+            federation,
+            opening,
+            depositors: devnet.depositors()?,
+            depositor: Arc::new(Depositor {
+                clients: Clients::new(&devnet.manifest().gateways),
+                ledger: devnet.ledger().clone(),
+                state: states.clone(),
+                exchanges: Mutex::default(),
+            }),
+            log: kept,
+            ledger: Arc::default(),
+            _watchers: JoinSet::new(),
+        };
+        let (client, watched) = (devnet.ledger().client(), &recorder.ledger);
+        recorder._watchers.spawn(ledger::watch_tips(client.clone(), Arc::clone(watched)));
+        recorder.catch_up().await?;
+        recorder.wait_for("an active key", |state| state.active().is_some()).await?;
+        recorder._watchers.spawn(ledger::watch_settlement(
+            client.clone(),
+            states,
+            Arc::clone(&recorder.ledger),
+        ));
+        Ok(recorder)
+    }
+
+    /// The state at the newest block that has reached us.
+    pub fn state(&self) -> Arc<State> {
+        Arc::clone(&self.depositor.state.borrow())
+    }
+
+    /// The state at the log's end as it is now, or later.
+    pub async fn catch_up(&self) -> Result<Arc<State>> {
+        let end = async { Ok(Reader::live_height(self.federation.cluster.clone()).await) };
+        let end = Position(patiently("the log to answer", end).await?);
+        self.until(|state| state.position() >= end).await
+    }
+
+    /// Waits for a state that passes the test. It may not see every state, so test for something that lasts.
+    pub async fn wait_for(&self, what: &str, test: impl FnMut(&State) -> bool) -> Result<Arc<State>> {
+        patiently(what, self.until(test)).await
+    }
+
+    /// The same, with no limit on the wait.
+    pub async fn until(&self, test: impl FnMut(&State) -> bool) -> Result<Arc<State>> {
+        log::until(&self.depositor.state, &self.log, test).await
+    }
+
+    /// Waits until a rotation's key is active. Fails if its ceremony aborts.
+    pub async fn await_activation(&self, rotation: &Carried) -> Result<Arc<State>> {
+        let ended = |state: &State| state.ceremony(rotation.ceremony).is_some_and(|it| !it.is_running());
+        let state = self.wait_for("the ceremony to end", ended).await?;
+        match state.ceremony(rotation.ceremony).map(|ceremony| &ceremony.phase) {
+            Some(Phase::Aborted { reason, failed }) => {
+                bail!("the ceremony aborted: {reason:?}, by {failed:?}")
+            }
+            _ => Ok(state),
+        }
+    }
+
+    /// Waits until a rotation's key is active and every older one has retired. Fails if the handover stands still.
+    pub async fn await_handover(&self, rotation: &Carried) -> Result<Arc<State>> {
+        let older = |state: &State| -> Vec<(EpochState, u64)> {
+            let epochs = state.epochs().filter(|it| it.epoch < rotation.epoch && it.retired_time.is_none());
+            let coins = |epoch| state.vault().pool(epoch).map_or(0, |pool| pool.count());
+            epochs.map(|it| (state.epoch_state(it), coins(it.epoch))).collect()
+        };
+        let mut state = self.await_activation(rotation).await?;
+        while let before = older(&state)
+            && !before.is_empty()
+        {
+            state = self.wait_for("the handover to go on", |state| older(state) != before).await?;
+        }
+        Ok(state)
+    }
+
+    /// The events after a position, as far as they have reached us.
+    pub fn events_after(&self, position: Position) -> Vec<(Position, Event)> {
+        let log = lock(&self.log);
+        let blocks = &log.blocks[log.blocks.partition_point(|block| block.position <= position)..];
+        blocks
+            .iter()
+            .flat_map(|block| block.events.iter().map(|event| (block.position, event.clone())))
+            .collect()
+    }
+
+    /// Sends a request until it is decided, or patience runs out. It is recorded if its address can be read.
+    pub async fn withdraw(&self, signed: &SignedRequest) -> Answer {
+        let Ok(address) = Address::from_str(&signed.address) else {
+            return self.depositor.clients.withdraw(signed).await.pop().unwrap_or(Answer::None);
+        };
+        let script = address.assume_checked().script_pubkey();
+        let request = Request { account: signed.account, id: signed.id, amount: signed.amount, script };
+        self.depositor.withdraw(request, signed, service::now_us(), false).await
+    }
+
+    /// Has the faucet pay the active address, with a memo for `account`.
+    pub async fn deposit(&self, account: Key, amount: Amount) -> Result<OutPoint> {
+        self.depositor.deposit(&self.depositor.address(false), account, amount).await
+    }
+
+    /// Starts a load. It counts on its accounts' balances as they are now, so run one at a time.
+    pub async fn load(&self, profile: Profile) -> Result<Load> {
+        let mut depositors = self.depositors;
+        if depositors.count == 0 {
+            depositors.count = OPENED_ACCOUNTS;
+            let accounts = depositors.accounts();
+            for account in &accounts {
+                self.deposit(*account, OPENING_DEPOSIT).await?;
+            }
+            let known = |state: &State| accounts.iter().all(|it| state.accounts().balance(it).is_some());
+            self.wait_for("the load's accounts to be credited", known).await?;
+        }
+        let schedule = Schedule::new(profile, depositors, &*self.catch_up().await?, service::now_us());
+        Ok(Load::start(schedule, Arc::clone(&self.depositor)))
+    }
+
+    /// Waits until all that has been accepted is settled, and gives the history. The ledger must be mining.
+    /// If something stays unpaid, the history shows that.
+    pub async fn finish(self) -> Result<History> {
+        let state = self.catch_up().await?;
+        let due = state.next_sequence();
+        let settled = |state: &State| {
+            let mut flights = state.vault().flights().filter(|flight| flight.holds_back_payouts());
+            let batched = state.books().coins.values().any(|coins| coins.reserved.count > 0);
+            (!batched || state.next_sequence() > due)
+                && flights.all(|flight| flight.planned.payments.iter().all(|it| it.sequence >= due))
+        };
+        let _judged_by_the_checker = self.wait_for("payouts to settle", settled).await;
+        Ok(History { due, ..self.history().await? })
+    }
+
+    /// The history so far, in which nothing is due yet. The ledger and the log must be up.
+    pub async fn history(&self) -> Result<History> {
+        // The log is read last, so that it explains all the rest.
+        let exchanges = lock(&self.depositor.exchanges).clone();
+        let accounts: BTreeSet<Key> =
+            exchanges.iter().take(MAX_READINGS).map(|it| it.request.account).collect();
+        let (mut readings, mut listings) = (Vec::new(), Vec::new());
+        for gateway in self.depositor.clients.gateways() {
+            if let Ok((read, listing)) = read_gateway(gateway, &accounts).await {
+                readings.extend(read);
+                listings.push(listing);
+            }
+        }
+        let sim = &self.depositor.ledger;
+        let chain =
+            ledger::chain(sim.client(), self.state().settled_height()).await.context("reading the chain")?;
+        let submissions = ledger::submissions(sim).await.context("reading the ledger's record")?;
+        self.catch_up().await?;
+
+        let (kept, watched) = (lock(&self.log), lock(&self.ledger));
+        let mut log = kept.blocks.clone();
+        let offset_us = kept.clock_offset_us.unwrap_or(0);
+        log.iter_mut().for_each(|block| block.time_us = block.time_us.saturating_add_signed(offset_us));
+        Ok(History {
+            genesis: Clone::clone(&self.federation.genesis),
+            opening: self.opening.clone(),
+            log,
+            exchanges,
+            readings,
+            listings,
+            submissions,
+            chain,
+            tips: watched.tips.clone(),
+            sightings: watched.sightings.clone(),
+            nonce_uses: Vec::new(),
+            due: Default::default(),
+            max_wait_ms: Some(MAX_WAIT_MS),
+        })
+    }
+}
+
+async fn read_gateway(
+    gateway: &gateway::Client,
+    accounts: &BTreeSet<Key>,
+) -> Result<(Vec<Reading>, Listing)> {
+    let position = gateway.status().await?.position;
+    let deposits = gateway.all_deposits(None).await?;
+    let describe =
+        |it: &gateway::api::Deposit| (OutPoint::new(it.txid, it.vout), it.status == DepositStatus::Credited);
+    let mut readings = Vec::new();
+    for &account in accounts {
+        let answer = gateway.account(&account).await?;
+        readings.push(Reading { account, position: answer.position, balance: answer.balance });
+    }
+    Ok((readings, Listing { position, deposits: deposits.iter().map(describe).collect() }))
+}
