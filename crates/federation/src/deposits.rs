@@ -90,12 +90,6 @@ impl HeldDeposits {
         self.stranded = self.all.keys().copied().collect();
     }
 
-    /// Whether a coin under this key waits for a move that its epoch must sign before it retires.
-    pub(crate) fn must_move(&self, key: KeyId) -> bool {
-        let stranded = self.stranded.iter().filter_map(|deposit| self.get(deposit));
-        stranded.into_iter().any(|held| held.key == key && held.coin.is_some() && !held.is_best_effort())
-    }
-
     /// Records where a move has put a deposit's money.
     pub(crate) fn arrive(&mut self, deposit: &OutPoint, coin: Coin, key: KeyId) {
         let held = self.all.get_mut(deposit).expect("a deposit is not released while it is being moved");
@@ -117,9 +111,22 @@ impl State {
 
     /// Whether the custodians could release this deposit now: its coin is settled under the active key.
     pub fn is_releasable(&self, held: &Held) -> bool {
-        self.active().is_some_and(|active| active.key_id == held.key)
-            && held.coin.is_some_and(|coin| !self.vault.is_orphan(&coin.outpoint.txid))
+        // While halted, nobody knows yet which coins the ledger has lost.
+        !self.is_halted()
+            && self.active().is_some_and(|active| active.key_id == held.key)
+            && self.is_on_ledger(held)
             && held.is_mature(self.settled_height())
+    }
+
+    /// Whether a coin under this key waits for a move that its epoch must sign before it retires. An orphan may
+    /// never return, so it does not count.
+    pub(crate) fn must_move(&self, key: KeyId) -> bool {
+        let mut stranded = self.held.stranded.iter().filter_map(|deposit| self.held.get(deposit));
+        stranded.any(|held| held.key == key && self.is_on_ledger(held) && !held.is_best_effort())
+    }
+
+    fn is_on_ledger(&self, held: &Held) -> bool {
+        held.coin.is_some_and(|coin| !self.vault.is_orphan(&coin.outpoint.txid))
     }
 
     /// Settlement calls this once for each output that is not our own.

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::{
     CeremonyId, Committee, Epoch, Event, Height, Key, KeyId, Position, State, Timestamp, ceremony::Ceremony,
-    units::median,
+    units::median, vault::Flight,
 };
 
 /// One activated key.
@@ -126,6 +126,16 @@ impl State {
         self.active().expect("nothing is settled or planned before the first activation").epoch
     }
 
+    pub(crate) fn is_retired(&self, epoch: Epoch) -> bool {
+        self.record(epoch).retired_time.is_some()
+    }
+
+    /// Whether it spends a coin that reached its key after retirement. The operators may have left, so nothing
+    /// waits for it, and no other coin is tied to it.
+    pub(crate) fn is_forlorn(&self, flight: &Flight) -> bool {
+        self.is_retired(flight.planned.signer) && !flight.orphaned
+    }
+
     /// Makes a proven key the active one, and fixes the last grace height of the key before it.
     pub(crate) fn activate(&mut self, ceremony: &Ceremony, key_id: KeyId) {
         let seen = || ceremony.ready.values();
@@ -160,8 +170,8 @@ impl State {
             self.epoch_state(record) == EpochState::Sweeping
                 && self.vault.pool(record.epoch).is_none()
                 && !self.planner.is_batching(record.epoch)
-                && !self.held.must_move(record.key_id)
-                && !self.vault.flights().any(|flight| flight.needs(record.epoch))
+                && !self.must_move(record.key_id)
+                && !self.vault.flights().any(|flight| flight.needs(record.epoch) && !self.is_forlorn(flight))
         };
         for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {
             self.epochs.records[epoch.0 as usize].retired_time = Some(self.now);

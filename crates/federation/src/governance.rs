@@ -149,7 +149,7 @@ impl State {
             Action::Abort => require(self.running_ceremony().is_some(), Objection::NoCeremony),
             Action::Resume { height } => {
                 require(self.is_halted(), Objection::NotHalted)?;
-                require(self.settled_hash(*height).is_some(), Objection::Forgotten(*height))
+                require(self.can_rewind_to(*height), Objection::Forgotten(*height))
             }
             Action::Release { deposit, .. } => {
                 let held = self.held.get(deposit).ok_or(Objection::NotHeld)?;

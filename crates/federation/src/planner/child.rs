@@ -22,6 +22,7 @@ impl State {
         let overdue = |flight: &&Flight| {
             let ours_to_spend = !flight.orphaned && !matches!(flight.planned.purpose, Purpose::Move { .. });
             ours_to_spend
+                && !self.is_forlorn(flight)
                 && flight.child.is_none()
                 && self.settled_height() >= flight.planned.planned_tip + PATIENCE_BLOCKS
         };

@@ -183,7 +183,8 @@ impl State {
 
     /// Whether we may count on this epoch's signature. A payout under a dead key would hold up all later ones.
     fn can_sign(&self, epoch: Epoch) -> bool {
-        epoch == self.active_epoch() || self.able_members(epoch) >= self.record(epoch).committee.quorum()
+        let quorum = self.record(epoch).committee.quorum();
+        epoch == self.active_epoch() || (!self.is_retired(epoch) && self.able_members(epoch) >= quorum)
     }
 
     /// No transaction of ours is larger, so each fits a block beside others.

@@ -35,6 +35,7 @@ impl State {
     /// P1: a held coin leaves its record here, once. Coins that are passed over stay in the report.
     fn take_stranded(&mut self, fee: Amount) -> BTreeMap<(Epoch, bool), Vec<(OutPoint, Coin)>> {
         let mut moving: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut fees = Amount::ZERO;
         for deposit in std::mem::take(&mut self.held.stranded) {
             let held = &self.held.all[&deposit];
             let old = self
@@ -45,10 +46,16 @@ impl State {
             if coin.amount < fee * MIN_WORTH + DUST {
                 continue;
             }
-            if !held.is_mature(self.settled_height()) || self.vault.is_orphan(&coin.outpoint.txid) {
+            // Anyone can pay an old address, for ever. That must not spend depositors' money.
+            let unaffordable = held.is_best_effort() && !self.can_afford(fees + fee);
+            if unaffordable
+                || !held.is_mature(self.settled_height())
+                || self.vault.is_orphan(&coin.outpoint.txid)
+            {
                 self.held.stranded.insert(deposit);
                 continue;
             }
+            fees += fee;
             moving.entry((epoch, held.is_best_effort())).or_default().push((deposit, coin));
             self.held.all[&deposit].coin = None;
         }

@@ -70,7 +70,7 @@ pub(crate) enum Unfunded {
 impl State {
     /// Chooses coins, and changes nothing. An old key pays only what the active key cannot.
     pub(crate) fn find_funding(&self, request: &Request) -> Result<Funding, Unfunded> {
-        let open = self.planner.batch.as_ref();
+        let open = self.planner.batch.as_ref().filter(|open| self.can_sign(open.epoch));
         if let Some(funding) = open.and_then(|open| self.fund(open, request, 0)) {
             return Ok(funding);
         }
@@ -151,7 +151,7 @@ impl State {
             return;
         };
         self.planner.last_close = Some(self.uptime);
-        let pieces = self.affordable_pieces(surplus, fee_rate);
+        let pieces = self.pieces(surplus);
         let change = self.cut(surplus, pieces, size, fee_rate).expect("acceptance left room for change");
         self.launch(Draft { purpose: Purpose::Payout, signer: epoch, inputs, payments, change });
     }

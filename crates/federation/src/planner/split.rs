@@ -11,6 +11,8 @@ use crate::{
 
 /// Splitting makes no smaller coin: it would cost more than it is worth.
 const MIN_PIECE: Amount = Amount::from_sat(100_000);
+/// A new coin must be worth this many times what it costs to make and to spend, or high fees would eat the vault.
+const MIN_WORTH: u64 = 20;
 /// With no deposit or withdrawal for this long, the whole vault may be in splits at once.
 const IDLE_MS: u64 = 30_000;
 const MAX_SPLITS_PER_REVIEW: usize = 64;
@@ -23,14 +25,10 @@ impl State {
         (value.to_sat() / piece.to_sat()).max(1)
     }
 
-    /// The same, if the reserve can pay for the outputs.
-    pub(super) fn affordable_pieces(&self, value: Amount, fee_rate: FeeRate) -> u64 {
-        let pieces = self.pieces(value);
-        if self.can_afford(fee_rate.of(Size::of(1, pieces).vbytes())) { pieces } else { 1 }
-    }
-
     /// Pays the fee out of `value`, and cuts the rest into equal change outputs: `pieces` of them, or as many as
-    /// fit beside `size` and stay above dust. `None` if not even one does.
+    /// fit beside `size` and are worth their fee. `None` if not even one stays above dust.
+    ///
+    /// Only the first output is needed. The reserve must be able to pay for any more.
     pub(super) fn cut(
         &self,
         value: Amount,
@@ -40,8 +38,11 @@ impl State {
     ) -> Option<Vec<Amount>> {
         // Two bytes are kept for a longer count of outputs.
         let room = self.max_vbytes().saturating_sub(size.vbytes() + 2) / Size::CHANGE_VBYTES;
-        (1..=pieces.min(room).max(1)).rev().find_map(|count| {
-            let rest = value.checked_sub(fee_rate.of(size.with_change(count).vbytes()))?;
+        let upkeep = fee_rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES);
+        let worthwhile = value.to_sat() / (upkeep * MIN_WORTH).to_sat();
+        (1..=pieces.min(room).min(worthwhile).max(1)).rev().find_map(|count| {
+            let fee = fee_rate.of(size.with_change(count).vbytes());
+            let rest = value.checked_sub(fee).filter(|_| count == 1 || self.can_afford(fee))?;
             let mut change = vec![Some(rest / count).filter(|piece| *piece >= DUST)?; count as usize];
             change[0] += rest % count;
             Some(change)
@@ -63,7 +64,7 @@ impl State {
 
         let fee_rate = self.sweep_fee_rate();
         for coin in giants {
-            let pieces = self.affordable_pieces(coin.amount, fee_rate);
+            let pieces = self.pieces(coin.amount);
             let change =
                 self.cut(coin.amount, pieces, Size::of(1, 0), fee_rate).filter(|change| change.len() > 1);
             if let (Some(change), Some(left)) = (change, budget.checked_sub(coin.amount)) {

@@ -14,7 +14,13 @@ impl State {
         self.emit(Event::Halted { height: self.agreed_height() });
     }
 
-    /// `height` is a remembered block.
+    /// Whether every settled block above `height` is remembered, and the block at it too, if that was scanned.
+    pub(crate) fn can_rewind_to(&self, height: Height) -> bool {
+        let remembers_all = height + self.settlement.recent.len() as u64 == self.settled_height();
+        self.settled_hash(height).is_some() || (height == self.params.start_height && remembers_all)
+    }
+
+    /// The caller has checked `can_rewind_to`.
     pub(crate) fn resume(&mut self, height: Height) {
         let settlement = &mut self.settlement;
         let kept = settlement.recent.iter().take_while(|block| block.height <= height).count();

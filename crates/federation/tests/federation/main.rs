@@ -3,7 +3,9 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod attacks;
 mod ceremony;
+mod chaos;
 mod deposits;
 mod format;
 mod governance;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use bitcoin::secp256k1::schnorr::Signature;
+use bitcoin::{ScriptBuf, secp256k1::schnorr::Signature};
 use federation::{
-    Card, Committee, Height, MemberIndex, Statement,
+    Card, Committee, Digest, Height, Key, MemberIndex, Statement,
     ceremony::{Ceremony, Phase},
     governance::{Action, Motion},
     settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Summary, scan},
@@ -12,7 +12,7 @@ use federation::{
 use rand_chacha::ChaCha20Rng;
 use threshold::{
     Secret,
-    keygen::{Dealing, Share},
+    keygen::{Dealing, GroupKey, Share},
     signing::{self, Session},
 };
 
@@ -159,12 +159,20 @@ impl World {
         Some(session.finish().unwrap()[0])
     }
 
+    /// The address that the running ceremony will have if nobody complains. Anyone can work it out.
+    pub fn foreseen_address(&self) -> Option<ScriptBuf> {
+        let ceremony = self.state.running_ceremony()?;
+        let key = GroupKey::derive(&ceremony.context, &ceremony.counted()).ok()?;
+        Some(Key::from(key.output_key()).script())
+    }
+
     pub fn observation(&self) -> Observation {
         Observation { tip: self.tip(), fee_rate: self.market }
     }
 
-    fn scan(&self, height: Height) -> (Summary, Vec<Chunk>) {
-        scan(&self.chain[height.0 as usize - 1], height, self.state.watched_keys().map(|watched| watched.key))
+    fn scan(&self, height: Height, keys: usize) -> (Summary, Vec<Chunk>) {
+        let watched = self.state.watched_keys().take(keys).map(|watched| watched.key);
+        scan(&self.chain[height.0 as usize - 1], height, watched)
     }
 
     pub fn honest_report(&self) -> Report {
@@ -184,7 +192,7 @@ impl World {
             observation: self.observation(),
             relayed: unsigned.map_or(state.vault().next_number(), |flight| flight.planned.number),
             watched_keys: state.watched_keys().len() as u64,
-            blocks: heights.map(|height| self.scan(Height(height)).0).collect(),
+            blocks: heights.map(|height| self.scan(Height(height), usize::MAX).0).collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
         }
     }
@@ -199,10 +207,14 @@ impl World {
         }
     }
 
+    /// A block may have been agreed before the newest keys were watched, so each earlier set is tried too.
     pub fn post_chunks(&mut self) {
-        let mut heights: Vec<Height> = self.state.wanted_chunks().map(|(block, _)| block.height).collect();
-        heights.dedup();
-        for chunk in heights.into_iter().flat_map(|height| self.scan(height).1).collect::<Vec<_>>() {
+        let find = |(block, digest): (&Summary, &Digest)| {
+            let counts = (0..=self.state.watched_keys().len()).rev();
+            counts.flat_map(|keys| self.scan(block.height, keys).1).find(|chunk| chunk.digest() == *digest)
+        };
+        let mined = self.state.wanted_chunks().filter(|(block, _)| block.height <= self.tip());
+        for chunk in mined.filter_map(find).collect::<Vec<_>>() {
             self.say(0, Statement::Chunk(chunk));
         }
     }

@@ -33,6 +33,8 @@ pub fn recipient() -> ScriptBuf {
 
 pub struct World {
     pub state: State,
+    /// A second copy, fed the same blocks.
+    pub twin: Option<State>,
     pub rng: ChaCha20Rng,
     pub now: Timestamp,
     /// Everyone who is or may become a member. The first four found the federation.
@@ -79,6 +81,7 @@ impl World {
         };
         Self {
             state: State::new(&Genesis::parse(&charter.to_toml()).unwrap(), accounts),
+            twin: None,
             rng,
             now: Timestamp(1_800_000_000_000),
             members,
@@ -129,6 +132,9 @@ impl World {
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
         let events = self.state.apply(self.now, &entries);
+        if let Some(twin) = &mut self.twin {
+            assert_eq!(twin.apply(self.now, &entries).len(), events.len());
+        }
         assert!(self.state.books().balance(), "{:#?}", self.state.books());
         for event in &events {
             if let Event::Planned { transaction } = event {

@@ -1,0 +1,106 @@
+//! What a hostile review got away with, once.
+
+use bitcoin::SignedAmount;
+use federation::{
+    Epoch, Event, FeeRate, Height, Params, Purpose, governance::Action, settlement::Memo,
+    withdrawals::Deferral,
+};
+
+use crate::world::{BTC, World};
+
+fn is_retired(world: &World, epoch: u64) -> bool {
+    world.state.epoch(Epoch(epoch)).unwrap().retired_time.is_some()
+}
+
+#[test]
+fn a_coin_that_reaches_a_retired_key_holds_up_no_later_retirement() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.advance(30);
+    world.unsigned.insert(Epoch(0));
+    world.pay(&world.address(0), &[40_000], None);
+    world.settle();
+    world.rotate(8..12);
+    world.advance(30);
+    // Epoch 1's operators leave. Only now is the move to their key signed.
+    assert!(is_retired(&world, 1));
+    world.unsigned = [Epoch(1)].into();
+    world.settle();
+    world.rotate(0..4);
+    world.advance(30);
+    assert!(is_retired(&world, 2));
+}
+
+#[test]
+fn a_held_deposit_that_a_deep_reorganisation_took_away_holds_up_no_retirement() {
+    let mut world = World::small();
+    let fork = world.tip();
+    world.pay(&world.address(0), &[40_000], None);
+    world.advance(7);
+    world.reorganise(7);
+    world.advance(8);
+    world.vote(Action::Resume { height: fork });
+    world.rotate(4..8);
+    world.advance(30);
+    assert!(is_retired(&world, 0));
+}
+
+#[test]
+fn no_held_deposit_is_released_while_halted() {
+    let mut world = World::small();
+    let deposit = world.pay(&world.address(0), &[40_000], None);
+    world.advance(7);
+    world.reorganise(7);
+    world.advance(8);
+    world.vote(Action::Release { deposit, account: world.account() });
+    assert_eq!(world.count(|event| matches!(event, Event::DepositReleased { .. })), 0);
+}
+
+#[test]
+fn a_reorganisation_of_the_first_settled_block_can_be_rewound() {
+    let mut world = World::unfounded(Params::default(), 0);
+    world.finish_ceremony();
+    world.advance(7);
+    world.reorganise(7);
+    world.advance(8);
+    assert!(world.state.is_halted());
+    world.vote(Action::Resume { height: Height(0) });
+    world.advance(1);
+    assert_eq!((world.state.is_halted(), world.state.settled_height()), (false, Height(4)));
+}
+
+/// The sweep cut this vault into a thousand coins, at a fifth of its value and twice its reserve.
+#[test]
+fn a_sweep_at_high_fees_does_not_spend_the_vault_on_outputs() {
+    let mut world = World::unfounded(Params::default(), BTC * 9 / 10);
+    world.finish_ceremony();
+    world.market = FeeRate(499);
+    world.pay(&world.address(0), &[BTC], Some(Memo::Reserve));
+    world.rotate(4..8);
+    world.advance(40);
+    assert!(is_retired(&world, 0));
+    assert!(world.state.books().reserve > SignedAmount::from_sat(BTC as i64 / 20));
+}
+
+#[test]
+fn late_deposits_cannot_take_the_reserve_below_its_floor() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.advance(30);
+    world.market = FeeRate(100);
+    world.pay(&world.address(0), &[50_000; 100], None);
+    world.settle();
+    assert!(world.planned().any(|planned| matches!(planned.purpose, Purpose::Move { .. })));
+    assert!(world.state.books().reserve >= SignedAmount::ZERO);
+}
+
+#[test]
+fn no_withdrawal_joins_the_batch_of_an_old_key_that_has_gone_silent() {
+    let mut world = World::funded(Params { batch_interval_ms: 30_000, ..Params::default() }, &[150_000; 40]);
+    world.withdraw(1_000);
+    world.report();
+    world.withdraw(1_000);
+    world.rotate(4..8);
+    world.wait(16_000);
+    assert!(matches!(world.withdraw(1_000), Event::Deferred { reason: Deferral::CoinsInFlight, .. }));
+}

@@ -1,0 +1,351 @@
+//! Seeded random histories: any parameters, any vault, and every misfortune in any order. Then everything heals,
+//! and every withdrawal must settle, every old epoch retire, and the books match the ledger coin for coin.
+//!
+//! `CHAOS_SEEDS=0..20000 cargo test -p federation chaos` runs more of them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    panic::catch_unwind,
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+};
+
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use federation::{
+    Epoch, Event, FeeRate, Height, Params, governance::Action, settlement::Memo, transaction::DUST,
+};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha20Rng;
+
+use crate::world::{BTC, World, sats};
+
+#[test]
+fn random_histories_keep_every_promise() {
+    let seeds = std::env::var("CHAOS_SEEDS").unwrap_or("0..48".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse::<u64>().unwrap());
+    let work = || {
+        let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        let fails = |seed: &u64| catch_unwind(|| Chaos::new(*seed).run()).is_err();
+        seeds.take_while(|seed| *seed < end).filter(fails).collect::<Vec<_>>()
+    };
+    let failed: Vec<u64> = thread::scope(|scope| {
+        let count = thread::available_parallelism().unwrap().get().min(16);
+        let workers: Vec<_> = (0..count).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
+    assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+}
+
+/// A number up to `max`, with every order of magnitude as likely as any other.
+fn magnitude(rng: &mut ChaCha20Rng, max: u64) -> u64 {
+    (max as f64 + 1.0).powf(rng.r#gen()) as u64 - 1
+}
+
+/// Half of the parameters are as usual. The rest go to the ends of their ranges, as far as a short test can.
+fn random_params(rng: &mut ChaCha20Rng) -> Params {
+    let mut pick = |usual, min, max| match rng.gen_range(0..8) {
+        0 => min,
+        1 => max,
+        2 | 3 => min + magnitude(rng, max - min),
+        _ => usual,
+    };
+    let min_fee_rate = pick(1, 1, 1_000);
+    Params {
+        confirmation_depth: pick(2, 1, 6),
+        grace_blocks: pick(3, 0, 12),
+        reorg_memory_blocks: pick(64, 1, 10_000),
+        block_interval_ms: pick(1_000, 0, 86_400_000),
+        block_vbytes: pick(1_000_000, 2_000, 8_000_000),
+        min_deposit: sats(pick(1_000, 0, BTC)),
+        withdrawal_fee: sats(pick(1_000, 0, BTC)),
+        reserve_floor: sats(pick(0, 0, BTC)),
+        min_fee_rate: FeeRate(min_fee_rate),
+        max_fee_rate: FeeRate(pick(min_fee_rate.max(500), min_fee_rate, 100_000)),
+        batch_interval_ms: pick(100, 0, 30_000),
+        phase_deadline_ms: pick(10_000, 400, 60_000),
+        liquidity_patience_ms: pick(20_000, 0, 86_400_000),
+        presence_ms: pick(15_000, 1_000, 86_400_000),
+        max_backlog: pick(40_000, 1, 10_000_000),
+        pool_coins: pick(100, 20, 1_000),
+        ..Params::default()
+    }
+}
+
+struct Chaos {
+    world: World,
+    /// Others' transactions from lost blocks, which return only much later.
+    strays: Vec<Transaction>,
+    /// Payments to a key that was not watched yet.
+    premature: BTreeSet<Txid>,
+    /// Whether a retired epoch's operators switch off, for good.
+    operators_leave: bool,
+    /// Withdrawals and deposits are up to this large.
+    scale: u64,
+}
+
+impl Chaos {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(seed);
+        let params = random_params(&mut rng);
+        let scale = [100_000, 10 * BTC, 50_000 * BTC][rng.gen_range(0..3)];
+        let coins: Vec<u64> = (0..magnitude(&mut rng, 300)).map(|_| magnitude(&mut rng, scale)).collect();
+        let mut world = World::unfounded(params, coins.iter().sum::<u64>() / 2);
+        world.finish_ceremony();
+        world.pay(&world.address(0), &coins, Some(Memo::Reserve));
+        world.rng = rng;
+        world.twin = Some(world.state.clone());
+        Self {
+            operators_leave: world.rng.r#gen(),
+            world,
+            strays: Vec::new(),
+            premature: BTreeSet::new(),
+            scale,
+        }
+    }
+
+    fn run(mut self) {
+        for _ in 0..150 {
+            self.happen();
+        }
+        self.heal();
+        self.check_withdrawals();
+        self.check_coins();
+    }
+
+    fn happen(&mut self) {
+        let world = &mut self.world;
+        match world.rng.gen_range(0..100) {
+            0..30 => self.advance(),
+            30..34 => self.mine(),
+            34..37 => world.post_reports(),
+            37..52 => self.withdraw(),
+            52..66 => self.deposit(),
+            66..71 => world.market = FeeRate(1 + magnitude(&mut world.rng, 200_000)),
+            71..73 => world.market = FeeRate(1),
+            73..75 => world.wait(3_000),
+            75..87 => self.rotate(),
+            87..90 => self.reorganise(),
+            90..94 => self.vote(),
+            94..96 => {
+                let epoch = world.state.epochs().choose(&mut world.rng).unwrap().epoch;
+                world.unsigned.insert(epoch);
+            }
+            96..98 => world.unsigned.clear(),
+            _ => world.twin = Some(world.state.restore(&world.state.snapshot()).unwrap()),
+        }
+        self.world.step();
+    }
+
+    fn withdraw(&mut self) {
+        let world = &mut self.world;
+        for _ in 0..=magnitude(&mut world.rng, 12) {
+            let coins = world.state.vault().pools().flat_map(|(_, pool)| pool.largest_first());
+            let coin = coins.choose(&mut world.rng).map_or(DUST, |coin| coin.amount).to_sat();
+            let amount = match world.rng.gen_range(0..10) {
+                0 => u64::MAX - magnitude(&mut world.rng, BTC),
+                1 => world
+                    .balance(world.account())
+                    .saturating_sub(world.state.params().withdrawal_fee.to_sat()),
+                2 | 3 => coin.saturating_sub(magnitude(&mut world.rng, 100_000)),
+                _ => magnitude(&mut world.rng, self.scale),
+            };
+            let request = world.request(amount);
+            world.post(&request);
+        }
+    }
+
+    /// Pays any key that is known, which the next one is from the moment that its dealings are fixed.
+    fn deposit(&mut self) {
+        let world = &mut self.world;
+        let watched = world.state.watched_keys().choose(&mut world.rng).unwrap().key.script();
+        let script = match world.rng.r#gen() {
+            true => watched,
+            false => world.foreseen_address().unwrap_or(world.state.active().unwrap().group_key.script()),
+        };
+        let count = 1 + magnitude(&mut world.rng, 20);
+        let amounts: Vec<u64> = (0..count).map(|_| magnitude(&mut world.rng, self.scale)).collect();
+        let memo =
+            [None, Some(Memo::Reserve), Some(Memo::Account(world.account()))][world.rng.gen_range(0..3)];
+        let txid = world.pay(&script, &amounts, memo).txid;
+        if world.state.watched_keys().all(|watched| watched.key.script() != script) {
+            self.premature.insert(txid);
+        }
+    }
+
+    fn rotate(&mut self) {
+        let world = &mut self.world;
+        if world.state.running_ceremony().is_some() {
+            return world.play_phase();
+        }
+        let (first, size) = (world.rng.gen_range(0..8), world.rng.gen_range(1..=4));
+        world.vote(world.rotation(first..first + size));
+    }
+
+    fn vote(&mut self) {
+        let World { state, rng, .. } = &mut self.world;
+        let account = federation::Key([1; 32]);
+        let action = match rng.gen_range(0..6) {
+            0 => Some(Action::Abort),
+            1 => state.vault().flights().choose(rng).map(|flight| Action::Pass { txid: flight.planned.txid }),
+            2 => Some(Action::Resume { height: Height(rng.gen_range(0..=state.settled_height().0)) }),
+            _ => state
+                .held_deposits()
+                .choose(rng)
+                .map(|h| Action::Release { deposit: h.deposit.outpoint, account }),
+        };
+        if let Some(action) = action {
+            self.world.vote(action);
+        }
+    }
+
+    /// Loses blocks, though no more than a vote can rewind. Ours are signed already, and return to the mempool.
+    fn reorganise(&mut self) {
+        let world = &mut self.world;
+        let (settled, memory) = (world.state.settled_height().0, world.state.params().reorg_memory_blocks);
+        let remembered = |height: &u64| world.state.settled_hash(Height(*height)).is_some();
+        let oldest = if settled <= memory { 0 } else { (0..=settled).find(remembered).unwrap_or(settled) };
+        let depth = world.rng.gen_range(0..=world.tip().0.saturating_sub(oldest).min(10));
+        let lost = world.reorganise(depth as usize);
+        let ours: BTreeSet<Txid> = world.planned().map(|planned| planned.txid).collect();
+        let mut returning = Vec::new();
+        for transaction in lost {
+            if ours.contains(&transaction.compute_txid()) || world.rng.r#gen() {
+                returning.push((transaction, u64::MAX, None));
+            } else {
+                self.strays.push(transaction);
+            }
+        }
+        world.mempool.splice(0..0, returning);
+        for _ in 0..depth {
+            world.mine_these(Vec::new());
+        }
+    }
+
+    /// Unlike `World::mine`, this mines nothing before its parents, nor anything that is unsigned.
+    fn mine(&mut self) {
+        let world = &mut self.world;
+        let txids: Vec<Txid> = world.mempool.iter().map(|(tx, ..)| tx.compute_txid()).collect();
+        let mut absent: BTreeSet<Txid> = self.strays.iter().map(Transaction::compute_txid).collect();
+        absent.extend(&txids);
+        let gone = |epoch| self.operators_leave && world.state.epoch(epoch).unwrap().retired_time.is_some();
+        let signed = |epoch: Epoch| !world.unsigned.contains(&epoch) && !gone(epoch);
+        let (mut mined, mut waiting) = (Vec::new(), Vec::new());
+        for (entry, txid) in std::mem::take(&mut world.mempool).into_iter().zip(txids) {
+            let (transaction, rate, signer) = &entry;
+            let funded = transaction.input.iter().all(|input| !absent.contains(&input.previous_output.txid));
+            let bumped = world.state.vault().flight_of(&txid).is_some_and(|flight| flight.child.is_some());
+            if funded && signer.is_none_or(signed) && (*rate >= world.market.0 || bumped) {
+                absent.remove(&txid);
+                mined.push(entry.0);
+            } else {
+                waiting.push(entry);
+            }
+        }
+        world.mempool = waiting;
+        world.mine_these(mined);
+    }
+
+    fn advance(&mut self) {
+        self.mine();
+        let world = &mut self.world;
+        world.report();
+        if world.state.is_halted() && world.rng.r#gen() {
+            let kept = |height: &u64| {
+                let block = world.chain.get(*height as usize - 1);
+                block.is_some_and(|block| {
+                    world.state.settled_hash(Height(*height)) == Some(block.block_hash())
+                })
+            };
+            let fork = (1..=world.state.settled_height().0).rfind(kept).unwrap_or(0);
+            world.vote(Action::Resume { height: Height(fork) });
+        }
+    }
+
+    fn heal(&mut self) {
+        self.world.unsigned.clear();
+        self.world.market = FeeRate(1);
+        self.world.mempool.extend(self.strays.drain(..).map(|transaction| (transaction, u64::MAX, None)));
+        if self.world.state.running_ceremony().is_some() {
+            self.world.finish_ceremony();
+        }
+        self.settle_down();
+        // Whatever was left behind must not hold up the next handover either.
+        self.world.rotate(0..1);
+        self.settle_down();
+        assert!(self.world.twin.as_ref().unwrap().snapshot() == self.world.state.snapshot());
+    }
+
+    fn settle_down(&mut self) {
+        let mut calm = 0;
+        for _ in 0..2_000 {
+            self.advance();
+            self.world.wait(1_000);
+            calm = if self.unfinished().is_none() { calm + 1 } else { 0 };
+            if calm > self.world.state.params().confirmation_depth + 1 {
+                return;
+            }
+        }
+        panic!("stuck: {:?}", self.unfinished());
+    }
+
+    fn unfinished(&self) -> Option<&'static str> {
+        let state = &self.world.state;
+        let is_live = |epoch| state.epoch(epoch).unwrap().retired_time.is_none();
+        let causes = [
+            (state.is_halted(), "halted"),
+            (state.settled_height() + state.params().confirmation_depth <= self.world.tip(), "settlement"),
+            (state.books().unsettled.count > 0, "a withdrawal"),
+            (state.epochs().rev().skip(1).any(|old| is_live(old.epoch)), "a retirement"),
+            (state.vault().flights().any(|f| !self.operators_leave || is_live(f.planned.signer)), "a flight"),
+        ];
+        causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
+    }
+
+    /// P4: the ledger has paid what was accepted, no more and no less.
+    fn check_withdrawals(&self) {
+        let accepted = self.world.events.iter().filter_map(|event| match event {
+            Event::Accepted { request, .. } => Some(request.amount),
+            _ => None,
+        });
+        let outputs = self.world.chain.iter().flat_map(|block| &block.txdata).flat_map(|tx| &tx.output);
+        let paid = outputs.filter(|output| output.script_pubkey.is_p2wpkh()).map(|output| output.value);
+        assert_eq!(accepted.sum::<Amount>(), paid.sum());
+    }
+
+    /// P3: no deposit is classified twice, and every coin that the ledger holds for an epoch is accounted for.
+    fn check_coins(&self) {
+        let (world, state) = (&self.world, &self.world.state);
+        let mut classified = BTreeSet::new();
+        let mut known: BTreeMap<OutPoint, Amount> = BTreeMap::new();
+        for event in &world.events {
+            match event {
+                Event::DepositCredited { deposit }
+                | Event::ReserveFunded { deposit }
+                | Event::DepositHeld { deposit, .. } => assert!(classified.insert(deposit.outpoint)),
+                Event::CoinLeft { coin, .. } => assert!(known.insert(coin.outpoint, coin.amount).is_none()),
+                _ => {}
+            }
+        }
+        let free = state.vault().pools().flat_map(|(_, pool)| pool.largest_first());
+        let held = state.held_deposits().filter_map(|held| held.coin);
+        let flying = state.vault().flights().flat_map(|flight| flight.planned.inputs.iter().copied());
+        for coin in free.chain(held).chain(flying) {
+            assert!(known.insert(coin.outpoint, coin.amount).is_none());
+        }
+
+        let mut unspent = BTreeMap::new();
+        for transaction in world.chain.iter().flat_map(|block| &block.txdata) {
+            let txid = transaction.compute_txid();
+            unspent.extend((0..).map(|vout| OutPoint::new(txid, vout)).zip(&transaction.output));
+            transaction.input.iter().for_each(|input| _ = unspent.remove(&input.previous_output));
+        }
+        assert!(known.iter().all(|(outpoint, amount)| unspent[outpoint].value == *amount));
+        // Nobody is given an address before its key is watched.
+        let ours = unspent.iter().filter(|(outpoint, output)| {
+            output.script_pubkey.is_p2tr() && !self.premature.contains(&outpoint.txid)
+        });
+        assert!(ours.into_iter().all(|(outpoint, _)| known.contains_key(outpoint)));
+        assert!(state.recount() && state.vault().orphaned_coins().next().is_none());
+    }
+}
