@@ -202,9 +202,9 @@ impl Chaos {
     /// Loses blocks, though no more than a vote can rewind. Ours are signed already, and return to the mempool.
     fn reorganise(&mut self) {
         let world = &mut self.world;
-        let (settled, memory) = (world.state.settled_height().0, world.state.params().reorg_memory_blocks);
+        let settled = world.state.settled_height().0;
         let remembered = |height: &u64| world.state.settled_hash(Height(*height)).is_some();
-        let oldest = if settled <= memory { 0 } else { (0..=settled).find(remembered).unwrap_or(settled) };
+        let oldest = (1..=settled).find(remembered).filter(|oldest| *oldest > 1).unwrap_or(0);
         let depth = world.rng.gen_range(0..=world.tip().0.saturating_sub(oldest).min(10));
         let lost = world.reorganise(depth as usize);
         let ours: BTreeSet<Txid> = world.planned().map(|planned| planned.txid).collect();
