@@ -65,13 +65,20 @@ impl State {
         self.checkpoints.signed
     }
 
-    pub(crate) fn count_toward_snapshot(&mut self, entries: u64) {
+    /// How many more blocks and entries make the next snapshot due.
+    pub fn until_snapshot(&self) -> u64 {
         let interval = self.params.snapshot_interval.max(self.withdrawals.remembered() / REQUESTS_PER_ENTRY);
         // A handover has better uses for the processors, but one that is stuck must not stop snapshots.
         let handover = self.running_ceremony().is_some()
             || self.epochs().rev().nth(1).is_some_and(|old| old.retired_time.is_none());
-        let work = self.checkpoints.work + 1 + entries;
-        self.checkpoints.work = if work < interval * if handover { 2 } else { 1 } { work } else { 0 };
+        (interval * if handover { 2 } else { 1 }).saturating_sub(self.checkpoints.work)
+    }
+
+    pub(crate) fn count_toward_snapshot(&mut self, entries: u64) {
+        self.checkpoints.work += 1 + entries;
+        if self.until_snapshot() == 0 {
+            self.checkpoints.work = 0;
+        }
     }
 
     /// Only the active committee is heard: a retired one has nothing left to lose by signing a lie.

@@ -2,6 +2,7 @@
 
 mod handover;
 mod ledger;
+mod recovery;
 mod signing;
 
 /// The benchmarks.
@@ -13,12 +14,15 @@ pub enum Command {
     Signing(signing::Args),
     /// Measure how fast the stand-in ledger takes a sweep, and how long payouts wait meanwhile.
     Ledger(ledger::Args),
+    /// Measure how soon a killed signer, and a wiped one, sign again after a long log.
+    Recovery(Box<recovery::Args>),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Handover(args) => handover::run(*args),
         Command::Signing(args) => signing::run(args),
+        Command::Recovery(args) => recovery::run(*args),
         Command::Ledger(args) => ledger::run(args),
     }
 }

@@ -2,6 +2,7 @@
 
 mod faults;
 mod figures;
+pub mod recovery;
 mod usage;
 mod waits;
 
