@@ -12,7 +12,7 @@ use metrics::{counter, describe_counter, describe_gauge, describe_histogram, gau
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use service::{DataDir, now_us};
-use tokio::sync::{Mutex as Queue, MutexGuard, oneshot, watch};
+use tokio::sync::{Mutex as Queue, MutexGuard, Semaphore, oneshot, watch};
 use tokio::task::block_in_place;
 
 use super::block_cache::BlockCache;
@@ -23,6 +23,7 @@ use crate::store::{self, ChainFile, Record, Syncer};
 
 /// More inputs than this are a sweep's, and are verified in the background.
 const MAX_URGENT_INPUTS: usize = 64;
+const SWEEPS_AT_THE_LOCKS: usize = 2;
 const TURNS: usize = 4_096;
 const ANSWER_BUDGET_BYTES: usize = 512 << 20;
 
@@ -36,6 +37,8 @@ pub struct Node {
     background: rayon::ThreadPool,
     /// By txid, so that copies of one sweep that come at once are verified once.
     turns: Vec<Queue<()>>,
+    /// Sweeps queue here, and not at the locks, where a payout would have to queue behind them.
+    sweep_gate: Semaphore,
     pub tips: watch::Sender<(BlockHash, u32)>,
     pub block_interval_ms: watch::Sender<u64>,
     pub block_cache: BlockCache,
@@ -59,6 +62,7 @@ impl Node {
             chain: Queue::new(chain),
             background: background.build()?,
             turns: (0..TURNS).map(|_| Queue::new(())).collect(),
+            sweep_gate: Semaphore::new(SWEEPS_AT_THE_LOCKS),
             block_interval_ms: watch::Sender::new(config.block_interval_ms),
             block_cache: BlockCache::default(),
             answers: Budget::new(ANSWER_BUDGET_BYTES),
@@ -87,6 +91,7 @@ impl Node {
         let _turn = if is_sweep { Some(self.turn(txs[0].txid).await) } else { None };
         // A parent may come while we verify, and bring more to verify. Each round settles at least one.
         loop {
+            let gate = if is_sweep { Some(self.sweep_gate.acquire().await) } else { None };
             let attempt = self.with(|ledger| match ledger.unverified(txs) {
                 work if work.is_empty() => Ok(decide(ledger, now_us())),
                 work => Err(work),
@@ -97,6 +102,7 @@ impl Node {
                     return decision;
                 }
                 Err(work) if is_sweep => {
+                    drop(gate);
                     self.in_background(|| work.into_par_iter().for_each(Unverified::verify)).await
                 }
                 Err(work) => block_in_place(|| work.into_iter().for_each(Unverified::verify)),
