@@ -1,5 +1,6 @@
 //! `custody ledger`: runs the stand-in ledger.
 
+use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 
 use ledger::{Config, Server};
@@ -17,7 +18,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let shutdown = service::shutdown();
-        let _server = Server::start(&config)?;
+        // The process ends around it. Whatever it has answered is in its files.
+        let _server = ManuallyDrop::new(Server::start(&config)?);
         shutdown.await;
         Ok(())
     })

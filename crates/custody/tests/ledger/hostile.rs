@@ -76,6 +76,7 @@ async fn malformed_and_oversized_requests_are_told_what_is_wrong() {
         assert!(answer.contains(expected) && answer.len() < 2_000, "{expected}: {answer}");
     }
     assert!(answer(open(&ledger, 1 << 40, b"").await).await.starts_with("HTTP/1.1 413"));
+    assert!(answer(open(&ledger, 12 << 20, &vec![b' '; 12 << 20]).await).await.starts_with("HTTP/1.1 413"));
     let mut not_http = TcpStream::connect(ledger.config.listen).await.unwrap();
     not_http.write_all(b"\x16\x03\x01 hello\r\n\r\n").await.unwrap();
     assert!(answer(not_http).await.starts_with("HTTP/1.1 400"));
@@ -159,4 +160,19 @@ async fn answers_that_are_never_read_stop_at_a_limit_and_leave_room_for_payouts(
     };
     assert!(refusal.contains("Too many answers are waiting to be read"), "{refusal}");
     assert_still_pays(&ledger).await;
+}
+
+#[tokio::test]
+async fn requests_of_undeclared_length_are_charged_only_what_they_send() {
+    let ledger = Process::start(0).await;
+    let body = r#"{"id":1,"method":"waitfornewblock","params":[500]}"#;
+    let head =
+        format!("POST / HTTP/1.1\r\nConnection: close\r\n{AUTHORIZATION}\r\nTransfer-Encoding: chunked");
+    let poll = async |_| {
+        let mut stream = TcpStream::connect(ledger.config.listen).await.unwrap();
+        let request = format!("{head}\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+        stream.write_all(request.as_bytes()).await.unwrap();
+        answer(stream).await
+    };
+    assert!(join_all((0..128).map(poll)).await.iter().all(|answer| answer.contains(r#""height":0"#)));
 }

@@ -1,11 +1,11 @@
-//! HTTP: who gets in, and how much they may send.
+//! HTTP: who gets in, and how answers go out.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -19,7 +19,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
-use super::budget::Budget;
+use super::body::Bodies;
 use super::methods::Caller;
 use super::node::Node;
 use super::rpc;
@@ -27,30 +27,19 @@ use super::rpc;
 const MAX_CONNECTIONS: usize = 4_096;
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const MAX_USER_BYTES: usize = 256;
-/// The largest block, in hex, fits.
-const MAX_BODY_BYTES: usize = 10 << 20;
-/// The largest standard transaction, in hex, fits. Longer bodies have a budget of their own to exhaust.
-const MAX_ORDINARY_BODY_BYTES: usize = 1 << 20;
-const BODY_BUDGET_BYTES: usize = 64 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
 const SLICE_BYTES: usize = 64 << 10;
 
 struct Door {
     node: Arc<Node>,
     /// Hashes are compared, so that timing tells nothing about the password.
     password: sha256::Hash,
-    ordinary_bodies: Budget,
-    long_bodies: Budget,
+    bodies: Bodies,
 }
 
 pub async fn serve(listener: TcpListener, node: Arc<Node>, password: String, probes: service::Probes) {
-    let door = Door {
-        node,
-        password: sha256::Hash::hash(password.as_bytes()),
-        ordinary_bodies: Budget::new(BODY_BUDGET_BYTES),
-        long_bodies: Budget::new(BODY_BUDGET_BYTES),
-    };
+    let door = Door { node, password: sha256::Hash::hash(password.as_bytes()), bodies: Bodies::new() };
     let router = Router::new().route("/", post(handle)).merge(probes.router()).with_state(Arc::new(door));
     let seats = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(seat) = seats.clone().acquire_owned().await {
@@ -61,7 +50,7 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, password: String, pro
         };
         // A client that does not read its answer would otherwise hold on to that memory for ever.
         #[cfg(target_os = "linux")]
-        let _best_effort = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(BODY_TIMEOUT));
+        let _best_effort = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNREAD_TIMEOUT));
         let connection = hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
@@ -76,24 +65,8 @@ async fn handle(State(door): State<Arc<Door>>, request: Request) -> Result<Respo
         let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="jsonrpc""#)];
         return Err((StatusCode::UNAUTHORIZED, challenge, "Wrong user name or password\n").into_response());
     };
-    let refuse = |status: StatusCode, why: &'static str| (status, why).into_response();
-    let too_long = || refuse(StatusCode::PAYLOAD_TOO_LARGE, "The request is longer than 10 MiB\n");
-
-    let declared = request.body().size_hint().exact().map_or(MAX_BODY_BYTES, |bytes| bytes as usize);
-    let budget = match declared {
-        bytes if bytes <= MAX_ORDINARY_BODY_BYTES => &door.ordinary_bodies,
-        bytes if bytes <= MAX_BODY_BYTES => &door.long_bodies,
-        _ => return Err(too_long()),
-    };
-    let share = budget
-        .take(declared)
-        .ok_or_else(|| refuse(StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded\n"))?;
-    let body = tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(request.into_body(), declared))
-        .await
-        .map_err(|_| refuse(StatusCode::REQUEST_TIMEOUT, "The request's body did not come in time\n"))?
-        .map_err(|_| too_long())?;
-
-    let caller = Caller { node: door.node.clone(), user, _share: share };
+    let (body, shares) = door.bodies.read(request.into_body()).await.map_err(IntoResponse::into_response)?;
+    let caller = Caller { node: door.node.clone(), user, _shares: shares };
     let (status, parts) = rpc::answer(&Arc::new(caller), &body).await;
     Ok(respond(status, parts))
 }

@@ -4,6 +4,7 @@
 //! place that combines the ledger, its lock and its files.
 
 mod block_cache;
+mod body;
 mod budget;
 mod http;
 mod methods;

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use chain::{RpcError, code};
 use serde_json::Value;
 use serde_json::value::RawValue;
-use tokio::sync::OwnedSemaphorePermit;
 
+use super::body::Shares;
 use super::node::Node;
 use super::params::{Params, error};
 use crate::model::Change;
@@ -27,7 +27,7 @@ pub struct Caller {
     pub node: Arc<Node>,
     pub user: String,
     /// The request's memory stays counted for as long as anything works on it.
-    pub _share: OwnedSemaphorePermit,
+    pub _shares: Shares,
 }
 
 /// Returns the result as JSON.
