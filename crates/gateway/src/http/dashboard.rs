@@ -4,8 +4,29 @@ use axum::{Router, http::header, routing::get};
 
 use super::Shared;
 
-const HTML: &str = "text/html; charset=utf-8";
-const FILES: &[(&str, &str, &str)] = &[("/", HTML, include_str!("../../dashboard/index.html"))];
+/// A file's path, type and text.
+macro_rules! asset {
+    ($name:literal, $type:literal) => {
+        (
+            concat!("/dashboard/", $name),
+            concat!($type, "; charset=utf-8"),
+            include_str!(concat!("../../dashboard/", $name)),
+        )
+    };
+}
+
+const FILES: &[(&str, &str, &str)] = &[
+    ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
+    asset!("icon.svg", "image/svg+xml"),
+    asset!("style.css", "text/css"),
+    asset!("api.js", "text/javascript"),
+    asset!("chart.js", "text/javascript"),
+    asset!("dom.js", "text/javascript"),
+    asset!("funds.js", "text/javascript"),
+    asset!("main.js", "text/javascript"),
+    asset!("rotation.js", "text/javascript"),
+    asset!("signers.js", "text/javascript"),
+];
 /// The page shows a deposit address, so nothing from elsewhere may run in it or frame it.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 

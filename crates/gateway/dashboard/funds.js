@@ -1,0 +1,95 @@
+// The books, the deposit address, held deposits, and the withdrawal look-up.
+
+import { get } from "./api.js";
+import { bar, coins, count, empty, h, legend, number, pill, short, show, spread, words } from "./dom.js";
+
+const STATUS_TONES = { accepted: "warn", broadcast: "busy", settled: "good", refused: "bad" };
+
+export function drawReserves({ reserves }) {
+  const { assets, liabilities, balances, unsettled, held, reserve, balanced } = reserves;
+  const scale = Math.max(assets, liabilities);
+  const owed = [
+    [balances, "busy", "Depositors' balances"],
+    [unsettled.amount, "idle", "Withdrawals not yet settled"],
+    [held.amount, "warn", "Held deposits"],
+    [reserve, reserve < 0 ? "bad" : "good", "Reserve, which pays fees"],
+  ];
+  const verdict =
+    (!balanced && pill("bad", "The books do not balance")) ||
+    (reserve < 0 && pill("bad", `Short by ${coins(-reserve)}`)) ||
+    pill("good", "Covered in full, and the books balance");
+  show(
+    "reserves",
+    spread(h("h3", "Coins"), h("b.amount", coins(assets))),
+    bar(scale, [assets, "good"]),
+    spread(h("h3", "Liabilities"), h("b.amount", coins(liabilities))),
+    bar(scale, ...owed.slice(0, 3)),
+    h("div.lines", owed.map(([amount, tone, label]) => spread(legend(tone, label), h("span.amount", coins(amount))))),
+    verdict,
+  );
+}
+
+/** A stale address may be past its grace window, so it is not shown. */
+export function drawAddress({ status }, live) {
+  if (!live) return show("address", empty("Hidden while the data is stale: the address may have changed."));
+  if (!status.deposit_address) return show("address", empty("There is none until the founding ceremony has ended."));
+  const { min_deposit, confirmation_depth } = status.params;
+  show(
+    "address",
+    h("code.address", status.deposit_address),
+    h(
+      "p.note",
+      `Epoch ${status.epoch}. Pay at least ${number(min_deposit)} sat, followed by the memo `,
+      h("code", "OP_RETURN 4c4c01‹account›"),
+      `. It is credited after ${count(confirmation_depth, "confirmation")}.`,
+    ),
+  );
+}
+
+export function drawHeld({ held, reserves }) {
+  if (!held.items.length) return show("held", empty("No deposit is held."));
+  const row = ({ txid, vout, amount, epoch, height, reason, releasable }) =>
+    h(
+      "div.row",
+      spread(h("code", { title: `${txid}:${vout}` }, `${short(txid)}:${vout}`), h("span.amount", coins(amount))),
+      spread(
+        h("small", `epoch ${epoch} · block ${number(height)} · ${releasable ? "can be released" : "not yet releasable"}`),
+        pill("warn", words(reason)),
+      ),
+    );
+  const more = reserves.held.count - held.items.length;
+  show("held", held.items.map(row), more > 0 && h("p.note", `And ${number(more)} more, in /v1/deposits?status=held.`));
+}
+
+export function enableLookup() {
+  const form = document.getElementById("lookup");
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    const [account, id] = [form.account, form.request].map((input) => encodeURIComponent(input.value.trim()));
+    try {
+      const found = id
+        ? [await get(`withdrawals/${account}/${id}`)]
+        : (await get(`withdrawals?account=${account}&newest_first=true&limit=3`)).items;
+      show("found", found.length ? found.map(withdrawal) : empty("This account has made no withdrawal."));
+    } catch (error) {
+      show("found", empty(error.code ? `The gateway says: ${error.message}.` : "The gateway does not answer."));
+    }
+  });
+}
+
+function withdrawal({ id, amount, address, status, sequence, reason, txid, vout, height }) {
+  const facts = [
+    ["Id", id],
+    ["To", address],
+    ["Sequence", sequence],
+    ["Reason", reason && words(reason)],
+    ["Output", txid && `${txid}:${vout}`],
+    ["Block", height],
+  ];
+  const known = facts.filter(([, value]) => value !== null);
+  return h(
+    "div.row",
+    spread(h("b.amount", coins(amount)), pill(STATUS_TONES[status], status)),
+    h("dl", known.map(([label, value]) => [h("dt", label), h("dd.mono", value)])),
+  );
+}

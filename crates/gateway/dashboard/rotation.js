@@ -1,0 +1,125 @@
+// The rotation under way, member by member and coin by coin, and the epochs on a timeline.
+
+import { bar, count, duration, h, legend, number, percent, pill, show, some, spread, words } from "./dom.js";
+
+const PHASES = ["proposed", "dealing", "verdicts", "proving", "grace", "sweeping", "retired"];
+const EXCLUSIONS = { silent: "did not deal", invalid_dealing: "invalid dealing", bad_share: "dealt a bad share" };
+const EPOCH_TONES = { active: "good", grace: "warn", sweeping: "busy", retired: "idle" };
+const EPOCHS_SHOWN = 8;
+
+export function drawRotation({ status, ceremonies, motions }) {
+  const { rotation, sweeps } = status;
+  const ceremony = ceremonies.items.at(-1);
+  const progress = [...motions.items.map(motionProgress), ...sweeps.map((sweep) => handover(sweep, status))];
+  show(
+    "rotation",
+    h("p.headline", headline(rotation, ceremony)),
+    rotation && h("ol.steps", PHASES.map((phase) => step(phase, rotation.phase))),
+    h("div.columns", ceremonyPanel(ceremony), progress.length > 0 && h("div.stack", progress)),
+  );
+}
+
+function headline(rotation, ceremony) {
+  if (!rotation && ceremony.phase === "aborted") {
+    return [h("b", "The last ceremony aborted"), ` (${words(ceremony.abort_reason)}). The old committee carries on.`];
+  }
+  if (!rotation) return [h("b", "None is under way."), " Every older epoch has retired."];
+  const { epoch, threshold, members, awaited, deadline_in_ms } = rotation;
+  const deadline = deadline_in_ms === null ? "" : `, for at most ${duration(deadline_in_ms)} more`;
+  return [
+    h("b", `${epoch ? "Handing over to" : "Founding"} epoch ${epoch}, ${threshold} of ${members.length}.`),
+    awaited.length > 0 && ` Waiting for ${some(awaited)}${deadline}.`,
+  ];
+}
+
+function step(phase, current) {
+  const distance = PHASES.indexOf(phase) - PHASES.indexOf(current);
+  return distance ? h(distance < 0 ? "li.done" : "li", phase) : h("li.now", { "aria-current": "step" }, phase);
+}
+
+function ceremonyPanel(ceremony) {
+  const { counted, ready, min_ready, key_proven, members } = ceremony;
+  const facts = [
+    `${counted.length} of ${members.length} dealers counted`,
+    `${count(ready.length, "share")} proven, ${min_ready} needed`,
+    key_proven && "key has signed",
+  ];
+  return h(
+    "div",
+    spread(h("h3", `Ceremony ${ceremony.ceremony}`), h("small", facts.filter(Boolean).join(" · "))),
+    h("div.tiles", members.map((name) => memberTile(ceremony, name))),
+  );
+}
+
+function memberTile(ceremony, name) {
+  const among = (list) => ceremony[list].includes(name);
+  const exclusion = ceremony.excluded.find(({ member }) => member === name);
+  const faults = [
+    exclusion && `excluded: ${EXCLUSIONS[exclusion.reason]}`,
+    among("false_complainers") && "complained falsely",
+    among("without_share") && "complained: bad share",
+  ].filter(Boolean);
+  const [tone, doing] = {
+    dealing: among("awaited") ? ["warn", "awaited"] : ["busy", "answered"],
+    verdicts: among("awaited") ? ["warn", "awaited"] : ["busy", "checked"],
+    proving: among("ready") ? ["good", "proven"] : ["warn", "awaited"],
+    activated: among("ready") ? ["good", "proven"] : ["warn", "unproven"],
+    aborted: among("failed") ? ["bad", "failed"] : ["idle", "no fault"],
+  }[ceremony.phase];
+  const notes = faults.map((fault) => h("small.fault", fault));
+  return h(`div.tile.${faults.length ? "bad" : tone}`, h("b", name), h("small", doing), notes);
+}
+
+function motionProgress({ summary, approvals, threshold, awaited }) {
+  return h(
+    "div",
+    spread(h("h3", summary), h("small", `${approvals.length} of ${threshold} approvals`)),
+    bar(threshold, [approvals.length, "busy"]),
+    h("small", `Not yet approved by ${some(awaited)}`),
+  );
+}
+
+function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_flight, remaining }, { params }) {
+  // The window opens at the tip, and the settled height starts a confirmation depth behind that.
+  const blocks = Math.max(params.grace_blocks + params.confirmation_depth, grace_blocks_left);
+  const total = swept.count + in_flight.count + remaining.count;
+  const left = grace_blocks_left ? `${count(grace_blocks_left, "block")} to settle` : "closed";
+  return [
+    h(
+      "div",
+      spread(h("h3", `Grace window of epoch ${epoch}`), h("small", `up to block ${number(last_grace_height)} · ${left}`)),
+      bar(blocks, [blocks - grace_blocks_left, "warn"]),
+    ),
+    h(
+      "div",
+      spread(h("h3", `Sweep of epoch ${epoch}`), h("small", count(total, "coin"))),
+      bar(total, [swept.count, "good"], [in_flight.count, "busy"]),
+      legend("good", `${number(swept.count)} settled`),
+      legend("busy", `${number(in_flight.count)} in flight`),
+      legend("idle", `${number(remaining.count)} to go`),
+    ),
+  ];
+}
+
+export function drawEpochs({ status, epochs }) {
+  const shown = epochs.items.slice(-EPOCHS_SHOWN);
+  const [start, now] = [shown[0]?.activated_time ?? status.time, status.time];
+  const share = (from, to) => percent((to - from) / Math.max(now - start, 1));
+  const span = (tone, from, to) => h(`i.${tone}`, { style: { left: share(start, from), width: share(from, to) } });
+  const row = ({ epoch, state, threshold, members, activated_time, retired_time }, index) => {
+    const replaced = shown[index + 1]?.activated_time;
+    return h(
+      "div.epoch",
+      h("span", h("b", `Epoch ${epoch}`), h("small", `${threshold} of ${members.length}`)),
+      h("div.track", span("good", activated_time, replaced ?? now), replaced && span("busy", replaced, retired_time ?? now)),
+      pill(EPOCH_TONES[state], state),
+    );
+  };
+  show(
+    "epochs",
+    shown.map(row),
+    h("div.epoch", h("span"), spread(h("small", `${duration(now - start)} ago`), h("small", "now"))),
+    legend("good", "active"),
+    legend("busy", "handing over"),
+  );
+}
