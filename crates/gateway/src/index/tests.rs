@@ -1,1 +1,127 @@
-//! The index across crashes.
+//! The index on its own: what a power cut leaves of it, and how a withdrawal finds its payout.
+
+use std::{fs, path::Path, sync::Arc};
+
+use bitcoin::{ScriptBuf, Txid, hashes::Hash};
+use federation::{transaction::Payment, *};
+
+use super::{Error, FOLDER, Index, records::Payout};
+use crate::api::WithdrawalStatus;
+
+const BLOCKS: u64 = 40;
+const PER_BLOCK: u64 = 3;
+
+fn request(sequence: u64) -> Request {
+    let (account, id) = (Key([0xff; 32]), RequestId::new(Timestamp(sequence), [0xff; 10]));
+    Request { account, id, amount: Amount::from_sat(sequence), script: ScriptBuf::new() }
+}
+
+fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
+    let payment =
+        |number| Payment { sequence: Sequence(number), amount: Amount::ZERO, script: ScriptBuf::new() };
+    Arc::new(Planned {
+        number: PlanNumber(0),
+        txid: Txid::hash(&sequences.start.to_be_bytes()),
+        purpose: Purpose::Payout,
+        signer: Epoch(0),
+        signer_key: Key::default(),
+        inputs: Vec::new(),
+        payments: sequences.map(payment).collect(),
+        destination: Epoch(0),
+        destination_key: Key::default(),
+        change: Vec::new(),
+        fee: Amount::ZERO,
+        vbytes: 1,
+        planned_at: Uptime(0),
+        planned_tip: Height(0),
+    })
+}
+
+fn add(index: &mut Index, position: u64, events: &[Event]) {
+    index.add(Position(position), Timestamp(position), [position as u8; 32], events).unwrap();
+}
+
+/// Each block accepts a few requests, and plans their payout.
+fn replay(index: &mut Index) {
+    for position in 1..=BLOCKS {
+        let sequences = (position - 1) * PER_BLOCK..position * PER_BLOCK;
+        let accept = |number| Event::Accepted { request: request(number), sequence: Sequence(number) };
+        let planned = Event::Planned { transaction: payout(sequences.clone()) };
+        add(index, position, &sequences.map(accept).chain([planned]).collect::<Vec<_>>());
+    }
+}
+
+fn assert_holds_exactly(index: &Index, blocks: u64) {
+    let snapshot = index.snapshot();
+    let expected: Vec<_> = (0..blocks * PER_BLOCK).map(request).collect();
+    let account = request(0).account;
+    let by_account = snapshot.decisions_of(&account, None, false);
+    assert_eq!(by_account.map(|decision| decision.request).collect::<Vec<_>>(), expected);
+    assert_eq!(snapshot.accepted(None, false).map(|decision| decision.request).collect::<Vec<_>>(), expected);
+    assert_eq!(snapshot.events(Position(0), u32::MAX).count() as u64, blocks * (PER_BLOCK + 1));
+    assert!((0..blocks * PER_BLOCK).all(|sequence| snapshot.payout(Sequence(sequence)).is_some()));
+}
+
+fn journal(data_dir: &Path) -> std::path::PathBuf {
+    let mut files = fs::read_dir(data_dir.join(FOLDER)).unwrap().map(|file| file.unwrap().path());
+    files.find(|file| file.extension().is_some_and(|extension| extension == "jnl")).unwrap()
+}
+
+#[test]
+fn a_torn_journal_leaves_a_prefix_of_the_log_and_a_replay_mends_it() {
+    let mut survivors = Vec::new();
+    // A power cut may drop the end of the file, or leave a page in the middle unwritten.
+    for (lost_from, lost_bytes) in
+        [(0, usize::MAX), (5_001, usize::MAX), (20_002, usize::MAX), (8_192, 4_096)]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        replay(&mut Index::open(folder.path()).unwrap());
+        let mut bytes = fs::read(journal(folder.path())).unwrap();
+        bytes.iter_mut().skip(lost_from).take(lost_bytes).for_each(|byte| *byte = 0);
+        fs::write(journal(folder.path()), bytes).unwrap();
+
+        let mut index = Index::open(folder.path()).unwrap();
+        survivors.push(index.position().0);
+        assert_holds_exactly(&index, index.position().0);
+        replay(&mut index);
+        assert_holds_exactly(&index, BLOCKS);
+    }
+    assert!(survivors[..3].is_sorted_by(|a, b| a < b) && survivors[2] < BLOCKS, "{survivors:?}");
+}
+
+#[test]
+fn a_discarded_index_starts_again_from_genesis() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    index.discard().unwrap();
+    drop(index);
+    let index = Index::open(folder.path()).unwrap();
+    assert_eq!(index.position(), Position(0));
+    assert_holds_exactly(&index, 0);
+}
+
+#[test]
+fn another_log_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    assert!(matches!(index.add(Position(BLOCKS), Timestamp(0), [0xee; 32], &[]), Err(Error::Fork(_))));
+}
+
+#[test]
+fn a_payout_never_goes_back_and_a_snapshot_never_moves() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    let transaction = payout(2..5);
+    add(&mut index, 1, &[Event::Planned { transaction: Arc::clone(&transaction) }]);
+    let planned = index.snapshot();
+    let settled = Event::Settled { transaction: Arc::clone(&transaction), height: Height(9) };
+    add(&mut index, 2, &[settled, Event::Broadcast { transaction }]);
+
+    let status = |payout: Option<Payout>| payout.map(|payout| payout.status);
+    let now: Vec<_> = (1..=5).map(|sequence| status(index.snapshot().payout(Sequence(sequence)))).collect();
+    let settled = Some(WithdrawalStatus::Settled);
+    assert_eq!(now, [None, settled, settled, settled, None]);
+    assert_eq!(status(planned.payout(Sequence(2))), Some(WithdrawalStatus::Accepted));
+}

@@ -1,0 +1,7 @@
+//! The HTTP API of real gateways, in front of a real federation.
+
+mod answers;
+mod bank;
+mod liquidity;
+mod outage;
+mod reads;
