@@ -1,0 +1,99 @@
+"""Watches a rotation in headless Chromium, on a desktop and on a phone. Neither page is ever reloaded."""
+
+import re
+import shutil
+import signal
+
+from playwright.sync_api import expect, sync_playwright
+
+SCREENS = {
+    "desktop": {"viewport": {"width": 1280, "height": 900}},
+    "phone": {"viewport": {"width": 375, "height": 750}, "is_mobile": True, "color_scheme": "dark"},
+}
+PATIENCE_MS = 120_000
+
+
+class Watcher:
+    def __init__(self, browser, devnet, folder):
+        self.devnet, self.folder, self.faults, self.pages = devnet, folder, [], {}
+        for name, screen in SCREENS.items():
+            page = self.pages[name] = browser.new_page(**screen)
+            page.on("pageerror", lambda error: self.faults.append(error.message))
+            page.on("console", lambda line: "Content Security" in line.text and self.faults.append(line.text))
+            page.on("request", lambda it: it.url.startswith(devnet.gateway) or self.faults.append(it.url))
+            page.goto(devnet.gateway)
+
+    def sees(self, selector, text):
+        for page in self.pages.values():
+            expect(page.locator(selector)).to_contain_text(text, timeout=PATIENCE_MS)
+
+    def shoot(self, moment):
+        for name, page in self.pages.items():
+            page.screenshot(path=self.folder / f"{moment}-{name}.png", full_page=True)
+            width = page.evaluate("document.documentElement.scrollWidth")
+            assert width <= SCREENS[name]["viewport"]["width"], f"{moment}: the {name} scrolls sideways"
+            assert not re.search(r"undefined|NaN|\bnull\b|\bfalse\b|\[object", page.inner_text("body")), moment
+        assert not self.faults, self.faults
+        print(f"dashboard: {moment}")
+
+
+def at_rest(watcher, devnet):
+    watcher.sees("#freshness", "Live")
+    watcher.sees("#address", devnet.get("status")["deposit_address"])
+    watcher.sees("#keys", "can stand 5 more failures")
+    watcher.sees("#reserves", "Covered in full")
+    no_memo = [{"script": "5120" + devnet.get("epochs")["items"][0]["group_key"], "amount": 1_250_000}]
+    devnet.ledger("sim_pay", no_memo, True)
+    watcher.sees("#held", re.compile("0.01250000 BTC.*no memo"))
+    watcher.sees("#waits", "99th percentile")
+    watcher.shoot("1-at-rest")
+
+
+def rotation(watcher, devnet):
+    # One member has died, and one of its replacements never comes up.
+    devnet.signal(["s3", "s19"], signal.SIGKILL)
+    watcher.sees("#keys", "can stand 4 more failures")
+    devnet.custody("rotate", "--members", "s1,s2,s5-s19")
+    watcher.sees("#rotation .headline", "Waiting for s19,")
+    watcher.shoot("2-ceremony")
+    watcher.sees("#rotation", "excluded: did not deal")
+    watcher.sees("#rotation [aria-current]", "grace")
+    watcher.sees("#rotation", re.compile(r"Sweep of epoch 0.*[1-9]\d\d settled"))
+    # Without blocks, the handover holds still for its picture.
+    devnet.ledger("sim_mining", 0)
+    watcher.shoot("3-handover")
+    devnet.ledger("sim_mining", 500)
+    watcher.sees("#rotation .headline", "None is under way")
+    watcher.sees("#epochs", re.compile("Epoch 0.*retired.*Epoch 1.*active"))
+    watcher.sees("#address", devnet.get("epochs")["items"][1]["address"])
+
+
+def look_up(watcher, request):
+    for page, id in zip(watcher.pages.values(), [request["id"], request["id"].upper()]):
+        page.get_by_label("Account").fill(request["account"])
+        page.get_by_label("Request id").fill(id)
+        page.get_by_role("button", name="Look up").click()
+    known = watcher.devnet.get(f"withdrawals/{request['account']}/{request['id']}")
+    watcher.sees("#found", re.compile(f"settled.*{known['txid']}:{known['vout']}"))
+    watcher.shoot("4-retired")
+
+
+def staleness(watcher, devnet):
+    for nodes, reason in [(["b1", "b2", "b3", "b4"], "from the log"), (["g1"], "does not answer")]:
+        with devnet.paused(*nodes):
+            watcher.sees("#stale", reason)
+            watcher.sees("#address", "Hidden")
+            watcher.shoot("5-stale")
+        watcher.sees("#freshness", "Live")
+
+
+def check(devnet, folder):
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
+        watcher = Watcher(browser, devnet, folder)
+        first = devnet.withdraw(devnet.request())
+        with devnet.load(rate=30):
+            at_rest(watcher, devnet)
+            rotation(watcher, devnet)
+        look_up(watcher, first)
+        staleness(watcher, devnet)

@@ -1,0 +1,123 @@
+"""A devnet and its depositors. It shares no code with the federation: it knows only the commands and the API."""
+
+import base64
+import contextlib
+import hashlib
+import json
+import os
+import random
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from coincurve import PrivateKey
+
+RECIPIENT = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
+RECIPIENT_SCRIPT = bytes.fromhex("0014751e76e8199196d454941c45d1b3a323f1433bd6")
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def call(url, body=None, headers=None):
+    request = urllib.request.Request(url, body and json.dumps(body).encode(), headers or {})
+    try:
+        with HTTP.open(request, timeout=30) as response:
+            return json.load(response)
+    except urllib.error.HTTPError as error:
+        return json.load(error)
+
+
+class Devnet:
+    def __init__(self, binary, folder):
+        self.binary, self.folder = binary, folder
+        self.accounts = [PrivateKey() for _ in range(20)]
+
+    def custody(self, verb, *options):
+        subprocess.run([self.binary, "devnet", verb, self.folder / "net", *options], check=True)
+
+    def manifest(self):
+        return json.loads((self.folder / "net/devnet.json").read_text())
+
+    def signal(self, names, number):
+        for node in self.manifest()["nodes"]:
+            if node["name"] in names:
+                os.kill(node["pid"], number)
+
+    @contextlib.contextmanager
+    def paused(self, *names):
+        self.signal(names, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal(names, signal.SIGCONT)
+
+    def get(self, path):
+        return call(f"{self.gateway}/v1/{path}")
+
+    def ledger(self, method, *params):
+        url = urllib.parse.urlsplit(self.manifest()["ledger"])
+        login = base64.b64encode(f"{url.username}:{url.password}".encode()).decode()
+        body = {"id": 0, "method": method, "params": params}
+        answer = call(f"http://{url.hostname}:{url.port}", body, {"Authorization": f"Basic {login}"})
+        assert not answer.get("error"), answer
+        return answer["result"]
+
+    def request(self):
+        """A fresh, signed withdrawal request."""
+        key, amount = random.choice(self.accounts), random.randrange(10_000, 500_000)
+        account = key.public_key_xonly.format()
+        id = uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62))
+        tag = hashlib.sha256(b"ledgerline/withdrawal/v1").digest()
+        signed = self.federation_id + account + id.bytes + amount.to_bytes(8, "big") + RECIPIENT_SCRIPT
+        signature = key.sign_schnorr(hashlib.sha256(tag + tag + signed).digest()).hex()
+        return {"account": account.hex(), "id": str(id), "address": RECIPIENT, "amount": amount, "signature": signature}
+
+    def withdraw(self, request):
+        for _ in range(120):
+            answer = call(f"{self.gateway}/v1/withdrawals", request)
+            if answer["status"] != 503:
+                break
+            time.sleep(0.5)
+        assert answer["status"] == "accepted", answer
+        return request
+
+    @contextlib.contextmanager
+    def load(self, rate):
+        """Withdraws all the while, and fails at the end unless every request was accepted."""
+        stop, sent = threading.Event(), []
+
+        def send(pool):
+            while not stop.wait(random.expovariate(rate)):
+                sent.append(pool.submit(self.withdraw, self.request()))
+
+        with ThreadPoolExecutor(32) as pool:
+            sender = pool.submit(send, pool)
+            try:
+                yield
+            finally:
+                stop.set()
+                sender.result()
+        for answer in sent:
+            answer.result()
+
+
+@contextlib.contextmanager
+def running(binary, *options):
+    with tempfile.TemporaryDirectory(prefix="custody-gateway-") as folder:
+        devnet = Devnet(binary, Path(folder))
+        balances = devnet.folder / "balances.csv"
+        balances.write_text("".join(f"{key.public_key_xonly.format().hex()},{5 * 10**9}\n" for key in devnet.accounts))
+        try:
+            devnet.custody("up", "--balances-file", balances, *options)
+            devnet.gateway = devnet.manifest()["gateways"][0]
+            devnet.federation_id = bytes.fromhex(devnet.manifest()["federation_id"])
+            yield devnet
+        finally:
+            devnet.custody("down")

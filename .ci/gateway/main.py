@@ -1,0 +1,38 @@
+"""Usage: main.py CUSTODY SCREENSHOT_FOLDER"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import dashboard
+import devnet as devnets
+
+OPTIONS = "--signers 16 --spares 3 --coins 6000".split()
+PARAMETERS = "block_interval_ms=500 block_vbytes=40000 grace_blocks=20 phase_deadline_ms=4000 presence_ms=5000".split()
+CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance"
+
+
+def fuzz(devnet):
+    """Random input finds no withdrawal and signs none, so the fuzzer is also told of real ones."""
+    known = devnet.withdraw(devnet.request())
+    real = {"account": known["account"], "id": known["id"], "member": "s1"}
+    for parameters in [{}, real]:
+        config = "".join(f'"path.{name}" = "{value}"\n' for name, value in parameters.items())
+        (devnet.folder / "schemathesis.toml").write_text(f"[parameters]\n{config}")
+        command = [Path(sys.executable).with_name("schemathesis"), "run", f"{devnet.gateway}/openapi.json"]
+        command += ["--checks", CHECKS, "--max-examples", "100", "--workers", "4", "--phases", "coverage,fuzzing"]
+        # The event stream never ends. The Rust tests read it.
+        command += ["--exclude-operation-id", "events"]
+        subprocess.run(command, cwd=devnet.folder, env=os.environ | {"NO_PROXY": "127.0.0.1"}, check=True)
+
+
+def main(binary, screenshots):
+    screenshots.mkdir(parents=True, exist_ok=True)
+    with devnets.running(binary, *OPTIONS, *(f"--set={parameter}" for parameter in PARAMETERS)) as devnet:
+        dashboard.check(devnet, screenshots)
+        fuzz(devnet)
+
+
+if __name__ == "__main__":
+    main(*(Path(argument).resolve() for argument in sys.argv[1:]))
