@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Digest, Event, Key, Position, State};
 
 /// Remembered requests make snapshots large. With more than this many for each entry of the interval, it stretches.
-const REQUESTS_PER_ENTRY: u64 = 16;
+const REQUESTS_PER_ENTRY: u64 = 32;
 
 /// Names one snapshot. As text it is `position-bytes-digest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,7 +67,8 @@ impl State {
 
     /// How many more blocks and entries make the next snapshot due.
     pub fn until_snapshot(&self) -> u64 {
-        let interval = self.params.snapshot_interval.max(self.withdrawals.remembered() / REQUESTS_PER_ENTRY);
+        let interval =
+            self.params.snapshot_interval.max(self.withdrawals.decided.count() / REQUESTS_PER_ENTRY);
         // A handover has better uses for the processors, but one that is stuck must not stop snapshots.
         let handover = self.running_ceremony().is_some()
             || self.epochs().rev().nth(1).is_some_and(|old| old.retired_time.is_none());

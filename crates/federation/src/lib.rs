@@ -19,6 +19,7 @@ pub mod books;
 pub mod ceremony;
 pub mod checkpoints;
 pub mod committee;
+mod decided;
 pub mod deposits;
 pub mod entry;
 pub mod epochs;

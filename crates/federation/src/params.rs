@@ -3,7 +3,7 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use crate::{FeeRate, Height};
+use crate::{FeeRate, Height, Timestamp};
 
 /// Every node must use the same values, so they are part of the federation's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +119,11 @@ impl Params {
             Some((name, value, min, max)) => Err(OutOfRange { name, value, min, max }),
             None => Ok(()),
         }
+    }
+
+    /// Whether a request made at `time` can no longer be decided.
+    pub(crate) fn has_expired(&self, time: Timestamp, now: Timestamp) -> bool {
+        now > time + self.request_lifetime_s * 1_000
     }
 
     /// Brings a fee rate inside the genesis bounds.

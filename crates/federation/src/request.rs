@@ -41,7 +41,7 @@ impl RequestId {
 
     /// Whether the request can no longer be decided. The log's clock never goes back, so this is final.
     pub fn expired(&self, now: Timestamp, params: &Params) -> bool {
-        now > self.time() + params.request_lifetime_s * 1_000
+        params.has_expired(self.time(), now)
     }
 }
 

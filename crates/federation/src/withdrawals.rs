@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use bitcoin::{Amount, Script};
-use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Event, Key, PlanNumber, Request, RequestId, Sequence, State,
+    Event, PlanNumber, Request, Sequence, State,
     books::signed,
+    decided::Decided,
     planner::{Funding, Unfunded},
     settlement::scan::output_key,
 };
@@ -69,8 +69,7 @@ impl From<Refusal> for Rejection {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Withdrawals {
-    /// Decided requests, until they expire: no one can replay them from the log before or after that.
-    decided: OrdSet<(RequestId, Key)>,
+    pub(crate) decided: Decided,
     next_sequence: Sequence,
     /// What is accepted and not yet settled.
     pub(crate) unsettled: Amount,
@@ -78,12 +77,6 @@ pub(crate) struct Withdrawals {
     /// Most members have seen the ledger take every payout with a lower number.
     relayed: PlanNumber,
     backlogged: bool,
-}
-
-impl Withdrawals {
-    pub(crate) fn remembered(&self) -> u64 {
-        self.decided.len() as u64
-    }
 }
 
 impl State {
@@ -99,7 +92,7 @@ impl State {
 
     /// Whether a request with this account and id has been decided, and has not yet expired.
     pub fn is_decided(&self, request: &Request) -> bool {
-        self.withdrawals.decided.contains(&(request.id, request.account))
+        self.withdrawals.decided.contains(request)
     }
 
     /// Why no request is being accepted just now. Gateways turn requests away on this, to spare the log.
@@ -123,7 +116,7 @@ impl State {
             Ok(funding) => self.accept(request, funding),
             Err(Rejection::Deferred(reason)) => self.emit(Event::Deferred { request, reason }),
             Err(Rejection::Refused(reason)) => {
-                self.withdrawals.decided.insert((request.id, request.account));
+                self.withdrawals.decided.insert(&request);
                 self.emit(Event::Refused { request, reason });
             }
         }
@@ -172,7 +165,7 @@ impl State {
         let withdrawals = &mut self.withdrawals;
         let sequence = withdrawals.next_sequence;
         withdrawals.next_sequence = sequence + 1;
-        withdrawals.decided.insert((request.id, request.account));
+        withdrawals.decided.insert(&request);
         withdrawals.unsettled += request.amount;
         withdrawals.unsettled_count += 1;
         self.accounts.debit(request.account, request.amount + self.params.withdrawal_fee);
@@ -181,12 +174,8 @@ impl State {
         self.emit(Event::Accepted { request, sequence });
     }
 
-    /// Ids sort by their time, so the expired ones come first.
     pub(crate) fn forget_expired_requests(&mut self) {
-        let decided = &mut self.withdrawals.decided;
-        while decided.get_min().is_some_and(|(id, _)| id.expired(self.now, &self.params)) {
-            decided.remove_min();
-        }
+        self.withdrawals.decided.forget(|time| self.params.has_expired(time, self.now));
     }
 
     pub(crate) fn mark_relayed(&mut self, median: PlanNumber) {
