@@ -7,7 +7,7 @@
 //! REGTEST_URL=http://u:p@127.0.0.1:18443 cargo test -p ledger --test ledger conformance
 //! ```
 //!
-//! The expectations come from reading Core's source. We have not run them against it.
+//! The expectations are our reading of Core. We have not run them against it.
 
 use std::slice::from_ref;
 use std::time::Duration;
