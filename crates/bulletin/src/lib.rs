@@ -16,6 +16,7 @@ mod cluster;
 pub mod export;
 mod reader;
 mod replica;
+mod survey;
 mod wire;
 mod writer;
 
@@ -27,6 +28,7 @@ pub use replica::{
     Admission, AdmitAll, Admitted, Class, Config, Limits, Preset, Refusal, Replica, ReplicaError, Status,
     Timing,
 };
+pub use survey::Sighting;
 pub use writer::{Refused, Writer};
 
 /// Locks a mutex. A panic elsewhere is a broken invariant, so it spreads.

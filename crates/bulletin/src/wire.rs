@@ -26,6 +26,8 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 1 + ENTRY_OVERHEAD_BYTES + MAX_ENTRY
 pub(crate) const MAX_RESPONSE_BYTES: usize =
     1 + BLOCK_OVERHEAD_BYTES + MAX_BODY_BYTES + MAX_CERTIFICATE_BYTES;
 const MAX_REASON_BYTES: usize = 200;
+/// What a replica says to a client of another log.
+pub(crate) const OTHER_NAMESPACE: &str = "expected a hello with this bulletin's namespace";
 const VERSION: u8 = 1;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 

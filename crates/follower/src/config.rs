@@ -129,8 +129,19 @@ impl Federation {
         found.ok_or_else(|| Error::UnknownReplica(name.into()))
     }
 
-    /// Marks a data folder as this federation's, or refuses it, untouched, if it is another's.
-    pub fn claim(&self, data_dir: &Path) -> Result<(), Error> {
+    /// Marks a data folder as this federation's. With the wrong genesis file it fails, and touches nothing.
+    pub async fn claim(&self, data_dir: &Path) -> Result<(), Error> {
+        self.check_folder(data_dir)?;
+        let mark = data_dir.join(format!("{MARK}{}", self.genesis.id));
+        // Only a first start asks, so that nothing the replicas say can stop a node from coming back.
+        if !mark.exists() {
+            self.check_replicas().await?;
+        }
+        File::create(mark).map(drop).map_err(|error| Error::file(data_dir, error))
+    }
+
+    /// Fails if a data folder is another federation's.
+    pub fn check_folder(&self, data_dir: &Path) -> Result<(), Error> {
         let own = format!("{MARK}{}", self.genesis.id);
         let failed = |error| Error::file(data_dir, error);
         for file in fs::read_dir(data_dir).map_err(failed)? {
@@ -142,7 +153,12 @@ impl Federation {
                 ));
             }
         }
-        File::create(data_dir.join(own)).map(drop).map_err(failed)
+        Ok(())
+    }
+
+    /// Fails if the replicas say that they serve another federation. It does not wait for those that are down.
+    pub async fn check_replicas(&self) -> Result<(), Error> {
+        if self.cluster.is_foreign().await { Err(Error::Foreign(self.genesis.id)) } else { Ok(()) }
     }
 
     /// The state at position 0. It reads the opening balances, and blocks meanwhile.

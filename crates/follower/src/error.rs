@@ -3,7 +3,7 @@
 use std::{fmt::Display, io, path::PathBuf};
 
 use bulletin::Fork;
-use federation::{Checkpoint, Position};
+use federation::{Checkpoint, Digest, Position};
 
 /// Every one of these ends the node.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,8 @@ pub enum Error {
     Fork(#[from] Fork),
     #[error("the bulletin does not answer, or its log stands still")]
     Unreachable,
+    #[error("wrong genesis file: its id is {0}, and the replicas that it names serve another federation")]
+    Foreign(Digest),
     #[error("the log ends at position {end}, before {wanted}")]
     NotYetFinal { wanted: Position, end: Position },
     #[error(

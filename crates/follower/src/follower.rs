@@ -82,7 +82,10 @@ impl Follower {
     /// Finds a state to start from. It waits for the bulletin only if it has to fetch a snapshot.
     pub async fn start(federation: &Federation, options: Options) -> Result<Self, Error> {
         describe_metrics();
-        options.data_dir.iter().try_for_each(|dir| federation.claim(dir))?;
+        match &options.data_dir {
+            Some(dir) => federation.claim(dir).await?,
+            None => federation.check_replicas().await?,
+        }
         let store = options.data_dir.as_deref().map(Store::open).transpose()?;
         let anchor_path =
             options.anchored.then(|| options.data_dir.as_ref().expect("an anchor needs a folder"));

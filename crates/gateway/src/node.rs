@@ -77,7 +77,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     let config: Config = service::config::load(file)?;
     let federation = config.follower.load(file)?;
     let data = DataDir::lock(service::config::resolve(file, &config.data_dir))?;
-    federation.claim(data.path())?;
+    federation.claim(data.path()).await?;
     let listener = service::bind(config.listen)?;
     let probes = Probes::install();
     gauges::describe();

@@ -56,6 +56,7 @@ impl Reader {
     pub(crate) fn start(cluster: Cluster, after: u64, hash: Option<Hash>, scrutiny: Scrutiny) -> Self {
         metrics::describe_counter!("bulletin_reader_switches_total", "Times a reader left a replica.");
         metrics::describe_counter!("bulletin_reader_forgeries_total", "Blocks or heads that did not verify.");
+        metrics::counter!("bulletin_reader_forgeries_total").increment(0);
         let verifier = Verifier::new(&cluster).expect("the cluster was validated");
         let hash =
             if after == 0 { Some(RawBlock::genesis(&cluster.namespace).header().hash()) } else { hash };

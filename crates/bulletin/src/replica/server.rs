@@ -90,7 +90,7 @@ impl Session {
     async fn converse(&mut self, mut finals: mpsc::Receiver<(u64, u64)>) -> io::Result<u64> {
         let hello = parse(timeout(HELLO_TIMEOUT, self.frames.next()).await?)?;
         if hello != (Request::Hello { namespace: self.server.node.cluster.namespace }) {
-            return Err(Malformed("expected a hello with this bulletin's namespace").into());
+            return Err(Malformed(wire::OTHER_NAMESPACE).into());
         }
         let mut answers = Vec::new();
         loop {

@@ -118,7 +118,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
     let key = keys::ReplicaKey::unlock(resolve(file, &config.key_file), passphrase_file.as_deref())?;
     let data = DataDir::lock(resolve(file, &config.data_dir))?;
-    federation.claim(data.path())?;
+    federation.claim(data.path()).await?;
     let probes = Probes::install();
     let routes = probes.router().merge(snapshots::router(snapshots::Store::open(data.path())?));
     let http = axum::serve(service::bind(config.metrics)?, routes);
