@@ -15,6 +15,7 @@
 //! disk, so a restart, a lost message and an empty disk are all the same ordinary case. `docs/signer.md` has more.
 
 mod ceremony;
+pub mod checkup;
 mod config;
 mod coordinator;
 mod io;

@@ -9,13 +9,14 @@ mod links;
 mod workers;
 
 use std::{
+    borrow::Borrow,
     io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use federation::{Digest, Statement};
+use federation::{Digest, Key, Statement};
 use follower::{Follower, Options, Update, Writer};
 use keys::{KeyFile, Passphrase, SignerKeys};
 use links::Links;
@@ -23,12 +24,14 @@ use service::{DataDir, Probes, config::resolve};
 use threshold::Secret;
 use tokio::{
     runtime::{Builder, Handle},
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, interval, sleep_until, timeout},
 };
 use workers::Workers;
 
-use crate::{Action, Config, Input, Signer, io::REPOST_AFTER, ledger::Question};
+use crate::{
+    Action, Config, Input, Signer, checkup::Health, io::REPOST_AFTER, ledger::Answer, ledger::Question,
+};
 
 /// When this many inputs wait, links stop reading, and TCP holds their peers back.
 const QUEUED_INPUTS: usize = 256;
@@ -99,9 +102,12 @@ async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error>
     let follower = follower.await.map_err(io::Error::other)??;
 
     let (inputs, inbox) = mpsc::channel(QUEUED_INPUTS);
+    let health =
+        watch::Sender::new(Health { federation: id, encryption: public(&encryption), ..Health::default() });
     let shell = Shell {
         signer: Signer::new(identity.public().into(), encryption.into_iter().map(Arc::new).collect()),
-        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone()),
+        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe()),
+        health,
         workers: Workers::start(&inputs)?,
         key_file: Arc::new((key_file, passphrase)),
         origin: Instant::now(),
@@ -116,6 +122,10 @@ async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error>
     shell.serve(follower, inbox, probes).await
 }
 
+fn public(keys: &[impl Borrow<Secret>]) -> Vec<Key> {
+    keys.iter().map(|key| key.borrow().public().into()).collect()
+}
+
 struct Shell {
     signer: Signer,
     /// When the signer's clock read 0.
@@ -125,6 +135,7 @@ struct Shell {
     key_file: Arc<(PathBuf, Passphrase)>,
     writer: Writer,
     links: Links,
+    health: watch::Sender<Health>,
     workers: Workers,
     relay_client: chain::Client,
     watch_client: chain::Client,
@@ -154,6 +165,7 @@ impl Shell {
                 () = sleep_until(self.origin + self.signer.wake_at()) => {}
                 _ = publish.tick() => {
                     probes.set_ready(progress.is_caught_up());
+                    self.health.send_modify(|health| (health.position, health.caught_up) = (follower.state().position(), probes.is_ready()));
                     gauges::publish(&self.signer.status());
                 }
             }
@@ -162,6 +174,7 @@ impl Shell {
     }
 
     fn step(&mut self, mut inputs: Vec<Input>) {
+        inputs.iter().for_each(|input| self.note_health(input));
         loop {
             for action in self.signer.step(self.origin.elapsed(), std::mem::take(&mut inputs)) {
                 inputs.extend(self.perform(action));
@@ -169,6 +182,16 @@ impl Shell {
             if inputs.is_empty() {
                 return;
             }
+        }
+    }
+
+    fn note_health(&self, input: &Input) {
+        match input {
+            Input::Ledger(Answer::Tip(tip)) => {
+                self.health.send_modify(|health| health.tip = tip.as_ref().ok().map(|tip| tip.height))
+            }
+            Input::Keys(keys) => self.health.send_modify(|health| health.encryption = public(keys)),
+            _ => {}
         }
     }
 

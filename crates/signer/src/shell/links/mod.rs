@@ -18,12 +18,15 @@ use socket2::{SockRef, TcpKeepalive};
 use threshold::Secret;
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Input, Lane, LinkId};
+use crate::{
+    Input, Lane, LinkId,
+    checkup::{self, Health},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,6 +49,7 @@ pub(super) struct Links {
 struct Shared {
     credentials: Credentials,
     inputs: mpsc::Sender<Input>,
+    health: watch::Receiver<Health>,
     table: Mutex<Table>,
 }
 
@@ -79,10 +83,12 @@ impl Links {
         federation: Digest,
         identity: Arc<Secret>,
         inputs: mpsc::Sender<Input>,
+        health: watch::Receiver<Health>,
     ) -> Self {
         let table =
             Mutex::new(Table { peers: BTreeMap::new(), open: BTreeMap::new(), next_link: LinkId::FIRST });
-        let shared = Arc::new(Shared { credentials: Credentials { federation, identity }, inputs, table });
+        let shared =
+            Arc::new(Shared { credentials: Credentials { federation, identity }, inputs, health, table });
         tokio::spawn(Arc::clone(&shared).listen(listener));
         Self { shared }
     }
@@ -177,6 +183,11 @@ impl Shared {
     }
 
     async fn greet(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        if timeout(HANDSHAKE_TIMEOUT, checkup::is_call(&socket)).await?? {
+            let health = self.health.borrow().clone();
+            return timeout(HANDSHAKE_TIMEOUT, checkup::answer(socket, health, &self.credentials.identity))
+                .await?;
+        }
         let is_welcome = |peer: &Key| self.table().peers.contains_key(peer);
         let stream =
             timeout(HANDSHAKE_TIMEOUT, self.credentials.accept(tuned(socket)?, is_welcome)).await??;
