@@ -1,14 +1,25 @@
 //! The `custody` command: parses, wires, prints. Each subcommand has a module of its own.
 
+mod account;
 mod audit;
 mod bench;
 mod bulletin;
+mod card;
+mod completions;
+mod config;
 mod demo;
 mod devnet;
 mod gateway;
+mod genesis;
+mod keys;
 mod ledger;
 mod log;
+mod motion;
+mod options;
+mod print;
 mod signer;
+mod status;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -36,6 +47,26 @@ enum Command {
     Gateway(gateway::Args),
     /// Run one member's signer.
     Signer(signer::Args),
+    /// Make key files, and show their public keys.
+    Keys(keys::Args),
+    /// Make a member's or a replica's public card.
+    Card(card::Args),
+    /// Assemble or check the file that founds a federation.
+    Genesis(genesis::Args),
+    /// Write or check a node's configuration.
+    Config(config::Args),
+    /// Propose, review and approve a rotation, or another vote.
+    Motion(motion::Args),
+    /// Show the federation's keys, members, books and alarms.
+    Status(status::Args),
+    /// Watch a rotation, live.
+    Watch(watch::Args),
+    /// List held deposits, withdrawals, transactions or motions.
+    List(status::ListArgs),
+    /// May this signer be switched off? Exits with 0 for yes.
+    MayLeave(status::LeaveArgs),
+    /// For depositors: deposit, see a balance and withdraw.
+    Account(account::Args),
     /// Work with the bulletin's log.
     #[command(subcommand)]
     Log(log::Command),
@@ -44,6 +75,8 @@ enum Command {
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Command),
+    /// Print a shell's completion script.
+    Completions(completions::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -54,9 +87,20 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bulletin(args) => bulletin::run(args),
         Command::Gateway(args) => gateway::run(args),
         Command::Signer(args) => signer::run(args),
+        Command::Keys(args) => keys::run(args),
+        Command::Card(args) => card::run(args),
+        Command::Genesis(args) => genesis::run(args),
+        Command::Config(args) => config::run(args),
+        Command::Motion(args) => motion::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Watch(args) => watch::run(args),
+        Command::List(args) => status::list(args),
+        Command::MayLeave(args) => status::may_leave(args),
+        Command::Account(args) => account::run(args),
         Command::Log(command) => log::run(command),
         Command::Audit(args) => audit::run(args),
         Command::Bench(command) => bench::run(command),
+        Command::Completions(args) => completions::run(args),
     }
 }
 

@@ -53,19 +53,25 @@ impl Card {
         [self.identity, self.encryption, self.custodian]
     }
 
-    /// Checks the card's form and its proofs of possession.
-    pub fn check(&self) -> Result<(), BadCommittee> {
+    /// Checks that a name and an endpoint are plain enough to print anywhere.
+    pub fn check_form(name: &str, endpoint: &str) -> Result<(), BadCommittee> {
         let plain = |text: &str, max_len, signs: &[u8]| {
             (1..=max_len).contains(&text.len())
                 && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || signs.contains(&byte))
         };
-        if !plain(&self.name, 32, b"-_.") {
-            return Err(BadCommittee::Name(self.name.chars().take(40).collect()));
+        if !plain(name, 32, b"-_.") {
+            return Err(BadCommittee::Name(name.chars().take(40).collect()));
         }
-        let has_port = self.endpoint.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        if !plain(&self.endpoint, 255, b"-_.:[]") || !has_port {
-            return Err(BadCommittee::Endpoint(self.name.clone()));
+        let has_port = endpoint.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if !plain(endpoint, 255, b"-_.:[]") || !has_port {
+            return Err(BadCommittee::Endpoint(name.into()));
         }
+        Ok(())
+    }
+
+    /// Checks the card's form and its proofs of possession.
+    pub fn check(&self) -> Result<(), BadCommittee> {
+        Self::check_form(&self.name, &self.endpoint)?;
         let message = Self::message(&self.name, &self.endpoint, self.keys());
         if !self.keys().iter().zip(&self.proofs).all(|(key, proof)| key.signed(&message, proof)) {
             return Err(BadCommittee::Possession(self.name.clone()));

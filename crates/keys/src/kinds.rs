@@ -120,3 +120,31 @@ impl fmt::Debug for ReplicaKey {
         f.write_str("ReplicaKey(..)")
     }
 }
+
+/// A key file of whichever kind.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each is described with its type")]
+pub enum AnyKeys {
+    Signer(SignerKeys),
+    Custodian(CustodianKey),
+    Account(AccountKey),
+    Replica(ReplicaKey),
+}
+
+impl AnyKeys {
+    /// Decrypts a file.
+    pub fn open(path: &Path, passphrase: &Passphrase) -> Result<Self, Error> {
+        let open = || {
+            let Contents { kind, secrets } = Contents::unseal(&disk::read(path)?, passphrase)?;
+            let keys = match kind.as_str() {
+                SignerKeys::KIND => KeyFile::from_secrets(&secrets).map(Self::Signer),
+                CustodianKey::KIND => KeyFile::from_secrets(&secrets).map(Self::Custodian),
+                AccountKey::KIND => KeyFile::from_secrets(&secrets).map(Self::Account),
+                ReplicaKey::KIND => KeyFile::from_secrets(&secrets).map(Self::Replica),
+                _ => None,
+            };
+            keys.ok_or(Problem::Damaged)
+        };
+        open().map_err(|problem| problem.with(path))
+    }
+}

@@ -23,7 +23,7 @@ mod sealing;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use crate::kinds::{AccountKey, CustodianKey, ReplicaKey, SignerKeys};
+pub use crate::kinds::{AccountKey, AnyKeys, CustodianKey, ReplicaKey, SignerKeys};
 pub use crate::passphrase::{PASSPHRASE_VARIABLE, Passphrase};
 use crate::sealing::Contents;
 pub use crate::sealing::{RawSecret, WorkFactor};

@@ -40,6 +40,12 @@ impl DataDir {
         Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is in use by another running node"))
     }
 
+    /// Whether a running node has this folder.
+    pub fn is_locked(path: impl AsRef<Path>) -> bool {
+        let lock = File::open(path.as_ref().join("lock"));
+        lock.is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
     /// The folder.
     pub fn path(&self) -> &Path {
         &self.path

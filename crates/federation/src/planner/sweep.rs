@@ -47,6 +47,15 @@ impl State {
         }
     }
 
+    /// About what it would cost to sweep every coin to a new key, at today's fee rate.
+    pub fn sweep_cost(&self) -> Amount {
+        let holdings = self.books().coins.into_values();
+        let coins: u64 =
+            holdings.map(|of| of.free.count + of.reserved.count + of.arriving.count + of.held.count).sum();
+        let outputs = coins.min(self.params.pool_coins);
+        self.sweep_fee_rate().of(coins * Size::INPUT_VBYTES + outputs * Size::CHANGE_VBYTES)
+    }
+
     /// Twice the outflow that we expect until a transaction planned now has settled.
     fn float_value(&self) -> Amount {
         self.planner.demand.over(2 * self.planner.settle_ms)

@@ -1,16 +1,13 @@
 //! Withdrawals, deposits, coins and transactions.
 
 use bitcoin::Address;
-use federation::{FeeRate, Purpose, State, books::Books, vault::Flight};
+use federation::{FeeRate, Purpose, State, vault::Flight};
 
 use crate::{
     api::*,
     index::{Decision, DepositRecord, Outcome},
     node::View,
 };
-
-const SWEEP_INPUT_VBYTES: u64 = 58;
-const SWEEP_OUTPUT_VBYTES: u64 = 43;
 
 pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
     let (status, sequence, reason) = match outcome {
@@ -67,16 +64,9 @@ pub(crate) fn reserves(state: &State) -> Reserves {
         liabilities: books.liabilities(),
         reserve: books.reserve,
         reserve_floor: state.params().reserve_floor,
-        sweep_cost: state.sweep_fee_rate().of(sweep_vbytes(state, &books)),
+        sweep_cost: state.sweep_cost(),
         balanced: books.balance(),
     }
-}
-
-fn sweep_vbytes(state: &State, books: &Books) -> u64 {
-    let counts =
-        books.coins.values().map(|of| of.free.count + of.reserved.count + of.arriving.count + of.held.count);
-    let coins: u64 = counts.sum();
-    coins * SWEEP_INPUT_VBYTES + coins.min(state.params().pool_coins) * SWEEP_OUTPUT_VBYTES
 }
 
 pub(crate) fn transaction(state: &State, flight: &Flight) -> Transaction {

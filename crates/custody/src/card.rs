@@ -1,0 +1,99 @@
+//! `custody card`: the public files from which committees and the genesis file are made.
+
+use std::path::PathBuf;
+
+use federation::Key;
+use operator::card::{self, Draft, Summary};
+use operator::files;
+
+use crate::options::PassphraseFile;
+use crate::print::Format;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  custody card draft --name alice --endpoint alice.example:7100 --custodian KEY --out alice.draft
+  custody card sign alice.draft --out alice.card      (on the cold machine)
+  custody card replica --name alice --peer alice.example:7200 --client alice.example:7201 --out alice.replica")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    passphrase: PassphraseFile,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// On the signer's machine: draft a member's card.
+    Draft {
+        /// What people will call this member.
+        #[arg(long)]
+        name: String,
+        /// Where other signers reach it.
+        #[arg(long, value_name = "HOST:PORT")]
+        endpoint: String,
+        /// The custodian's public key, as `custody keys new custodian` printed it.
+        #[arg(long, value_name = "KEY")]
+        custodian: Key,
+        /// The signer's key file.
+        #[arg(long, value_name = "FILE", default_value = "signer.key")]
+        key: PathBuf,
+        /// The draft to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// On the cold machine: finish a draft with the custodian's key.
+    Sign {
+        draft: PathBuf,
+        /// The custodian's key file.
+        #[arg(long, value_name = "FILE", default_value = "custodian.key")]
+        key: PathBuf,
+        /// The card to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Check a member's card, and print its fingerprint.
+    Show { card: PathBuf },
+    /// Make a bulletin replica's card.
+    Replica {
+        /// What people will call this replica.
+        #[arg(long)]
+        name: String,
+        /// Where other replicas reach it.
+        #[arg(long, value_name = "HOST:PORT")]
+        peer: String,
+        /// Where signers, gateways and auditors reach it.
+        #[arg(long, value_name = "HOST:PORT")]
+        client: String,
+        /// The replica's key file.
+        #[arg(long, value_name = "FILE", default_value = "replica.key")]
+        key: PathBuf,
+        /// The card to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
+    service::harden();
+    match command {
+        Command::Draft { name, endpoint, custodian, key, out } => {
+            let draft = Draft::new(&name, &endpoint, &passphrase.unlock(&key)?, custodian)?;
+            files::write(&out, "A member's card, which still needs `custody card sign`.", &draft)?;
+            format.print(&draft.summary())
+        }
+        Command::Sign { draft, key, out } => {
+            let card = files::read::<Draft>(&draft, "a draft of a card")?.sign(&passphrase.unlock(&key)?)?;
+            files::write(&out, "A member's card. It is public.", &card)?;
+            format.print(&Summary::of(&card))
+        }
+        Command::Show { card } => format.print(&Summary::of(&card::read(&card)?)),
+        Command::Replica { name, peer, client, key, out } => {
+            let card = card::replica(&name, &peer, &client, &passphrase.unlock(&key)?)?;
+            files::write(&out, "A bulletin replica's card. It is public.", &card)?;
+            format.print_as(&card, format!("{name}\t{peer}\t{client}\t{}", Key(card.key)))
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! `custody config`: writes and checks a node's configuration.
+
+use std::path::PathBuf;
+
+use operator::config::{self, Role};
+use operator::files::{self, Readers};
+
+use crate::options::{block_on, setting};
+use crate::print::{Format, to_stdout};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  custody config new signer --set ledger=http://alice:secret@127.0.0.1:8332 --out signer.toml
+  custody config check signer signer.toml
+
+CUSTODY_<FIELD> in the environment overrides a field, with __ between levels: CUSTODY_FOLLOWER__GENESIS.")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write a configuration, with a comment on every field.
+    New {
+        role: Role,
+        /// Set a field, with dots between levels.
+        #[arg(long = "set", value_name = "FIELD=VALUE", value_parser = setting)]
+        settings: Vec<(String, String)>,
+        /// The file to create, instead of printing it.
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Try all that a stopped node needs in order to start: files, keys, ports, its ledger node and the bulletin.
+    Check { role: Role, file: PathBuf },
+}
+
+pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
+    match command {
+        Command::New { role, settings, out } => {
+            let text = config::generate(role, &settings)?;
+            out.map_or_else(|| to_stdout(&text), |out| files::create(&out, text.as_bytes(), Readers::Owner))
+        }
+        Command::Check { role, file } => {
+            service::harden();
+            let checks = block_on(config::check(role, &file))?;
+            format.print(&checks)?;
+            checks.verdict()
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! `custody genesis`: assembles and checks the file that founds a federation.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use bitcoin::Network;
+use federation::Digest;
+use operator::founding::{Founding, Overview};
+use operator::{card, files};
+
+use crate::options::setting;
+use crate::print::Format;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  custody genesis assemble --network regtest --members *.card --replicas *.replica --set confirmation_depth=6
+  custody genesis check --id ID --card alice.card")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make the genesis file. The same cards and settings give the same id, whoever does it.
+    #[command(after_help = format!("Parameters and their defaults:\n{}", operator::founding::defaults()))]
+    Assemble {
+        /// bitcoin, testnet4, signet, or regtest for the stand-in ledger.
+        #[arg(long)]
+        network: Network,
+        /// The members' cards.
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        members: Vec<PathBuf>,
+        /// The replicas' cards.
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        replicas: Vec<PathBuf>,
+        /// Members needed to sign [default: the least above two thirds].
+        #[arg(long, value_name = "T")]
+        threshold: Option<u16>,
+        /// Members that must prove their share before the key activates [default: a quarter of the way from T to all].
+        #[arg(long, value_name = "N")]
+        min_ready: Option<u16>,
+        /// Set a parameter.
+        #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
+        settings: Vec<(String, String)>,
+        /// Opening balances, as `account,amount` lines. They are written to balances.bin beside the genesis file.
+        #[arg(long, value_name = "FILE")]
+        balances_file: Option<PathBuf>,
+        /// The file to create.
+        #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
+        out: PathBuf,
+    },
+    /// Check a genesis file, and print what it says and its id.
+    Check {
+        #[arg(default_value = "genesis.toml")]
+        file: PathBuf,
+        /// Fail unless this is its id.
+        #[arg(long)]
+        id: Option<Digest>,
+        /// Fail unless this member's card is in it.
+        #[arg(long, value_name = "FILE")]
+        card: Option<PathBuf>,
+    },
+}
+
+pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
+    let genesis = match command {
+        Command::Assemble {
+            network,
+            members,
+            replicas,
+            threshold,
+            min_ready,
+            settings,
+            balances_file,
+            out,
+        } => Founding { network, members, replicas, threshold, min_ready, settings, balances: balances_file }
+            .assemble(&out)?,
+        Command::Check { file, id, card } => {
+            let (genesis, name) = (files::read_genesis(&file)?, file.display());
+            ensure!(
+                id.is_none_or(|id| id == genesis.id),
+                "{name} is another genesis file: its id is {}",
+                genesis.id
+            );
+            if let Some(card) = card.as_deref().map(card::read).transpose()? {
+                ensure!(
+                    genesis.charter.committee.members.contains(&card),
+                    "{name} lacks this card of {}",
+                    card.name
+                );
+            }
+            genesis
+        }
+    };
+    format.print(&Overview::of(&genesis))
+}

@@ -1,0 +1,216 @@
+//! `custody motion`: custodians' votes.
+
+use std::io::{IsTerminal, stdin};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{OutPoint, Txid};
+use federation::governance::Action;
+use federation::{Digest, Height, Key, State};
+use follower::Federation;
+use operator::log::Log;
+use operator::motion::{self, Approval, Proposal, Review, Rotation};
+use operator::{card, files};
+use serde_json::json;
+
+use crate::options::{PassphraseFile, block_on};
+use crate::print::{Format, aligned};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  custody motion new rotate --remove dave --add erin.card --out rotate.motion
+  custody motion show rotate.motion
+  custody motion check rotate.motion
+  custody motion approve rotate.motion --out alice.approval      (on the cold machine)
+  custody motion submit alice.approval")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The federation's genesis file.
+    #[arg(long, value_name = "FILE", global = true, default_value = "genesis.toml")]
+    genesis: PathBuf,
+    /// Read the log as this node does, from a snapshot if it may, instead of from the genesis file on.
+    #[arg(long, value_name = "FILE", global = true, conflicts_with = "genesis")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write a motion to a file. It needs no key, and changes nothing until it is approved.
+    New {
+        #[command(subcommand)]
+        action: NewAction,
+        /// The file to create.
+        #[arg(long, value_name = "FILE", global = true, default_value = "new.motion")]
+        out: PathBuf,
+        /// How long custodians have to approve it, up to 30 days.
+        #[arg(long, value_name = "TIME", global = true, default_value = "7days", value_parser = humantime::parse_duration)]
+        valid_for: Duration,
+    },
+    /// Write a motion that is open on the log to a file.
+    Fetch {
+        /// Its id, from `custody list motions`.
+        id: Digest,
+        /// The file to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Show what a motion would change, and who has approved it.
+    Show { motion: PathBuf },
+    /// Check that a motion would work: are the new members ready, and does the reserve cover the sweep?
+    Check { motion: PathBuf },
+    /// On the cold machine: show all that a motion says, and sign it. This uses no network.
+    Approve {
+        motion: PathBuf,
+        /// The motion's id, as `show` printed it on a machine of yours. Without it, you are asked to confirm.
+        #[arg(long)]
+        id: Option<Digest>,
+        /// The custodian's key file.
+        #[arg(long, value_name = "FILE", default_value = "custodian.key")]
+        key: PathBuf,
+        #[command(flatten)]
+        passphrase: PassphraseFile,
+        /// The approval to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Put approvals on the log. The motion takes effect with the last one that it needs.
+    Submit {
+        #[arg(required = true)]
+        approvals: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum NewAction {
+    /// Hand the coins to a new committee: today's, with these changes.
+    Rotate {
+        /// The members that leave.
+        #[arg(long, value_name = "NAME", num_args = 1..)]
+        remove: Vec<String>,
+        /// The cards of the members that join.
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        add: Vec<PathBuf>,
+        /// Members needed to sign [default: today's if the size stays, else the least above two thirds].
+        #[arg(long, value_name = "T")]
+        threshold: Option<u16>,
+        /// Members that must prove their share before the key activates.
+        #[arg(long, value_name = "N")]
+        min_ready: Option<u16>,
+    },
+    /// End the running ceremony. The old committee carries on.
+    Abort,
+    /// End the halt after a deep reorganisation.
+    #[group(required = true, multiple = false)]
+    Resume {
+        /// Your ledger node, which is asked for the last settled block that it still has.
+        #[arg(long, value_name = "URL")]
+        ledger: Option<String>,
+        /// That block's height, if you know it.
+        #[arg(long)]
+        height: Option<u64>,
+    },
+    /// Credit a held deposit.
+    Release {
+        #[arg(value_name = "TXID:VOUT")]
+        deposit: OutPoint,
+        /// The account to credit [default: the one in its memo].
+        #[arg(long)]
+        account: Option<Key>,
+    },
+    /// Let later payouts pass one that cannot be signed or mined.
+    Pass { txid: Txid },
+}
+
+impl NewAction {
+    async fn resolve(self, state: &State) -> Result<Action> {
+        Ok(match self {
+            Self::Rotate { remove, add, threshold, min_ready } => {
+                let add = add.iter().map(|path| card::read(path)).collect::<Result<_>>()?;
+                Rotation { remove, add, threshold, min_ready }.action(state)?
+            }
+            Self::Abort => Action::Abort,
+            Self::Resume { height: Some(height), .. } => Action::Resume { height: Height(height) },
+            Self::Resume { ledger, .. } => {
+                let ledger = chain::Client::new(&ledger.unwrap_or_default())?;
+                Action::Resume { height: motion::last_common_block(state, &ledger).await? }
+            }
+            Self::Release { deposit, account } => motion::release(state, deposit, account)?,
+            Self::Pass { txid } => Action::Pass { txid },
+        })
+    }
+}
+
+pub fn run(Args { command, genesis, config, format }: Args) -> Result<()> {
+    if let Command::Approve { motion, id, key, passphrase, out } = command {
+        service::harden();
+        let proposal = Proposal::read(&motion, &files::read_genesis(&genesis)?.id)?;
+        confirm(&proposal, id)?;
+        proposal.approve(&passphrase.unlock(&key)?).write(&out)?;
+        let text = format!("Approved. Take {} to any machine that can reach the bulletin.", out.display());
+        return format.print_as(&json!({ "motion": proposal.motion.id(), "file": out }), text);
+    }
+    let federation = match config {
+        Some(file) => operator::config::federation_of(&file)?,
+        None => Federation::load(&genesis)?,
+    };
+    block_on(run_online(command, federation, format))
+}
+
+async fn run_online(command: Command, federation: Federation, format: Format) -> Result<()> {
+    let ours = federation.genesis.id;
+    let save = |log: &Log, proposal: Proposal, out: &Path| {
+        proposal.write(out)?;
+        format.print(&Review::of(log.state(), &proposal.motion))
+    };
+    match command {
+        Command::New { action, out, valid_for } => {
+            let log = Log::open(federation).await?;
+            save(&log, Proposal::new(log.state(), action.resolve(log.state()).await?, valid_for)?, &out)
+        }
+        Command::Fetch { id, out } => {
+            let log = Log::open(federation).await?;
+            let (_, open) =
+                log.state().open_motions().find(|open| *open.0 == id).context("no such motion is open")?;
+            save(&log, Proposal { federation: ours, motion: open.motion.clone() }, &out)
+        }
+        Command::Show { motion } => {
+            let proposal = Proposal::read(&motion, &ours)?;
+            format.print(&Review::of(Log::open(federation).await?.state(), &proposal.motion))
+        }
+        Command::Check { motion } => {
+            let proposal = Proposal::read(&motion, &ours)?;
+            let checks = motion::preflight(Log::open(federation).await?.state(), &proposal.motion).await;
+            format.print(&checks)?;
+            checks.verdict()
+        }
+        Command::Submit { approvals } => {
+            let votes =
+                approvals.iter().map(|path| Approval::read(path, &ours)).collect::<Result<Vec<_>>>()?;
+            format.print(&motion::submit(&mut Log::open(federation).await?, &votes).await?)
+        }
+        Command::Approve { .. } => unreachable!("it runs offline"),
+    }
+}
+
+/// The file crossed to this machine on a stick, so a person vouches that it is the motion they reviewed.
+fn confirm(proposal: &Proposal, reviewed: Option<Digest>) -> Result<()> {
+    let id = proposal.motion.id();
+    ensure!(
+        reviewed.is_none_or(|reviewed| reviewed == id),
+        "this is not the motion that you reviewed: its id is {id}"
+    );
+    ensure!(reviewed.is_some() || stdin().is_terminal(), "nobody is here to confirm: give the motion's --id");
+    eprintln!("{}", aligned(proposal));
+    if reviewed.is_none() {
+        eprint!("Is this the id that `custody motion show` gave you? Type `approve` to sign: ");
+        let mut answer = String::new();
+        stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == "approve", "nothing was signed");
+    }
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! Cards. A member's is signed in two places, because its custodian key never visits the signer's machine.
+
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{Card, Digest, Key, genesis::Replica};
+use keys::{CustodianKey, ReplicaKey, SignerKeys};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+/// A member's card that lacks only its custodian's signature.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Draft {
+    name: String,
+    endpoint: String,
+    identity: Key,
+    encryption: Key,
+    custodian: Key,
+    signer_proofs: [Signature; 2],
+}
+
+impl Draft {
+    /// On the signer's machine.
+    pub fn new(name: &str, endpoint: &str, signer: &SignerKeys, custodian: Key) -> Result<Self> {
+        Card::check_form(name, endpoint)?;
+        ensure!(custodian.point().is_some(), "{custodian} is not a public key");
+        let secrets = [&signer.identity, signer.newest_encryption()];
+        let [identity, encryption] = secrets.map(|secret| Key::from(secret.public()));
+        let message = Card::message(name, endpoint, [identity, encryption, custodian]);
+        let signer_proofs = secrets.map(|secret| secret.sign(&message.0));
+        Ok(Self {
+            name: name.into(),
+            endpoint: endpoint.into(),
+            identity,
+            encryption,
+            custodian,
+            signer_proofs,
+        })
+    }
+
+    /// On the cold machine.
+    pub fn sign(self, key: &CustodianKey) -> Result<Card> {
+        let Self { name, endpoint, identity, encryption, custodian, signer_proofs: [first, second] } = self;
+        ensure!(custodian == key.0.public().into(), "the draft names another custodian key, {custodian}");
+        let message = Card::message(&name, &endpoint, [identity, encryption, custodian]);
+        let proofs = [first, second, key.0.sign(&message.0)];
+        let card = Card { name, endpoint, identity, encryption, custodian, proofs };
+        card.check()?;
+        Ok(card)
+    }
+
+    /// Its summary, which the custodian's signature will not change.
+    pub fn summary(&self) -> Summary {
+        Summary::new(&self.name, &self.endpoint, [self.identity, self.encryption, self.custodian])
+    }
+}
+
+/// Reads a member's card, and checks its signatures.
+pub fn read(path: &Path) -> Result<Card> {
+    let card: Card = files::read(path, "a signed member's card")?;
+    card.check().with_context(|| path.display().to_string())?;
+    Ok(card)
+}
+
+/// A replica's card.
+pub fn replica(name: &str, peer_address: &str, client_address: &str, key: &ReplicaKey) -> Result<Replica> {
+    Card::check_form(name, peer_address)?;
+    Card::check_form(name, client_address)?;
+    let key = replica_public_key(key);
+    Ok(Replica {
+        name: name.into(),
+        key,
+        peer_address: peer_address.into(),
+        client_address: client_address.into(),
+    })
+}
+
+/// The key that a replica is known by.
+pub fn replica_public_key(key: &ReplicaKey) -> [u8; 32] {
+    bulletin::ReplicaKey::from_bytes(*key.0).public()
+}
+
+/// A member's card in one line.
+#[derive(Clone, Serialize)]
+pub struct Summary {
+    /// The member's name.
+    pub name: String,
+    /// Where its signer listens.
+    pub endpoint: String,
+    /// 128 bits of a hash of the name, the endpoint and the three keys: short enough to read out on a call.
+    pub fingerprint: String,
+}
+
+impl Summary {
+    /// The summary of a card.
+    pub fn of(card: &Card) -> Self {
+        Self::new(&card.name, &card.endpoint, card.keys())
+    }
+
+    fn new(name: &str, endpoint: &str, keys: [Key; 3]) -> Self {
+        let Digest(hash) = Card::message(name, endpoint, keys);
+        let fingerprint = hash[..16].chunks(4).map(hex::encode).collect::<Vec<_>>().join("-");
+        Self { name: name.into(), endpoint: endpoint.into(), fingerprint }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}\t{}\t{}", self.name, self.endpoint, self.fingerprint)
+    }
+}

@@ -1,0 +1,157 @@
+//! Tries what a node will need. It changes nothing, and may run beside the node.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use bulletin::Sighting;
+use federation::Key;
+use follower::Federation;
+use futures::future::join_all;
+use keys::{KeyFile, ReplicaKey, SignerKeys};
+use service::DataDir;
+use service::config::{load, resolve};
+
+use super::Role;
+use crate::card::replica_public_key;
+use crate::checks::Checks;
+use crate::words::names;
+
+/// Fails at once if the file or its genesis file cannot be read, and otherwise lists what it found.
+pub async fn check(role: Role, file: &Path) -> Result<Checks> {
+    let mut checker = Checker { file, checks: Checks::new() };
+    match role {
+        Role::Signer => {
+            let config: signer::Config = load(file)?;
+            let federation = checker.genesis(&config.follower)?;
+            let keys = checker.unlock(&config.key_file, &config.passphrase_file);
+            checker.checks.require("key_file", keys.and_then(|keys| signer_seat(&keys, &federation)));
+            let ports = [("listen", config.listen), ("metrics", config.metrics)];
+            checker.folder_and_ports(&config.data_dir, Some(&federation), &ports);
+            checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
+            checker.bulletin(&federation).await;
+        }
+        Role::Bulletin => {
+            let config: follower::replica::Config = load(file)?;
+            let federation = checker.genesis(&config.follower)?;
+            let key = checker.unlock(&config.key_file, &config.passphrase_file);
+            checker.checks.require("key_file", key.and_then(|key| replica_seat(&key, &federation)));
+            let ports = [
+                ("peer_listen", config.peer_listen),
+                ("client_listen", config.client_listen),
+                ("metrics", config.metrics),
+            ];
+            checker.folder_and_ports(&config.data_dir, Some(&federation), &ports);
+            checker.bulletin(&federation).await;
+        }
+        Role::Gateway => {
+            let config: gateway::Config = load(file)?;
+            let federation = checker.genesis(&config.follower)?;
+            checker.folder_and_ports(&config.data_dir, Some(&federation), &[("listen", config.listen)]);
+            checker.bulletin(&federation).await;
+        }
+        Role::Ledger => {
+            let config: ledger::Config = load(file)?;
+            config.check()?;
+            checker.folder_and_ports(&config.data_dir, None, &[("listen", config.listen)]);
+        }
+    }
+    Ok(checker.checks)
+}
+
+struct Checker<'a> {
+    file: &'a Path,
+    checks: Checks,
+}
+
+impl Checker<'_> {
+    fn genesis(&mut self, config: &follower::Config) -> Result<Federation> {
+        let federation = config.load(self.file).context("follower.genesis")?;
+        let opened = federation.opening_state().map(|state| format!("federation {}", state.id()));
+        self.checks.require("follower.genesis", opened.map_err(Into::into));
+        Ok(federation)
+    }
+
+    fn unlock<K: KeyFile>(&self, key_file: &Path, passphrase_file: &Option<PathBuf>) -> Result<K> {
+        let passphrase_file = passphrase_file.as_ref().map(|path| resolve(self.file, path));
+        Ok(K::unlock(resolve(self.file, key_file), passphrase_file.as_deref())?)
+    }
+
+    fn folder_and_ports(
+        &mut self,
+        folder: &Path,
+        federation: Option<&Federation>,
+        ports: &[(&str, SocketAddr)],
+    ) {
+        let folder = resolve(self.file, folder);
+        let ours = federation
+            .filter(|_| folder.exists())
+            .map_or(Ok(()), |federation| federation.check_folder(&folder));
+        let found = if folder.exists() { "" } else { ", which will be created" };
+        self.checks
+            .require("data_dir", ours.map(|()| format!("{}{found}", folder.display())).map_err(Into::into));
+        if DataDir::is_locked(&folder) {
+            let running = anyhow::anyhow!(
+                "a node is running on it, so its ports were not tried; a second one will not start"
+            );
+            return self.checks.advise("data_dir", Err(running));
+        }
+        // All are held at once, which also catches one port given twice.
+        let listeners: Vec<_> = ports.iter().map(|(_, address)| service::bind(*address)).collect();
+        for ((field, address), listener) in ports.iter().zip(listeners) {
+            self.checks.require(field, listener.map(|_| format!("{address} is free")).map_err(Into::into));
+        }
+    }
+
+    /// Replicas that are down are no fault of this node, and at founding they all are.
+    async fn bulletin(&mut self, federation: &Federation) {
+        let replicas = &federation.cluster.replicas;
+        let sightings = join_all(replicas.iter().map(|replica| federation.cluster.sight(replica))).await;
+        let missing = replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting != Sighting::Ours);
+        let down: Vec<_> = missing.map(|(replica, _)| replica.name.clone()).collect();
+        if let Err(foreign) = federation.check_replicas().await {
+            return self.checks.require("follower.genesis", Err(foreign.into()));
+        }
+        if !down.is_empty() {
+            self.checks.advise("replicas", Err(anyhow::anyhow!("cannot reach {}", names(&down))));
+        }
+        if down.len() <= federation.cluster.max_faulty() {
+            let position = federation.live_position().await.map(|position| format!("at position {position}"));
+            self.checks.require("bulletin", position.map_err(Into::into));
+        }
+    }
+}
+
+fn signer_seat(keys: &SignerKeys, federation: &Federation) -> Result<String> {
+    let (founders, identity) = (&federation.genesis.charter.committee, Key::from(keys.identity.public()));
+    let Some(card) = founders.member(&identity).map(|member| founders.card(member)) else {
+        return Ok(format!("identity {identity}, which is no founder's"));
+    };
+    let has_key = keys.encryption.iter().any(|key| card.encryption == key.public().into());
+    ensure!(has_key, "it lacks the encryption key on the card of {}: restore its newest backup", card.name);
+    Ok(format!("the keys of {}", card.name))
+}
+
+fn replica_seat(key: &ReplicaKey, federation: &Federation) -> Result<String> {
+    match federation.cluster.replicas.iter().find(|replica| replica.key == replica_public_key(key)) {
+        Some(replica) => Ok(format!("the key of replica {}", replica.name)),
+        None => bail!("the genesis file lists no replica with this key: one of the two is the wrong file"),
+    }
+}
+
+async fn ledger(url: &str, federation: &Federation) -> Result<String> {
+    let (info, network) =
+        (chain::Client::new(url)?.get_blockchain_info().await?, federation.genesis.charter.network);
+    ensure!(
+        info.chain == network.to_core_arg(),
+        "it is on {}, but the federation is on {network}",
+        info.chain
+    );
+    ensure!(
+        !info.initial_block_download,
+        "it is still downloading blocks, at {} of {}",
+        info.blocks,
+        info.headers
+    );
+    Ok(format!("{network}, at height {}", info.blocks))
+}

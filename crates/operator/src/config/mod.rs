@@ -1,0 +1,115 @@
+//! Nodes' configuration files: writing one, and trying it before the node does.
+
+mod check;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+use follower::Federation;
+use serde::Deserialize;
+use toml_edit::{DocumentMut, Item, Value};
+
+pub use self::check::check;
+
+const HEADING: &str = "\
+# Relative paths start at this file's folder. CUSTODY_<FIELD> in the environment overrides a field, with __
+# between levels. `custody config check` tries it all.
+
+";
+
+/// A kind of node.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Role {
+    /// Holds a share, and signs.
+    Signer,
+    /// A replica of the log.
+    Bulletin,
+    /// Serves the API.
+    Gateway,
+    /// The stand-in for a Bitcoin node.
+    Ledger,
+}
+
+impl Role {
+    fn template(self) -> String {
+        let keys = |name| include_str!("keys.toml").replace("{key}", name);
+        let follower = include_str!("follower.toml");
+        match self {
+            Self::Signer => [HEADING, &keys("signer"), include_str!("signer.toml"), follower].concat(),
+            Self::Bulletin => [HEADING, &keys("replica"), include_str!("bulletin.toml"), follower].concat(),
+            Self::Gateway => [HEADING, include_str!("gateway.toml"), follower].concat(),
+            Self::Ledger => [HEADING, include_str!("ledger.toml")].concat(),
+        }
+    }
+
+    /// Whether the node itself would take this text.
+    fn accepts(self, text: &str) -> Result<(), toml::de::Error> {
+        match self {
+            Self::Signer => toml::from_str::<signer::Config>(text).map(drop),
+            Self::Bulletin => toml::from_str::<follower::replica::Config>(text).map(drop),
+            Self::Gateway => toml::from_str::<gateway::Config>(text).map(drop),
+            Self::Ledger => toml::from_str::<ledger::Config>(text).map(drop),
+        }
+    }
+}
+
+/// A commented configuration, with these fields set.
+pub fn generate(role: Role, settings: &[(String, String)]) -> Result<String> {
+    settings.iter().try_fold(role.template(), |text, (field, value)| {
+        let text = set(&text, field, value).with_context(|| format!("`{field}` is no field"))?;
+        role.accepts(&text).map_err(|error| anyhow!("`{field}`: {}", error.message()))?;
+        Ok(text)
+    })
+}
+
+fn set(text: &str, field: &str, value: &str) -> Option<String> {
+    // An optional field stands there as a comment, and takes that line's place.
+    let leaf = field.rsplit('.').next()?;
+    let text = text.replacen(&format!("\n# {leaf} = "), &format!("\n{leaf} = "), 1);
+    let mut document: DocumentMut = text.parse().ok()?;
+    let item = field.split('.').try_fold(document.as_item_mut(), Item::get_mut)?;
+    let literal = value.parse::<Value>().ok().filter(|_| !item.is_str());
+    *item = Item::Value(literal.unwrap_or_else(|| value.into()));
+    Some(document.to_string())
+}
+
+/// The federation that a node's configuration names, with its addresses and its sources of snapshots.
+pub fn federation_of(file: &Path) -> Result<Federation> {
+    #[derive(Deserialize)]
+    struct AnyNode {
+        follower: follower::Config,
+    }
+    Ok(service::config::load::<AnyNode>(file)?.follower.load(file)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    #[test]
+    fn every_template_is_taken_by_its_node_also_with_every_optional_line_switched_on() {
+        for role in Role::value_variants() {
+            let template = role.template();
+            role.accepts(&template).unwrap();
+            let is_field = |line: &&str| line.split(' ').nth(1) == Some("=");
+            let all = template.lines().map(|line| line.strip_prefix("# ").filter(is_field).unwrap_or(line));
+            role.accepts(&all.collect::<Vec<_>>().join("\n")).unwrap();
+        }
+    }
+
+    #[test]
+    fn settings_keep_the_comments_and_a_wrong_one_is_named() {
+        let with = |role, field: &str, value: &str| generate(role, &[(field.into(), value.into())]);
+        let text = with(Role::Signer, "passphrase_file", "1234").unwrap();
+        assert!(text.contains("you are asked.\npassphrase_file = \"1234\"\n"), "{text}");
+        assert!(
+            with(Role::Gateway, "follower.genesis", "/g").unwrap().contains("beside it.\ngenesis = \"/g\"")
+        );
+        assert!(with(Role::Gateway, "max_in_flight", "many").unwrap_err().to_string().starts_with("`max_in"));
+        assert!(
+            with(Role::Gateway, "lisen", "x").unwrap_err().to_string().contains("expected one of `listen`")
+        );
+    }
+}

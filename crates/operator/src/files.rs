@@ -1,0 +1,61 @@
+//! The public files that operators pass around. They are TOML, and none is ever overwritten.
+
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::{fs, io};
+
+use anyhow::{Context, Result, anyhow, bail};
+use federation::Genesis;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Who may read a file.
+#[derive(Clone, Copy)]
+pub enum Readers {
+    /// It holds a password.
+    Owner = 0o600,
+    /// It is public.
+    Anyone = 0o644,
+}
+
+/// Reads a file that should be `what`, such as "a member's card".
+pub fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    let problem = |error: toml::de::Error| error.message().trim().replace('\n', "; ");
+    toml::from_str(&read_text(path)?)
+        .map_err(|error| anyhow!("{} is not {what}: {}", path.display(), problem(error)))
+}
+
+/// Reads a genesis file without its opening balances, which a cold machine need not have.
+pub fn read_genesis(path: &Path) -> Result<Genesis> {
+    Genesis::parse(&read_text(path)?)
+        .map_err(|error| anyhow!("{} is not a genesis file: {error}", path.display()))
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Writes a new public file, under a comment that says what it is.
+pub fn write(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
+    create(path, format!("# {comment}\n\n{}", toml::to_string(value)?).as_bytes(), Readers::Anyone)
+}
+
+/// Creates a file, whole and durably. Finding the same bytes there is no error, so a command can be run again.
+pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
+    let write = || {
+        let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(bytes)?;
+        draft.as_file().set_permissions(fs::Permissions::from_mode(readers as u32))?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(path)?;
+        service::sync_folder(folder)
+    };
+    match write() {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => match fs::read(path) {
+            Ok(existing) if existing == bytes => Ok(()),
+            _ => bail!("{} exists already with other contents; choose another name", path.display()),
+        },
+        outcome => outcome.with_context(|| format!("cannot write {}", path.display())),
+    }
+}

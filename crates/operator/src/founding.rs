@@ -1,0 +1,152 @@
+//! Assembling the genesis file. Everyone who starts from the same cards and settings gets the same id.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::Network;
+use federation::genesis::{BalancesFile, Charter, Replica};
+use federation::{Amount, Committee, Digest, Genesis, Key, Params};
+use serde::Serialize;
+
+use crate::card::{self, Summary};
+use crate::files::{self, Readers};
+use crate::words::sat;
+
+/// The defaults of these suit a devnet, whose blocks come every second, and would do harm on a real network.
+const CHOSEN_OFF_REGTEST: [&str; 4] =
+    ["start_height", "block_interval_ms", "grace_blocks", "phase_deadline_ms"];
+
+/// What the founders have agreed on.
+pub struct Founding {
+    /// The ledger's network.
+    pub network: Network,
+    /// The members' cards, in any order.
+    pub members: Vec<PathBuf>,
+    /// The replicas' cards, in any order.
+    pub replicas: Vec<PathBuf>,
+    /// The threshold, if not the usual one.
+    pub threshold: Option<u16>,
+    /// `min_ready`, if not the usual one.
+    pub min_ready: Option<u16>,
+    /// Parameters that differ from their defaults.
+    pub settings: Vec<(String, String)>,
+    /// A file of `account,amount` lines.
+    pub balances: Option<PathBuf>,
+}
+
+impl Founding {
+    /// Writes the genesis file, and beside it the opening balances if there are any.
+    pub fn assemble(&self, out: &Path) -> Result<Genesis> {
+        let mut members = self.members.iter().map(|path| card::read(path)).collect::<Result<Vec<_>>>()?;
+        members.sort_by(|a, b| a.name.cmp(&b.name));
+        let replicas = self.replicas.iter().map(|path| files::read(path, "a replica's card"));
+        let mut replicas: Vec<Replica> = replicas.collect::<Result<_>>()?;
+        replicas.sort_by(|a, b| a.name.cmp(&b.name));
+        let encode =
+            |path| Ok::<_, anyhow::Error>(BalancesFile::encode("balances.bin", read_balances(path)?)?);
+        let balances = self.balances.as_deref().map(encode).transpose()?;
+
+        let text = Charter {
+            network: self.network,
+            params: self.params()?,
+            balances: balances.as_ref().map(|(described, _)| described.clone()),
+            replicas,
+            committee: Committee::new(members, self.threshold, self.min_ready),
+        }
+        .to_toml();
+        let genesis = Genesis::parse(&text)?;
+        if let Some((described, bytes)) = balances {
+            files::create(&out.with_file_name(described.file), &bytes, Readers::Anyone)?;
+        }
+        files::create(out, text.as_bytes(), Readers::Anyone)?;
+        Ok(genesis)
+    }
+
+    fn params(&self) -> Result<Params> {
+        let is_set = |name: &&str| self.settings.iter().any(|(set, _)| set == name);
+        let unset: Vec<_> = CHOSEN_OFF_REGTEST.into_iter().filter(|name| !is_set(name)).collect();
+        if self.network != Network::Regtest && !unset.is_empty() {
+            bail!(
+                "on {} these have no default, so choose them with --set: {}",
+                self.network,
+                unset.join(", ")
+            );
+        }
+        let mut table = toml::Table::try_from(Params::default())?;
+        for (name, text) in &self.settings {
+            let known = table.get_mut(name).with_context(|| format!("there is no parameter `{name}`"))?;
+            let number = text.parse::<i64>().ok().filter(|number| *number >= 0);
+            *known = number.with_context(|| format!("`{name}` must be a whole number, not {text:?}"))?.into();
+        }
+        Ok(table.try_into()?)
+    }
+}
+
+/// Every parameter with its default, one a line.
+pub fn defaults() -> String {
+    toml::to_string(&Params::default()).expect("the parameters are plain numbers")
+}
+
+fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
+    let parse = |line: &str| {
+        let (account, amount) = line.split_once(',').context("expected `account,amount`")?;
+        let account: Key = account.trim().parse().context("the account must be 64 hex digits")?;
+        ensure!(account.point().is_some(), "the account is not a public key, so it could never withdraw");
+        Ok((account, Amount::from_sat(amount.trim().parse().context("the amount must be whole satoshis")?)))
+    };
+    let text = files::read_text(path)?;
+    let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
+    lines
+        .map(|(number, line)| parse(line).with_context(|| format!("{}, line {number}", path.display())))
+        .collect()
+}
+
+/// A genesis file, for its founders to read through.
+#[derive(Serialize)]
+pub struct Overview {
+    federation_id: Digest,
+    network: Network,
+    threshold: u16,
+    min_ready: u16,
+    members: Vec<Summary>,
+    replicas: Vec<Replica>,
+    balances: Option<BalancesFile>,
+    params: Params,
+}
+
+impl Overview {
+    /// The overview of a genesis file.
+    pub fn of(genesis: &Genesis) -> Self {
+        let Charter { network, params, balances, replicas, committee } = genesis.charter.clone();
+        let (members, Committee { threshold, min_ready, .. }) =
+            (committee.members.iter().map(Summary::of).collect(), committee);
+        Self { federation_id: genesis.id, network, threshold, min_ready, members, replicas, balances, params }
+    }
+}
+
+impl fmt::Display for Overview {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Members: {} of {} must sign", self.threshold, self.members.len())?;
+        self.members.iter().try_for_each(|member| writeln!(f, "  {member}"))?;
+        writeln!(f, "Replicas: {} of {} may fail", (self.replicas.len() - 1) / 3, self.replicas.len())?;
+        for Replica { name, key, peer_address, client_address } in &self.replicas {
+            writeln!(
+                f,
+                "  {}\t{}\t{}\t{}",
+                name.escape_debug(),
+                peer_address,
+                client_address,
+                hex::encode(key)
+            )?;
+        }
+        writeln!(f, "Parameters, on {}", self.network)?;
+        for (name, value) in toml::Table::try_from(&self.params).map_err(|_| fmt::Error)? {
+            writeln!(f, "  {name}\t{value}")?;
+        }
+        if let Some(BalancesFile { accounts, total, .. }) = &self.balances {
+            writeln!(f, "Opening balances: {} in {accounts} accounts", sat(total.to_sat()))?;
+        }
+        writeln!(f, "Federation id: {}", self.federation_id)
+    }
+}

@@ -1,0 +1,20 @@
+//! What the people who run a federation do. Custodians share no machine and no key, so whatever passes between
+//! them is a small public file: a card, the genesis file, a motion, an approval.
+//!
+//! Whatever leads to a signature ([`motion`]) is read from the certified [`log`], never from a gateway's word.
+//! Looking ([`status`], [`progress`], [`lists`]) asks a gateway, which answers at once and also when the log is down.
+//!
+//! Each answer serialises for programs, and displays for people with a tab between columns.
+
+pub mod card;
+pub mod checks;
+pub mod config;
+pub mod depositor;
+pub mod files;
+pub mod founding;
+pub mod lists;
+pub mod log;
+pub mod motion;
+pub mod progress;
+pub mod status;
+mod words;

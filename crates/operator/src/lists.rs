@@ -1,0 +1,100 @@
+//! The API's lists, as tables.
+
+use std::fmt;
+
+use gateway::api::{Deposit, Motion, Transaction, Withdrawal};
+use serde::Serialize;
+
+use crate::words::{date, names, sat, span, word};
+
+/// Some items.
+#[derive(Serialize)]
+pub struct Table<T> {
+    /// The items.
+    pub items: Vec<T>,
+}
+
+/// An item that fits on one line.
+pub trait Row {
+    /// The columns' names.
+    const HEADING: &'static str;
+
+    /// The columns.
+    fn cells(&self) -> Vec<String>;
+}
+
+impl<T: Row> fmt::Display for Table<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", if self.items.is_empty() { "None." } else { T::HEADING })?;
+        self.items.iter().try_for_each(|item| writeln!(f, "{}", item.cells().join("\t")))
+    }
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+impl Row for Deposit {
+    const HEADING: &'static str = "DEPOSIT\tAMOUNT\tREASON\tEPOCH\tHEIGHT\tRELEASABLE\tACCOUNT";
+
+    fn cells(&self) -> Vec<String> {
+        vec![
+            format!("{}:{}", self.txid, self.vout),
+            sat(self.amount.to_sat()),
+            word(&self.reason),
+            self.epoch.to_string(),
+            self.height.to_string(),
+            if self.releasable { "yes" } else { "not yet" }.into(),
+            or_dash(self.account),
+        ]
+    }
+}
+
+impl Row for Withdrawal {
+    const HEADING: &'static str = "SEQUENCE\tDECIDED\tAMOUNT\tSTATUS\tID\tPAYOUT";
+
+    fn cells(&self) -> Vec<String> {
+        vec![
+            or_dash(self.sequence),
+            date(self.decided_time),
+            sat(self.amount.to_sat()),
+            self.reason.map_or(word(&self.status), |reason| format!("refused: {}", word(&reason))),
+            self.id.to_string(),
+            or_dash(self.txid.zip(self.vout).map(|(txid, vout)| format!("{txid}:{vout}"))),
+        ]
+    }
+}
+
+impl Row for Transaction {
+    const HEADING: &'static str = "TXID\tPURPOSE\tEPOCH\tINPUTS\tSAT/VB\tAGE\tSTATE";
+
+    fn cells(&self) -> Vec<String> {
+        let states =
+            [(self.broadcast, "broadcast"), (self.passed, "passed"), (self.child.is_some(), "has a child")];
+        let states: Vec<_> = states.into_iter().filter_map(|(holds, state)| holds.then_some(state)).collect();
+        vec![
+            self.txid.to_string(),
+            self.purpose.clone(),
+            self.signer.to_string(),
+            self.inputs.to_string(),
+            self.fee_rate.to_string(),
+            span(self.age_ms),
+            if states.is_empty() { "planned".into() } else { states.join(", ") },
+        ]
+    }
+}
+
+impl Row for Motion {
+    const HEADING: &'static str = "MOTION\tPROPOSER\tAPPROVALS\tNOT YET FROM\tDOES";
+
+    fn cells(&self) -> Vec<String> {
+        let approvals = format!("{} of {}", self.approvals.len(), self.threshold);
+        vec![
+            self.id.to_string(),
+            self.proposer.clone(),
+            approvals,
+            names(&self.awaited),
+            self.summary.clone(),
+        ]
+    }
+}

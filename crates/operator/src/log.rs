@@ -1,0 +1,67 @@
+//! The certified log, for a command that must not wait for ever.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bulletin::Refused;
+use federation::{Event, Position, State};
+use follower::{Federation, Follower, Options};
+use tokio::time::timeout;
+
+/// The longest silence. Reading a long log may take any time, so long as blocks keep coming.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A reader and writer of the log.
+pub struct Log {
+    federation: Federation,
+    follower: Follower,
+    state: Arc<State>,
+}
+
+impl Log {
+    /// Reads the log up to the present.
+    pub async fn open(federation: Federation) -> Result<Self> {
+        let follower = Follower::start(&federation, Options::default()).await?;
+        let mut log = Self { state: follower.state(), federation, follower };
+        let head = log.head().await?;
+        while log.state.position() < head {
+            log.read_block().await?;
+        }
+        Ok(log)
+    }
+
+    /// The state after the last block that was read.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The newest position that the replicas have.
+    pub(crate) async fn head(&self) -> Result<Position> {
+        Ok(self.federation.live_position().await?)
+    }
+
+    /// Reads on, and gives the events on the way.
+    pub(crate) async fn read_to(&mut self, position: Position) -> Result<Vec<Event>> {
+        let mut events = Vec::new();
+        while self.state.position() < position {
+            events.extend(self.read_block().await?);
+        }
+        Ok(events)
+    }
+
+    async fn read_block(&mut self) -> Result<Vec<Event>> {
+        let update =
+            timeout(PATIENCE, self.follower.next()).await.map_err(|_| follower::Error::Unreachable)??;
+        self.state = update.state;
+        Ok(update.events)
+    }
+
+    /// Waits until the entry is final, or refused.
+    pub(crate) async fn append(&self, entry: Vec<u8>) -> Result<Result<Position, Refused>> {
+        let answer = timeout(PATIENCE, self.federation.writer().append(entry)).await.ok();
+        Ok(answer
+            .context("the bulletin has not taken the entry yet; sending it again is safe")?
+            .map(Position))
+    }
+}

@@ -1,0 +1,67 @@
+//! From what an operator asks for to the action that custodians vote on.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::OutPoint;
+use federation::governance::{Action, Objection};
+use federation::{Card, Committee, Height, Key, State};
+
+/// A change to today's committee.
+pub struct Rotation {
+    /// The names of the members that leave.
+    pub remove: Vec<String>,
+    /// The cards that join.
+    pub add: Vec<Card>,
+    /// The threshold, if not the usual one.
+    pub threshold: Option<u16>,
+    /// `min_ready`, if not the usual one.
+    pub min_ready: Option<u16>,
+}
+
+impl Rotation {
+    /// The action that makes this change to the active committee.
+    pub fn action(self, state: &State) -> Result<Action> {
+        let active = state.active().context("the founding ceremony has not finished")?;
+        let mut members = active.committee.members.clone();
+        for name in &self.remove {
+            let seat = members.iter().position(|card| card.name == *name);
+            members.remove(seat.with_context(|| format!("epoch {} has no member {name}", active.epoch))?);
+        }
+        for card in self.add {
+            let name = &card.name;
+            let taken = members.iter().any(|member| member.name == *name);
+            ensure!(!taken, "{name} is a member already; to replace its card, also give --remove {name}");
+            members.push(card);
+        }
+        // Founders who chose more than the least threshold must not lose it by leaving out an option.
+        let same_size = members.len() == active.committee.members.len();
+        let threshold = self.threshold.or(same_size.then_some(active.committee.threshold));
+        let committee = Arc::new(Committee::new(members, threshold, self.min_ready));
+        Ok(Action::Rotate { parent: active.epoch, committee })
+    }
+}
+
+/// Releases a held deposit to `account`, or else to the account in its memo.
+pub fn release(state: &State, deposit: OutPoint, account: Option<Key>) -> Result<Action> {
+    let held =
+        state.held_deposits().find(|held| held.deposit.outpoint == deposit).ok_or(Objection::NotHeld)?;
+    let account = account.or(held.deposit.account).context("its memo names no account: give --account")?;
+    ensure!(account.point().is_some(), "{account} is not a public key, so it could never withdraw");
+    Ok(Action::Release { deposit, account })
+}
+
+/// The highest settled block that is still on this ledger node's best chain.
+pub async fn last_common_block(state: &State, ledger: &chain::Client) -> Result<Height> {
+    let tip = ledger.get_blockchain_info().await?.blocks;
+    for height in (0..=state.settled_height().0.min(tip.into())).rev() {
+        if Height(height) == state.params().start_height {
+            return Ok(Height(height));
+        }
+        let Some(settled) = state.settled_hash(Height(height)) else { break };
+        if ledger.get_block_hash(height as u32).await? == settled {
+            return Ok(Height(height));
+        }
+    }
+    bail!("this ledger node has none of the settled blocks that are still remembered")
+}

@@ -1,0 +1,165 @@
+//! A motion set against the federation as it is now.
+
+use std::fmt;
+
+use federation::governance::{Action, Motion};
+use federation::{Card, Committee, Digest, State, Timestamp};
+use serde::Serialize;
+
+use super::describe;
+use crate::card::Summary;
+use crate::words::{date, names, sat, word};
+
+/// What a motion would change, and how its vote stands.
+#[derive(Serialize)]
+pub struct Review {
+    id: Digest,
+    description: String,
+    expires: Timestamp,
+    /// Why it can no longer be carried.
+    objection: Option<String>,
+    difference: Option<Difference>,
+    /// What the log says of the deposit, block or payout that it names.
+    facts: Vec<String>,
+    approvals_needed: u16,
+    pub(crate) approved_by: Vec<String>,
+    pub(crate) awaited: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Difference {
+    before: Strength,
+    after: Strength,
+    removed: Vec<Summary>,
+    added: Vec<Summary>,
+    /// Members whose whole card is unchanged. A new key or endpoint under an old name is a removal and an addition.
+    kept: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Strength {
+    members: usize,
+    threshold: u16,
+    /// How many members may fail.
+    margin: usize,
+}
+
+impl Review {
+    /// Reviews a motion, whether or not it has reached the log.
+    pub fn of(state: &State, motion: &Motion) -> Self {
+        let id = motion.id();
+        let today = state.active().map_or(&state.newest_ceremony().committee, |active| &active.committee);
+        let open = state.open_motions().find(|(open, _)| **open == id).map(|(_, open)| open);
+        let voters = |approved: bool| {
+            let has_approved = |member| open.is_some_and(|open| open.approvals.contains(&member));
+            let seats = today.iter().filter(|(member, _)| has_approved(*member) == approved);
+            seats.map(|(_, card)| card.name.clone()).collect()
+        };
+        Self {
+            id,
+            description: describe(motion),
+            expires: motion.expires,
+            objection: state.check_motion(motion).err().map(|objection| objection.to_string()),
+            difference: match &motion.action {
+                Action::Rotate { committee, .. } => Some(Difference::between(today, committee)),
+                _ => None,
+            },
+            facts: facts(state, &motion.action).unwrap_or_default(),
+            approvals_needed: today.threshold,
+            approved_by: voters(true),
+            awaited: voters(false),
+        }
+    }
+}
+
+fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
+    Some(match action {
+        Action::Rotate { .. } | Action::Abort => Vec::new(),
+        Action::Resume { height } => vec![
+            match state.settled_hash(*height) {
+                Some(hash) => format!("Block {height} must be {hash} on your own ledger node."),
+                None => format!("Block {height} is not a settled block that is remembered."),
+            },
+            format!(
+                "{} settled blocks are given up. Credits from them stand.",
+                state.settled_height().since(*height)
+            ),
+        ],
+        Action::Release { deposit, account } => {
+            let held = state.held_deposits().find(|held| held.deposit.outpoint == *deposit)?;
+            let memo = match held.deposit.account {
+                Some(named) if named == *account => "Its memo names this account.".into(),
+                Some(named) => format!("WARNING: its memo names ANOTHER account, {named}."),
+                None => "Its memo names no account: make sure who paid it.".into(),
+            };
+            vec![
+                format!("It is {}, held as `{}`.", sat(held.deposit.amount.to_sat()), word(&held.reason)),
+                memo,
+            ]
+        }
+        Action::Pass { txid } => {
+            let payout = &state.vault().flight_of(txid)?.planned;
+            let (count, paid) = (payout.payments.len(), sat(payout.paid().to_sat()));
+            vec![format!(
+                "Its {count} withdrawals, {paid} in all, stay owed and lose their place in the order."
+            )]
+        }
+    })
+}
+
+impl Difference {
+    fn between(before: &Committee, after: &Committee) -> Self {
+        let has = |committee: &Committee, card: &Card| {
+            let same = |other: &Card| {
+                (&other.name, &other.endpoint, other.keys()) == (&card.name, &card.endpoint, card.keys())
+            };
+            committee.members.iter().any(same)
+        };
+        let only_in = |one: &Committee, other| {
+            one.members.iter().filter(|card| !has(other, card)).map(Summary::of).collect()
+        };
+        let strength = |committee: &Committee| Strength {
+            members: committee.members.len(),
+            threshold: committee.threshold,
+            margin: committee.slack(),
+        };
+        Self {
+            before: strength(before),
+            after: strength(after),
+            removed: only_in(before, after),
+            added: only_in(after, before),
+            kept: after
+                .members
+                .iter()
+                .filter(|card| has(before, card))
+                .map(|card| card.name.clone())
+                .collect(),
+        }
+    }
+}
+
+impl fmt::Display for Review {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.description)?;
+        if let Some(Difference { before, after, removed, added, kept }) = &self.difference {
+            removed.iter().try_for_each(|card| writeln!(f, "  - {card}"))?;
+            added.iter().try_for_each(|card| writeln!(f, "  + {card}"))?;
+            writeln!(f, "  = {}", names(kept))?;
+            let (t, n) = (before.threshold, before.members);
+            writeln!(f, "Threshold\t{t}-of-{n} -> {}-of-{}", after.threshold, after.members)?;
+            let warning =
+                if after.margin == 0 { "; WARNING: one lost key would freeze every coin" } else { "" };
+            writeln!(f, "Fault margin\t{} -> {} members may fail{warning}", before.margin, after.margin)?;
+        }
+        self.facts.iter().try_for_each(|fact| writeln!(f, "  {fact}"))?;
+        match &self.objection {
+            Some(objection) => writeln!(f, "Void\t{objection}")?,
+            None => {
+                let (count, needed) = (self.approved_by.len(), self.approvals_needed);
+                writeln!(f, "Approvals\t{count} of {needed}; not yet from {}", names(&self.awaited))?;
+                writeln!(f, "Expires\t{}", date(self.expires))?;
+            }
+        }
+        writeln!(f, "Motion id\t{}", self.id)
+    }
+}

@@ -1,0 +1,78 @@
+//! Hands approvals to the log, and reads there what came of them.
+
+use std::fmt;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use federation::{Digest, Event, State};
+use serde::Serialize;
+
+use super::{Review, Vote};
+use crate::log::Log;
+use crate::words::names;
+
+/// How a vote stands after a submission.
+#[derive(Serialize)]
+pub struct Submitted {
+    motion: Digest,
+    carried: bool,
+    approvals: usize,
+    awaited: Vec<String>,
+}
+
+/// Submits approvals of one motion, until it is carried. One that has been counted already is skipped.
+pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
+    let motion = &votes.first().context("there is no approval to submit")?.motion;
+    ensure!(votes.iter().all(|vote| vote.motion == *motion), "these approvals are for different motions");
+    votes.iter().try_for_each(|vote| check(log.state(), vote))?;
+    let (id, mut approvals) = (motion.id(), Review::of(log.state(), motion).approved_by.len());
+    for vote in votes {
+        if log.state().is_stale(&vote.entry) {
+            continue;
+        }
+        // Another custodian's approval may carry the motion meanwhile, and the replicas then refuse ours.
+        let appended = log.append(vote.bytes.clone()).await?;
+        let position = if let Ok(position) = appended { position } else { log.head().await? };
+        for event in log.read_to(position).await? {
+            match event {
+                Event::MotionApproved { motion, approvals: count, .. } if motion == id => approvals = count,
+                Event::MotionCarried { motion } if motion == id => {
+                    return Ok(Submitted { motion, carried: true, approvals, awaited: Vec::new() });
+                }
+                Event::MotionFailed { motion, reason } if motion == id => {
+                    bail!("the motion failed: {reason}")
+                }
+                _ => {}
+            }
+        }
+        if let (Err(refusal), false) = (appended, log.state().is_stale(&vote.entry)) {
+            return Err(refusal.into());
+        }
+    }
+    votes.iter().try_for_each(|vote| check(log.state(), vote))?;
+    Ok(Submitted { motion: id, carried: false, approvals, awaited: Review::of(log.state(), motion).awaited })
+}
+
+/// Says why the log would ignore a vote, since the log itself would not.
+fn check(state: &State, Vote { custodian, motion, entry, .. }: &Vote) -> Result<()> {
+    let advice = "`custody status` shows whether it was carried; if not, make a new one";
+    state.check_motion(motion).map_err(|objection| anyhow!("{objection}. {advice}"))?;
+    let is_open = state.open_motions().any(|(id, _)| *id == motion.id());
+    ensure!(is_open || !state.is_stale(entry), "the motion is stale: its vote is closed. {advice}");
+    let may_vote = state.active().is_some_and(|active| active.committee.custodian(custodian).is_some());
+    ensure!(may_vote, "{custodian} is not a custodian of the active committee");
+    Ok(())
+}
+
+impl fmt::Display for Submitted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { motion, approvals, awaited, .. } = self;
+        match self.carried {
+            true => writeln!(f, "Motion {motion} is carried."),
+            false => writeln!(
+                f,
+                "Motion {motion} is open. Approvals: {approvals}; not yet from {}.",
+                names(awaited)
+            ),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The federation on one screen, and "may I switch this signer off?".
+
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use federation::Epoch;
+use gateway::Client;
+use gateway::api::{self, Alarm, KeyMargin, Member, Reserves, Severity, SwitchOff};
+use serde::Serialize;
+
+use crate::words::{date, names, sat, span, word};
+
+/// What `custody status` shows: `/v1/status`, and the other reads that an operator wants with it.
+#[derive(Serialize)]
+pub struct Status {
+    #[serde(flatten)]
+    status: api::Status,
+    reserves: Reserves,
+    keys: Vec<KeyMargin>,
+    /// The signers that are still needed.
+    members: Vec<Member>,
+    alarms: Vec<Alarm>,
+}
+
+impl Status {
+    /// Asks the gateway.
+    pub async fn fetch(gateway: &Client) -> Result<Self> {
+        let (status, reserves, members, alarms) =
+            tokio::try_join!(gateway.status(), gateway.reserves(), gateway.members(), gateway.alarms())?;
+        let serving =
+            members.items.into_iter().filter(|member| member.in_ceremony || !member.epochs.is_empty());
+        Ok(Self { status, reserves, keys: members.keys, members: serving.collect(), alarms: alarms.items })
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { status, reserves, .. } = self;
+        let stale = if status.caught_up { "" } else { "; STALE: the gateway is not caught up" };
+        writeln!(f, "Federation\t{}", status.federation_id)?;
+        writeln!(f, "Log\tposition {} at {}{stale}", status.position, date(status.time))?;
+        writeln!(
+            f,
+            "Ledger\ttip {}, settled {}, {} sat/vB",
+            status.tip, status.settled_height, status.fee_rate
+        )?;
+        let address = status.deposit_address.as_deref().unwrap_or("no address yet");
+        writeln!(f, "Deposits\t{address}; {} held", reserves.held.count)?;
+        let accepted =
+            format!("{} accepted, {} not yet settled", status.next_sequence, reserves.unsettled.count);
+        match status.deferral {
+            Some(reason) => writeln!(f, "Withdrawals\t{accepted}; TURNED AWAY: {reason}")?,
+            None => writeln!(f, "Withdrawals\t{accepted}")?,
+        }
+        let (assets, owed) = (sat(reserves.assets.to_sat()), sat(reserves.liabilities.to_sat()));
+        writeln!(f, "Books\tcoins {assets}, owed {owed}, reserve {}", sat(reserves.reserve.to_sat()))?;
+        for KeyMargin { epoch, state, threshold, members, margin, .. } in &self.keys {
+            let margin = match margin {
+                0.. => format!("{margin} more may fail"),
+                _ => format!("CANNOT SIGN, {} short", margin.unsigned_abs()),
+            };
+            writeln!(f, "Epoch {epoch}\t{}, {threshold}-of-{members}, {margin}", word(state))?;
+        }
+        if let Some(rotation) = &status.rotation {
+            let (epoch, phase, awaited) = (rotation.epoch, word(&rotation.phase), names(&rotation.awaited));
+            writeln!(f, "Rotation\tto epoch {epoch}: {phase}, waiting for {awaited}")?;
+        }
+        writeln!(f, "\nMEMBER\tEPOCHS\tTIP\tHEARD\tPROBLEM")?;
+        self.members.iter().try_for_each(|member| write_member(f, member))?;
+        self.alarms.iter().try_for_each(|Alarm { code, severity, message }| {
+            let severity = if *severity == Severity::Critical { "CRITICAL" } else { "warning" };
+            writeln!(f, "{severity} ({code}): {message}")
+        })
+    }
+}
+
+fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
+    let epochs = member.epochs.iter().map(Epoch::to_string).collect::<Vec<_>>().join(",");
+    let tip = member.tip.map_or("-".into(), |tip| tip.to_string());
+    let heard = member.last_report_age_ms.map_or("never".into(), |ms| format!("{} ago", span(ms)));
+    let problem = match (member.present, member.proven == member.epochs) {
+        (false, _) => "absent",
+        (true, false) => "no proven share",
+        (true, true) => "-",
+    };
+    writeln!(f, "{}\t{epochs}\t{tip}\t{heard}\t{problem}", member.name)
+}
+
+/// Whether a signer may be switched off.
+#[derive(Serialize)]
+pub struct Leave {
+    /// The answer to the question as it was put.
+    pub may_leave: bool,
+    switch_off: SwitchOff,
+    reason: String,
+}
+
+impl Leave {
+    /// Asks about the signer with this name or identity. Neither a mistyped name nor old news gets a yes.
+    pub async fn ask(gateway: &Client, name: &str, briefly: bool) -> Result<Self> {
+        ensure!(gateway.status().await?.caught_up, "the gateway is not caught up, so it cannot tell");
+        let member =
+            gateway.member(name).await?.with_context(|| format!("there has never been a member {name}"))?;
+        let Member { switch_off, switch_off_reason: reason, .. } = member;
+        let may_leave = switch_off == SwitchOff::ForGood || (briefly && switch_off == SwitchOff::Briefly);
+        Ok(Self { may_leave, switch_off, reason })
+    }
+}
+
+impl fmt::Display for Leave {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let answer = match self.switch_off {
+            SwitchOff::ForGood => "Yes, for good. Keep its key file, in case of late deposits.",
+            SwitchOff::Briefly if self.may_leave => "Yes, briefly.",
+            SwitchOff::Briefly => "Not for good.",
+            SwitchOff::No => "No.",
+        };
+        writeln!(f, "{answer} {}", self.reason)
+    }
+}

@@ -1,0 +1,54 @@
+//! Numbers and names, as people read them.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use federation::Timestamp;
+use serde::Serialize;
+
+/// Lists at most this many names in a sentence.
+const MAX_NAMES: usize = 12;
+
+/// `1,234,567 sat`.
+pub(crate) fn sat(amount: impl Into<i128>) -> String {
+    let amount = amount.into();
+    let digits = amount.unsigned_abs().to_string();
+    let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
+    format!("{}{} sat", if amount < 0 { "-" } else { "" }, groups.join(","))
+}
+
+/// `2m 5s`.
+pub(crate) fn span(ms: u64) -> String {
+    humantime::format_duration(Duration::from_secs(ms / 1_000)).to_string()
+}
+
+/// `2027-01-04T10:00:00Z`.
+pub(crate) fn date(time: Timestamp) -> String {
+    /// The format ends with the year 9999, and a file can claim any time.
+    const LAST_MS: u64 = 253_402_300_799_000;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time.0.min(LAST_MS))).to_string()
+}
+
+/// `alice, bob and 30 more`.
+pub(crate) fn names(names: &[String]) -> String {
+    match names.split_at_checked(MAX_NAMES) {
+        Some((first, rest)) if !rest.is_empty() => format!("{} and {} more", first.join(", "), rest.len()),
+        _ if names.is_empty() => "nobody".into(),
+        _ => names.join(", "),
+    }
+}
+
+/// The word that the API uses for a plain enum.
+pub(crate) fn word(value: &impl Serialize) -> String {
+    toml::Value::try_from(value).ok().and_then(|value| value.as_str().map(Into::into)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amounts_are_grouped_and_no_date_is_too_late() {
+        assert_eq!([sat(0), sat(999), sat(-1_234_567)], ["0 sat", "999 sat", "-1,234,567 sat"]);
+        assert_eq!(date(Timestamp(u64::MAX)), "9999-12-31T23:59:59Z");
+    }
+}
