@@ -1,0 +1,153 @@
+# `without (instance)` makes one alert of what several gateways report.
+groups:
+  # Money has stopped, or is at risk.
+  - name: custody-critical
+    rules:
+      - alert: CustodyHalted
+        expr: max without (instance) (federation_halted) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A settled block has left the ledger."
+          runbook: docs/runbook.md#deep-reorganisation
+      - alert: CustodyBooksUnbalanced
+        expr: min without (instance) (federation_books_balanced) == 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The coins do not equal the liabilities and the reserve."
+          runbook: docs/runbook.md#the-books-or-the-log-are-wrong
+      - alert: CustodyLogStalled
+        expr: min without (instance) (federation_log_age_seconds) > 30
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No gateway has had a block of the log for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#the-log-stands-still
+      - alert: CustodyNoGateway
+        expr: absent(federation_position)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "No gateway reports on the federation, so most alerts are blind."
+          runbook: docs/runbook.md#the-log-stands-still
+      - alert: CustodyKeyFrozen
+        expr: min without (instance) (federation_key_margin) < 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Epoch {{ $labels.epoch }} has too few members to sign."
+          runbook: docs/runbook.md#a-member-is-absent
+      - alert: CustodyBadShare
+        expr: max without (instance) (federation_members_without_share) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A member was dealt a bad share of the active key. Rotate now."
+          runbook: docs/runbook.md#lost-key
+      - alert: CustodyPayoutsBehind
+        expr: max without (instance) (federation_oldest_unrelayed_payout_seconds) > 60
+        labels: { severity: critical }
+        annotations:
+          summary: "A payout has waited {{ $value | humanizeDuration }} to reach the ledger."
+          runbook: docs/runbook.md#payouts-are-behind
+      - alert: CustodyReserveLow
+        expr: min without (instance) (federation_reserve_sats - federation_reserve_floor_sats) < 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The reserve is below its floor, so withdrawals are refused."
+          runbook: docs/runbook.md#stuck-fees
+      - alert: CustodyCoinsOrphaned
+        expr: max without (instance) (federation_orphaned_coins) > 0
+        for: 2h
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} coins from lost blocks have not come back."
+          runbook: docs/runbook.md#deep-reorganisation
+
+  # These can wait for working hours.
+  - name: custody-warnings
+    rules:
+      - alert: CustodyNoMargin
+        expr: min without (instance) (federation_key_margin) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Epoch {{ $labels.epoch }} cannot stand another failure."
+          runbook: docs/runbook.md#a-member-is-absent
+      - alert: CustodyMemberAbsent
+        expr: max without (instance) (federation_member_present) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} has stopped reporting."
+          runbook: docs/runbook.md#a-member-is-absent
+      - alert: CustodyMemberLedgerBehind
+        expr: max without (instance) (federation_tip_height - ignoring (member) group_right federation_member_tip_height) > 3
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger node of {{ $labels.member }} is {{ $value }} blocks behind."
+          runbook: docs/runbook.md#a-member-is-absent
+      - alert: CustodySettlementBehind
+        expr: max without (instance) (federation_settlement_lag_blocks) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} blocks are deep enough, but not settled."
+          runbook: docs/runbook.md#a-member-is-absent
+      - alert: CustodyCeremonyStalled
+        expr: max without (instance) (federation_ceremony_running) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A ceremony has been running for five minutes."
+          runbook: docs/runbook.md#stalled-ceremony
+      - alert: CustodyCeremonyAborted
+        expr: max without (instance) (federation_ceremony_aborted) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The last ceremony was aborted."
+          runbook: docs/runbook.md#stalled-ceremony
+      # For a grace window of a week. Set it to yours, and a day.
+      - alert: CustodyHandoverOverdue
+        expr: max without (instance) (federation_handover_age_seconds) > 8 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "An old epoch has not retired after {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#stalled-sweep
+      - alert: CustodyTransactionStuck
+        expr: max without (instance) (federation_oldest_flight_seconds) > 4 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "A transaction has not settled after {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#stuck-fees
+      # Dust may stay held for ever, so only news is worth an alert.
+      - alert: CustodyDepositsHeld
+        expr: max without (instance) (federation_held_deposits - min_over_time(federation_held_deposits[1d])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} more deposits are held than within the last day."
+          runbook: docs/runbook.md#late-deposit
+
+  # Your own nodes.
+  - name: custody-nodes
+    rules:
+      - alert: CustodyNodeDown
+        expr: up{job=~"custody-.*"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer."
+          runbook: docs/runbook.md#a-node-will-not-start
+      - alert: CustodyReplicaNotVoting
+        expr: bulletin_voting == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The replica at {{ $labels.instance }} takes no part in consensus."
+          runbook: docs/runbook.md#lost-replica-machine
+      - alert: CustodyForgedBlocks
+        expr: bulletin_reader_forgeries_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A replica has sent {{ $labels.instance }} blocks that do not verify."
+          runbook: docs/runbook.md#the-books-or-the-log-are-wrong

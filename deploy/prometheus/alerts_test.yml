@@ -1,0 +1,213 @@
+# In each test all is well, at the very edge, for ten minutes. Then one thing goes wrong, and only its alert fires,
+# once it has lasted long enough.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: CustodyHalted
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_halted{job="custody-x",instance="a"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyHalted"}', value: 1 }] }
+
+  - name: CustodyBooksUnbalanced
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_books_balanced{job="custody-x",instance="a"}', values: 1x9 0x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyBooksUnbalanced"}', value: 1 }] }
+
+  - name: CustodyLogStalled
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_log_age_seconds{job="custody-x",instance="a"}', values: 30x9 31x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyLogStalled"}', value: 1 }] }
+
+  - name: CustodyNoGateway
+    interval: 1m
+    input_series:
+      - { series: 'federation_position{job="custody-x",instance="a"}', values: 1x9 stale }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 14m, exp_samples: [] }
+      - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="CustodyNoGateway"}', value: 1 }] }
+
+  - name: CustodyKeyFrozen
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_key_margin{epoch="1",job="custody-x",instance="a"}', values: 1x9 -1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyKeyFrozen"}', value: 1 }] }
+
+  - name: CustodyBadShare
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_members_without_share{job="custody-x",instance="a"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyBadShare"}', value: 1 }] }
+
+  - name: CustodyPayoutsBehind
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_oldest_unrelayed_payout_seconds{job="custody-x",instance="a"}', values: 60x9 61x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyPayoutsBehind"}', value: 1 }] }
+
+  - name: CustodyReserveLow
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_reserve_sats{job="custody-x",instance="a"}', values: 1000x9 999x2 }
+      - { series: 'federation_reserve_floor_sats{job="custody-x",instance="a"}', values: 1000x9 1000x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyReserveLow"}', value: 1 }] }
+
+  - name: CustodyCoinsOrphaned
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x131 }
+      - { series: 'federation_orphaned_coins{job="custody-x",instance="a"}', values: 0x9 2x121 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 129m, exp_samples: [] }
+      - { expr: *firing, eval_time: 130m, exp_samples: [{ labels: '{alertname="CustodyCoinsOrphaned"}', value: 1 }] }
+
+  - name: CustodyNoMargin
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x16 }
+      - { series: 'federation_key_margin{epoch="1",job="custody-x",instance="a"}', values: 1x9 0x6 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 14m, exp_samples: [] }
+      - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="CustodyNoMargin"}', value: 1 }] }
+
+  - name: CustodyMemberAbsent
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x26 }
+      - { series: 'federation_member_present{member="dave",job="custody-x",instance="a"}', values: 1x9 0x16 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyMemberAbsent"}', value: 1 }] }
+
+  - name: CustodyMemberLedgerBehind
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x26 }
+      - { series: 'federation_member_tip_height{member="dave",job="custody-x",instance="a"}', values: 97x9 96x16 }
+      - { series: 'federation_tip_height{job="custody-x",instance="a"}', values: 100x9 100x16 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyMemberLedgerBehind"}', value: 1 }] }
+
+  - name: CustodySettlementBehind
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x21 }
+      - { series: 'federation_settlement_lag_blocks{job="custody-x",instance="a"}', values: 2x9 3x11 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 19m, exp_samples: [] }
+      - { expr: *firing, eval_time: 20m, exp_samples: [{ labels: '{alertname="CustodySettlementBehind"}', value: 1 }] }
+
+  - name: CustodyCeremonyStalled
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x16 }
+      - { series: 'federation_ceremony_running{job="custody-x",instance="a"}', values: 0x9 1x6 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 14m, exp_samples: [] }
+      - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="CustodyCeremonyStalled"}', value: 1 }] }
+
+  - name: CustodyCeremonyAborted
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_ceremony_aborted{job="custody-x",instance="a"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyCeremonyAborted"}', value: 1 }] }
+
+  - name: CustodyHandoverOverdue
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_handover_age_seconds{job="custody-x",instance="a"}', values: 691200x9 691201x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyHandoverOverdue"}', value: 1 }] }
+
+  - name: CustodyTransactionStuck
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_oldest_flight_seconds{job="custody-x",instance="a"}', values: 14400x9 14401x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyTransactionStuck"}', value: 1 }] }
+
+  - name: CustodyDepositsHeld
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_held_deposits{job="custody-x",instance="a"}', values: 5x9 6x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyDepositsHeld"}', value: 1 }] }
+
+  - name: CustodyNodeDown
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x13 }
+      - { series: 'up{job="custody-x",instance="a"}', values: 1x9 0x3 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 11m, exp_samples: [] }
+      - { expr: *firing, eval_time: 12m, exp_samples: [{ labels: '{alertname="CustodyNodeDown"}', value: 1 }] }
+
+  - name: CustodyReplicaNotVoting
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x26 }
+      - { series: 'bulletin_voting{job="custody-x",instance="a"}', values: 1x9 0x16 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyReplicaNotVoting"}', value: 1 }] }
+
+  - name: CustodyForgedBlocks
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'bulletin_reader_forgeries_total{job="custody-x",instance="a"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyForgedBlocks"}', value: 1 }] }
+
+  - name: one stale gateway is no stalled log, and two that see a frozen key raise one alert
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x10 }
+      - { series: 'federation_log_age_seconds{instance="a"}', values: 0+60x10 }
+      - { series: 'federation_log_age_seconds{instance="b"}', values: 0x10 }
+      - { series: 'federation_key_margin{instance="a",epoch="3"}', values: -1x10 }
+      - { series: 'federation_key_margin{instance="b",epoch="3"}', values: -1x10 }
+    alert_rule_test:
+      - { alertname: CustodyLogStalled, eval_time: 10m, exp_alerts: [] }
+      - alertname: CustodyKeyFrozen
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, epoch: "3" }
+            exp_annotations:
+              summary: Epoch 3 has too few members to sign.
+              runbook: docs/runbook.md#a-member-is-absent
