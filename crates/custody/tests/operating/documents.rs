@@ -1,0 +1,45 @@
+//! The commands in the operator's documents. A block that opens with "```sh NAME" is the step NAME.
+
+use std::collections::BTreeSet;
+
+const OPERATING: &str = include_str!("../../../../docs/operating.md");
+const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
+const ALERT_TESTS: &str = include_str!("../../../../deploy/prometheus/alerts_test.yml");
+
+fn steps() -> impl Iterator<Item = (&'static str, &'static str)> {
+    let blocks = [OPERATING, RUNBOOK].into_iter().flat_map(|text| text.split("```").skip(1).step_by(2));
+    blocks.map(|block| {
+        let step = block.strip_prefix("sh ").and_then(|block| block.split_once('\n'));
+        step.unwrap_or_else(|| panic!("this block has no name: {block}"))
+    })
+}
+
+pub fn step(name: &str) -> &'static str {
+    steps().find(|step| step.0 == name).unwrap_or_else(|| panic!("the documents have no step {name}")).1
+}
+
+#[test]
+fn every_block_in_the_documents_is_named_by_a_test() {
+    let tests =
+        [include_str!("founders.rs"), include_str!("repairs.rs"), include_str!("replacement.rs")].concat();
+    let mut names = BTreeSet::new();
+    for (name, _) in steps() {
+        assert!(names.insert(name), "two blocks are named {name}");
+        assert!(tests.contains(&format!("\"{name}\"")), "no test runs {name}");
+    }
+}
+
+#[test]
+fn every_alert_has_a_test_and_links_to_the_runbook_entry_that_names_it() {
+    let alerts: Vec<_> = ALERTS.split("- alert: ").skip(1).collect();
+    assert!(!alerts.is_empty());
+    for alert in alerts {
+        let name = alert.lines().next().unwrap();
+        let anchor = alert.split_once("runbook.md#").unwrap().1.lines().next().unwrap();
+        let is_linked =
+            |entry: &&str| entry.lines().next().unwrap().to_lowercase().replace(' ', "-") == anchor;
+        assert!(RUNBOOK.split("\n## ").find(is_linked).is_some_and(|entry| entry.contains(name)), "{name}");
+        assert!(ALERT_TESTS.contains(name), "{name} has no test");
+    }
+}

@@ -1,0 +1,10 @@
+//! A federation run as its operators would run it: from separate folders, with the documents' own commands.
+
+#![allow(clippy::unwrap_used, reason = "these helpers are test code too")]
+
+mod documents;
+mod founders;
+mod machine;
+mod mistakes;
+mod repairs;
+mod replacement;

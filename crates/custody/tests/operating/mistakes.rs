@@ -1,0 +1,139 @@
+//! Each common mistake gives one clear line and exit code 1, and loses nothing.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::documents::step;
+use crate::founders::{Founders, RECIPIENT};
+use crate::machine::{Machine, eventually};
+
+const ROLES: [&str; 3] = ["signer", "bulletin", "gateway"];
+const GENESIS: &str = "CUSTODY_FOLLOWER__GENESIS=other.toml";
+
+/// Every file under a folder.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| {
+            if path.is_dir() { contents(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
+        })
+        .collect()
+}
+
+/// The node does not start, and its check says the same.
+async fn assert_refused(machine: &Machine, variables: &str, role: &str, why: &str) {
+    machine.assert_fails(&format!("{variables} custody {role} --config {role}.toml"), why).await;
+    machine.assert_fails(&format!("{variables} custody config check {role} {role}.toml"), why).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_started_wrongly_says_why_and_changes_nothing() {
+    let mut founders = Founders::found().await;
+    let alice = &mut founders.operators[0].hot;
+    alice.run("(cat genesis.toml; echo) > other.toml; (umask 077; echo wrong > wrong)").await;
+    for role in ROLES {
+        alice
+            .assert_fails(&format!("custody {role} --config {role}.toml"), "in use by another running node")
+            .await;
+        assert!(
+            alice
+                .run(&format!("custody config check {role} {role}.toml"))
+                .await
+                .contains("a node is running")
+        );
+        assert_refused(alice, &format!("CUSTODY_DATA_DIR=second-{role}"), role, "the port is in use").await;
+    }
+
+    for role in ROLES {
+        alice.kill(role).await;
+    }
+    let before = contents(&alice.file(""));
+    for role in ROLES {
+        assert_refused(alice, GENESIS, role, "another federation").await;
+        assert_refused(alice, "CUSTODY_FOLLOWER__GENESIS=signer.toml", role, "signer.toml: unknown field")
+            .await;
+    }
+    for role in ["signer", "bulletin"] {
+        assert_refused(alice, "CUSTODY_PASSPHRASE_FILE=wrong", role, "wrong passphrase").await;
+    }
+    assert_refused(alice, "CUSTODY_KEY_FILE=replica.key", "signer", "wrong kind of key file").await;
+    assert_refused(alice, "CUSTODY_LISTEN=7100", "signer", "`listen` (set by CUSTODY_LISTEN)").await;
+    assert_refused(alice, "CUSTODY_LEDGER=${LEDGER/password/guess}", "signer", "user name and password")
+        .await;
+    alice
+        .assert_fails("custody keys new signer --out signer.key --passphrase-file wrong", "never overwritten")
+        .await;
+    alice.assert_fails("custody config new signer --out signer.toml", "exists already").await;
+    alice.assert_fails("custody status", "no answer from the gateway").await;
+    assert!(before == contents(&alice.file("")), "a file has changed");
+
+    // With an empty folder it is the replicas that tell.
+    for role in ROLES {
+        assert_refused(alice, &format!("{GENESIS} CUSTODY_DATA_DIR=empty"), role, "wrong genesis file").await;
+    }
+    alice.assert_fails("custody motion new abort --genesis other.toml", "wrong genesis file").await;
+    alice.assert_fails("custody genesis check other.toml --id $ID", "another genesis file").await;
+
+    ROLES.into_iter().for_each(|role| alice.start(role));
+    founders.operators[1].hot.kill("signer").await;
+    founders.await_balance(1_000_000).await;
+    founders.assert_pays().await;
+}
+
+#[tokio::test]
+async fn an_unreachable_ledger_fails_the_checks_while_signers_wait_for_it() {
+    let mut founders = Founders::found().await;
+    founders.alice().run("custody motion new rotate").await;
+    founders.ledger.kill("ledger").await;
+    founders
+        .alice()
+        .assert_fails("custody config check signer signer.toml", "the ledger did not answer")
+        .await;
+    eventually("the signers to notice", async || {
+        let checks = founders.alice().json("motion check new.motion").await;
+        (checks.to_string().matches("cannot reach its ledger node").count() == 4).then_some(())
+    })
+    .await;
+
+    // One signer starts during the outage, two ride it out, and all three are needed afterwards.
+    founders.operators[1].hot.kill("signer").await;
+    founders.operators[1].hot.start("signer");
+    founders.operators[2].hot.kill("signer").await;
+    founders
+        .depositor
+        .run(&format!("custody account withdraw --to {RECIPIENT} --amount 9000 --request a.request"))
+        .await;
+    founders.ledger.start("ledger");
+    founders.depositor.run("custody account follow a.request").await;
+}
+
+#[tokio::test]
+async fn a_stale_swapped_or_foreign_motion_is_refused() {
+    let mut founders = Founders::found().await;
+    founders.alice().assert_fails("custody motion new rotate --remove david", "no member david").await;
+    founders.alice().assert_fails("custody motion new rotate --threshold 2", "between 3 and 4").await;
+    founders.alice().assert_fails("custody may-leave david", "never been a member").await;
+    founders.alice().run("custody motion new rotate --remove dave").await;
+    founders.approve(0).await;
+    founders.alice().run("mv new.motion stale; mv alice.approval stale-approval").await;
+
+    let cold = &founders.operators[0].cold;
+    cold.run("rm alice.approval; (cat genesis.toml; echo) > other.toml").await;
+    let approve = step("approve").trim();
+    cold.assert_fails(&format!("CUSTODY_PASSPHRASE=wrong {approve} 2> >(tail -1 >&2)"), "wrong passphrase")
+        .await;
+    cold.assert_fails(&format!("{approve} --genesis other.toml"), "the genesis file's id is").await;
+    cold.assert_fails("custody motion approve new.motion --out alice.approval", "nobody is here").await;
+    cold.run("sed -i 's/^parent = 0/parent = 1/' new.motion").await;
+    cold.assert_fails(approve, "not the motion that you reviewed").await;
+    assert!(!cold.file("alice.approval").exists());
+
+    founders.alice().run("custody motion new rotate").await;
+    founders.vote([0, 1, 2]).await;
+    founders.alice().assert_fails("custody motion check stale", "the motion is stale").await;
+    founders.alice().assert_fails("custody motion submit stale-approval", "the motion is stale").await;
+    founders.alice().run("custody watch --epoch 1").await;
+    let status = founders.alice().json("status").await;
+    assert_eq!((&status["ceremony"], &status["keys"][0]["members"]), (&1.into(), &4.into()));
+}

@@ -1,0 +1,109 @@
+//! Each test brings about a symptom of the runbook, and follows its entry.
+
+use std::fs;
+
+use crate::documents::step;
+use crate::founders::{Founders, RECIPIENT};
+use crate::machine::eventually;
+
+const BOB: usize = 1;
+const CAROL: usize = 2;
+const DAVE: usize = 3;
+
+#[tokio::test]
+async fn a_stalled_ceremony_names_the_absent_member_and_is_aborted() {
+    let mut founders = Founders::found().await;
+    founders.operators[DAVE].hot.kill("signer").await;
+    founders.alice().run("custody motion new rotate --min-ready 3").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.alice().await_json("status", "/rotation/awaited", ["dave"]).await;
+    let watched = founders.alice().run("timeout 5 custody watch 2>&1 || true").await;
+    assert!(watched.contains("3 of 4  waiting for dave"), "{watched}");
+
+    founders.alice().step("propose-abort").await;
+    founders.vote([0, BOB, DAVE]).await;
+    founders.alice().await_json("status", "/rotation", ()).await;
+    founders.alice().assert_fails("custody watch", "aborted").await;
+    founders.assert_pays().await;
+}
+
+#[tokio::test]
+async fn a_machine_is_rebuilt_from_its_key_files_and_then_brings_a_new_card() {
+    let mut founders = Founders::found().await;
+    let bob = &mut founders.operators[BOB];
+    for role in ["signer", "bulletin"] {
+        bob.hot.kill(role).await;
+        fs::remove_dir_all(bob.hot.file(&format!("{role}-data"))).unwrap();
+    }
+    bob.hot.step("renew-card").await;
+    bob.hot.step("restore").await;
+    bob.hot.step("restore-replica").await;
+    bob.hot.start("signer");
+    bob.hot.start("bulletin");
+    eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
+
+    bob.hot.carry("bob-2.draft", &bob.cold);
+    bob.cold.run("custody card sign bob-2.draft --out bob-2.card").await;
+    founders.operators[BOB].cold.carry("bob-2.card", founders.alice());
+    founders.operators[0].hot.set("OLD", "bob").set("NEW", "bob-2").step("propose-rotation").await;
+    founders.alice().retry("review").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.alice().run("custody watch --epoch 1").await;
+
+    // Now both the log and the key need Bob.
+    founders.operators[CAROL].hot.kill("signer").await;
+    founders.operators[CAROL].hot.kill("bulletin").await;
+    founders.assert_pays().await;
+}
+
+#[tokio::test]
+async fn a_deep_reorganisation_halts_until_the_custodians_resume() {
+    let mut founders = Founders::found().await;
+    founders.alice().assert_fails(step("propose-resume"), "not halted").await;
+    let settled = founders.alice().json("status").await["settled_height"].as_u64().unwrap();
+    let ledger = founders.sim.client();
+    ledger.invalidate_block(ledger.get_block_hash(settled as u32 - 1).await.unwrap()).await.unwrap();
+    founders.alice().await_json("status", "/halted", true).await;
+    assert!(founders.alice().step("status").await.contains("CRITICAL (halted)"));
+
+    let motion = founders.alice().step("propose-resume").await;
+    assert!(motion.contains(&format!("the block after {}\n", settled - 2)), "{motion}");
+    founders.vote([BOB, CAROL, DAVE]).await;
+    founders.alice().await_json("status", "/alarms", [(); 0]).await;
+    founders.await_balance(1_000_000).await;
+    founders.assert_pays().await;
+}
+
+#[tokio::test]
+async fn a_payout_that_nobody_can_sign_is_passed_and_paid_when_the_signers_return() {
+    let mut founders = Founders::found().await;
+    founders.operators[CAROL].hot.kill("signer").await;
+    founders.operators[DAVE].hot.kill("signer").await;
+    let withdraw = format!("custody account withdraw --to {RECIPIENT} --amount 9000 --request stuck.request");
+    founders.depositor.run(&withdraw).await;
+    let txid = eventually("the payout", async || {
+        founders.alice().json("list withdrawals").await["items"][0]["txid"].as_str().map(str::to_owned)
+    });
+    let txid = txid.await;
+    assert_eq!(founders.alice().step("withdrawals").await.matches(&txid).count(), 2);
+
+    founders.operators[0].hot.set("TXID", &txid).step("propose-pass").await;
+    founders.vote([0, CAROL, DAVE]).await;
+    eventually("the vote", async || {
+        founders.alice().step("transactions").await.contains("passed").then_some(())
+    })
+    .await;
+    founders.operators[CAROL].hot.start("signer");
+    founders.depositor.run("custody account follow stuck.request").await;
+}
+
+#[tokio::test]
+async fn a_rotation_that_the_reserve_cannot_pay_for_fails_its_check_until_it_is_topped_up() {
+    let founders = Founders::found_without_money().await;
+    founders.fund_account().await;
+    let instructions = founders.alice().step("top-up").await;
+    founders.alice().run("custody motion new rotate").await;
+    founders.alice().assert_fails(step("review"), "reserve: the sweep costs").await;
+    founders.pay(&instructions, 10_000_000).await;
+    founders.alice().retry("review").await;
+}

@@ -1,0 +1,89 @@
+//! The life of a federation: founding, a change of operator, and a late deposit.
+
+use bitcoin::OutPoint;
+
+use crate::documents::step;
+use crate::founders::{Founders, RECIPIENT};
+use crate::machine::labelled;
+
+const BOB: usize = 1;
+const DAVE: usize = 3;
+const ERIN: usize = 4;
+
+#[tokio::test]
+async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
+    let mut founders = Founders::found().await;
+    let old_instructions = founders.depositor.step("deposit").await;
+    founders.alice().step("completions").await;
+    withdraw_twice_and_be_paid_once(&founders).await;
+
+    bring_in_erin(&mut founders).await;
+    founders.operators[DAVE].hot.assert_fails(step("may-leave"), "dave is still needed").await;
+    founders.operators[DAVE].hot.step("may-restart").await;
+    vote_one_by_one(&mut founders).await;
+    founders.operators[0].hot.set("EPOCH", 1).step("watch-rotation").await;
+    assert!(founders.operators[DAVE].hot.step("may-leave").await.starts_with("Yes, for good"));
+    founders.operators[DAVE].hot.kill("signer").await;
+
+    let late = founders.pay(&old_instructions, 70_000).await;
+    let held = founders.alice().await_json("list held", "/items/0/releasable", true).await;
+    assert_eq!(held["items"][0]["reason"], "late");
+    let listed = founders.alice().step("held").await;
+    let deposit = listed.lines().nth(1).unwrap().split(' ').next().unwrap();
+    assert_eq!(deposit.parse::<OutPoint>().unwrap(), late);
+    founders.await_balance(849_000).await;
+    founders.operators[0].hot.set("DEPOSIT", deposit).step("propose-release").await;
+    founders.vote([0, BOB, ERIN]).await;
+    founders.await_balance(919_000).await;
+
+    // With Bob gone too, nothing can be signed without Erin.
+    founders.operators[BOB].hot.kill("signer").await;
+    founders.assert_pays().await;
+    founders.alice().step("evidence").await;
+}
+
+async fn withdraw_twice_and_be_paid_once(founders: &Founders) {
+    let first = founders.assert_pays().await;
+    assert_eq!(founders.depositor.step("withdraw").await, first);
+    assert!(first.ends_with("\n849000\n"), "{first}");
+    let output: OutPoint = labelled(first.lines().nth(1).unwrap(), "Withdrawal").parse().unwrap();
+    let paid = founders.sim.client().get_tx_out(output, false).await.unwrap().unwrap();
+    assert_eq!(paid.value.to_sat(), 150_000);
+    let other = format!("custody account withdraw --to {RECIPIENT} --amount 5000 --request rent.request");
+    founders.depositor.assert_fails(&other, "holds another withdrawal").await;
+}
+
+/// The check holds the motion up until her signer is there.
+async fn bring_in_erin(founders: &mut Founders) {
+    founders.add_operator().await;
+    founders.hand_out("genesis.toml", 0);
+    founders.alice().carry("genesis.toml", &founders.operators[ERIN].cold);
+    founders.hand_out("erin.card", ERIN);
+    let difference =
+        founders.operators[0].hot.set("OLD", "dave").set("NEW", "erin").step("propose-rotation").await;
+    for expected in ["- dave", "+ erin", "= alice, bob, carol", "1 -> 1 members may fail"] {
+        assert!(difference.contains(expected), "{difference}");
+    }
+    founders.alice().assert_fails(step("review"), "erin: 127.0.0.1").await;
+    founders.operators[ERIN].configure_signer().await;
+    founders.operators[ERIN].hot.start("signer");
+    founders.alice().retry("review").await;
+}
+
+/// Alice's approval opens the motion, and the others fetch it from the log.
+async fn vote_one_by_one(founders: &mut Founders) {
+    founders.approve(0).await;
+    let open = founders.alice().step("submit").await;
+    assert!(open.contains("not yet from bob, carol, dave"), "{open}");
+    let motions = founders.alice().await_json("list motions", "/items/0/proposer", "alice").await;
+    for (voter, expected) in [(BOB, "Approvals: 2"), (2, "is carried")] {
+        founders.operators[voter]
+            .hot
+            .set("MOTION", motions["items"][0]["id"].as_str().unwrap())
+            .step("fetch")
+            .await;
+        founders.approve(voter).await;
+        assert!(founders.alice().step("submit").await.contains(expected));
+    }
+    founders.clear_vote();
+}
