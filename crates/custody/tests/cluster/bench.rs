@@ -1,0 +1,52 @@
+//! `custody bench handover` at a small size. No speed is asserted, only that the figures fit one another.
+
+use std::process::Command;
+
+use anyhow::Result;
+use lab::{Devnet, Options};
+
+use crate::{CUSTODY, json, run};
+
+#[test]
+fn two_handovers_with_failures_in_mid_sweep() {
+    let size = "--signers 4 --replace 1 --coins 600 --depositors 100 --set block_interval_ms=250 --set pool_coins=200";
+    let plan = "--handovers 2 --fault kill-lead --fault pause-replica --fault pause-gateway --json";
+    let output = run(
+        Command::new(CUSTODY).args(["bench", "handover"]).args(size.split(' ').chain(plan.split(' '))),
+        0,
+    );
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    let handovers = report["handovers"].as_array().unwrap();
+    assert_eq!(handovers.len(), 2);
+    assert!(handovers[0]["coins_swept"].as_u64() > Some(400), "{report:#}");
+    for figures in handovers {
+        let figure = |name: &str| figures[name].as_f64().unwrap();
+        assert!(
+            0.0 < figure("wait_p50_ms") && figure("wait_p50_ms") <= figure("worst_5s_p99_ms"),
+            "{figures:#}"
+        );
+        assert!(
+            figure("worst_5s_p99_ms") <= figure("wait_max_ms") && figure("wait_max_ms") < lab::bench::ENDLESS
+        );
+        assert!(
+            0.0 < figure("sweep_s") && figure("keygen_s") + figure("sweep_s") < figure("handover_s"),
+            "{figures:#}"
+        );
+        assert!(figure("signer_cpu_s") > 0.0 && figure("peak_signer_rss_mib") > 1.0, "{figures:#}");
+    }
+    let progress = String::from_utf8(output.stderr).unwrap();
+    assert!(progress.lines().last().unwrap().starts_with("worst_5s_p99_ms="), "{progress}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_steady_run_on_an_attached_devnet_whose_depositors_have_no_balances() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options { depositors: 0, ..Options::quick() }).await?;
+    let arguments = "bench handover --attach . --steady 2 --rate 100 --waits waits.csv";
+    let report = json(&mut devnet.custody(&arguments.split(' ').collect::<Vec<_>>()));
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    assert_eq!(report["sent"], devnet.federation().current_state().await?.next_sequence().0);
+    assert_eq!(report["sent"], std::fs::read_to_string(devnet.dir().join("waits.csv"))?.lines().count() - 1);
+    assert_eq!(devnet.processes().len(), devnet.nodes().len());
+    Ok(())
+}
