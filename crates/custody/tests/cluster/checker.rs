@@ -1,5 +1,7 @@
 //! Every part of the history checker can fail. One real handover is recorded, and then falsified in many ways.
 
+#![allow(clippy::unit_arg, reason = "`Some(edit)` keeps each lie to a line")]
+
 use std::sync::Arc;
 
 use anyhow::Result;

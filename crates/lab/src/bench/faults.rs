@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use federation::{Epoch, Purpose, State};
-use futures::{FutureExt, future::select_ok};
+use futures::{FutureExt, future::select_all};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Signal, kill_process};
@@ -200,10 +200,14 @@ fn signal_all(pids: &[Pid], signal: Signal) {
     }
 }
 
+/// Signers' gauges lag, so just after an activation none may claim the lead yet.
 async fn find_lead(devnet: &Devnet) -> Result<&Node> {
-    let claims = async |node| {
-        let leads = Metrics::of(node).await?.value("signer_payout_lead").is_some_and(|lead| lead > 0.0);
-        leads.then_some(node).context("no signer says that it leads payouts")
+    let claim = async |node| loop {
+        if Metrics::of(node).await.is_ok_and(|metrics| metrics.value("signer_payout_lead") == Some(1.0)) {
+            return node;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     };
-    Ok(select_ok(devnet.with_role(Role::Signer).map(|node| claims(node).boxed_local())).await?.0)
+    let claims = select_all(devnet.with_role(Role::Signer).map(|node| claim(node).boxed_local()));
+    patiently("a signer to lead payouts", async { Ok(claims.await.0) }).await
 }
