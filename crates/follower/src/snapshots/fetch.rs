@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use reqwest::Client;
 
 use super::{Snapshot, Store, blocking};
-use crate::{Error, Federation, Recovery, Trust};
+use crate::{Error, Federation, Recovery, Trust, anchor::Anchor};
 
 /// Sources keep only their newest few.
 const CANDIDATES: usize = 3;
@@ -42,33 +42,22 @@ pub(super) async fn fetch(
         for source in &sources {
             let url = format!("{source}/snapshots/{checkpoint}");
             let Some(bytes) = download(&client, &url, checkpoint.bytes).await else { continue };
-            let (opening, store) = (Arc::clone(opening), store.clone());
-            let Some(snapshot) = blocking(move || keep(checkpoint, &bytes, &opening, store)).await? else {
+            let opening = Arc::clone(opening);
+            let decode = move || Ok((Snapshot::decode(checkpoint, &bytes, &opening), bytes));
+            let (Some(snapshot), bytes) = blocking(decode).await? else {
                 tracing::warn!(source, %checkpoint, "a source sent other bytes than the checkpoint names");
                 continue;
             };
-            // The reader would notice another branch too, but only once the node had acted on this state.
+            // The reader would notice another branch too, but only once the node had this state in hand.
             let block = bulletin::block_at(federation.cluster.clone(), checkpoint.position.0).await?;
-            crate::anchor::Anchor { position: checkpoint.position, hash: snapshot.hash }.check(block.hash)?;
+            Anchor { position: checkpoint.position, hash: snapshot.hash }.check(block.hash)?;
+            blocking(move || store.map_or(Ok(()), |store| store.save(checkpoint, &bytes))).await?;
             tracing::info!(source, %checkpoint, "fetched a snapshot");
             return Ok(Some(snapshot));
         }
     }
     tracing::warn!("no source has a snapshot that this node can trust; replaying from genesis");
     Ok(None)
-}
-
-fn keep(
-    checkpoint: Checkpoint,
-    bytes: &[u8],
-    opening: &State,
-    store: Option<Store>,
-) -> Result<Option<Snapshot>, Error> {
-    let snapshot = Snapshot::decode(checkpoint, bytes, opening);
-    if let (Some(_), Some(store)) = (&snapshot, store) {
-        store.save(checkpoint, bytes)?;
-    }
-    Ok(snapshot)
 }
 
 /// The checkpoints that `trust` vouches for, newest first.
