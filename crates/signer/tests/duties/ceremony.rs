@@ -1,0 +1,41 @@
+//! Members' parts in key generation.
+
+use federation::{MemberIndex, Statement, ceremony::Exclusion};
+use signer::Signer;
+use threshold::keygen::misbehave;
+
+use crate::world::{World, ms};
+
+#[test]
+fn a_lone_member_founds_and_pays() {
+    World::funded(1, 1, 100).waits_over(ms(500));
+}
+
+#[test]
+fn a_member_that_slept_through_the_ceremony_gets_its_share_later() {
+    let mut world = World::unfounded(7, 7, 100);
+    world.net.kill(0);
+    let mut world = world.found(100);
+    world.net.restart(0);
+    world.run_until("its proof", |world| world.state.newest_ceremony().ready.len() == 7);
+    [1, 2].into_iter().for_each(|node| world.net.kill(node));
+    world.waits_over(ms(500));
+}
+
+#[test]
+fn a_key_that_is_missing_is_read_from_the_key_file() {
+    let mut world = World::unfounded(4, 4, 100);
+    world.net.nodes[2].signer = Some(Signer::new(world.net.nodes[2].card.identity, Vec::new()));
+    assert!(world.found(100).state.newest_ceremony().excluded.is_empty());
+}
+
+#[test]
+fn a_bad_share_gets_its_dealer_excluded() {
+    let mut world = World::unfounded(7, 7, 100);
+    let ceremony = world.state.newest_ceremony().clone();
+    let dealing = misbehave::bad_shares(&ceremony.context, MemberIndex(3), &[MemberIndex(5)], &mut world.rng);
+    world.post(3, &Statement::Dealing { ceremony: ceremony.id, dealing });
+    let world = world.found(100);
+    assert_eq!(world.state.newest_ceremony().excluded, [(MemberIndex(3), Exclusion::BadShare)].into());
+    assert_eq!(world.net.total(|s| s.shares as u64), 7);
+}

@@ -1,0 +1,11 @@
+//! The duties of whole committees, in virtual time. Waits here are exact, and do not depend on the machine.
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
+
+mod ceremony;
+mod network;
+mod payouts;
+mod relaying;
+mod signing;
+mod sweeps;
+mod watching;
+mod world;

@@ -1,0 +1,214 @@
+//! Signers, their links and their threads.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use federation::{Card, Key};
+use rand_chacha::ChaCha20Rng;
+use signer::{Call, Input, Job, Lane, LinkId, Reply, Signer, Time};
+use threshold::Secret;
+
+/// What a node does wrong. It still answers pings.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Vice {
+    WithholdsAnswers,
+    CorruptsAnswers,
+    NeverCoordinates,
+    ForgesSignatures,
+}
+
+pub struct Node {
+    pub card: Card,
+    pub identity: Secret,
+    pub encryption: Arc<Secret>,
+    pub custodian: Secret,
+    /// None while it is dead.
+    pub signer: Option<Signer>,
+    pub inbox: Vec<Input>,
+    pub paused: bool,
+    pub vice: Option<Vice>,
+    /// The height that its ledger node is stuck at.
+    pub stuck_at: Option<u32>,
+    pub peers: BTreeSet<Key>,
+    /// Counts restarts, so that nothing meant for the last process reaches the next.
+    life: u32,
+}
+
+pub struct Network {
+    pub nodes: Vec<Node>,
+    pub now: Time,
+    /// Members take turns among four regions, 70 to 210 ms apart. The log and the ledger are in the last.
+    pub wide: bool,
+    /// What a unit of background work takes, on one processor that all nodes share.
+    pub background_cost: Duration,
+    background_free_at: Time,
+    due: BTreeMap<(Time, u64), (usize, u32, Input)>,
+    serial: u64,
+    links: BTreeMap<LinkId, (usize, usize)>,
+    /// Every public nonce that any node has handed out.
+    nonces: BTreeSet<Vec<u8>>,
+}
+
+pub const CENTRE: usize = 3;
+
+impl Network {
+    pub fn new(size: usize, rng: &mut ChaCha20Rng) -> Self {
+        let node = |index| {
+            let [identity, encryption, custodian] = [(); 3].map(|()| Secret::generate(rng));
+            let card = Card::new(&format!("s{index}"), "host:1", &identity, &encryption, &custodian);
+            let encryption = Arc::new(encryption);
+            let signer = Some(Signer::new(card.identity, vec![encryption.clone()]));
+            let (inbox, peers) = Default::default();
+            Node {
+                card,
+                identity,
+                encryption,
+                custodian,
+                signer,
+                inbox,
+                paused: false,
+                vice: None,
+                stuck_at: None,
+                peers,
+                life: 0,
+            }
+        };
+        Self {
+            nodes: (0..size).map(node).collect(),
+            now: Duration::from_secs(1),
+            wide: false,
+            background_cost: Duration::from_micros(2),
+            background_free_at: Time::ZERO,
+            due: BTreeMap::new(),
+            serial: LinkId::FIRST.0,
+            links: BTreeMap::new(),
+            nonces: BTreeSet::new(),
+        }
+    }
+
+    pub fn delay(&self, from: usize, to: usize) -> Duration {
+        let apart = (from % 4).abs_diff(to % 4) as u64;
+        Duration::from_millis(if self.wide { (35 * apart).max(1) } else { 1 })
+    }
+
+    pub fn deliver(&mut self, to: usize, after: Duration, input: Input) {
+        self.serial += 1;
+        self.due.insert((self.now + after, self.serial), (to, self.nodes[to].life, input));
+    }
+
+    /// Moves what has arrived into the inboxes.
+    pub fn arrive(&mut self) {
+        while let Some(entry) = self.due.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let (to, life, input) = entry.remove();
+            if self.nodes[to].life == life && self.nodes[to].signer.is_some() {
+                self.nodes[to].inbox.push(input);
+            }
+        }
+    }
+
+    pub fn run(&mut self, node: usize, lane: Lane, job: Job, rng: &mut ChaCha20Rng) {
+        let mut after = Duration::ZERO;
+        if lane == Lane::Background {
+            self.background_free_at =
+                self.background_free_at.max(self.now) + self.background_cost * job.weight() as u32;
+            after = self.background_free_at - self.now;
+        }
+        self.deliver(node, after, Input::Done(job.run(rng)));
+    }
+
+    pub fn call(&mut self, link: LinkId, mut call: Call) {
+        let Some(&(from, to)) = self.links.get(&link) else { return };
+        match (&mut call, self.nodes[from].vice) {
+            (Call::Sign { .. }, Some(Vice::NeverCoordinates | Vice::ForgesSignatures)) => return,
+            (Call::Ping(_), Some(Vice::ForgesSignatures)) => self.forge(link, to),
+            _ => {}
+        }
+        self.deliver(to, self.delay(from, to), Input::Call(link, call));
+    }
+
+    /// Claims that the next payouts are signed.
+    fn forge(&mut self, link: LinkId, to: usize) {
+        let first = self.nodes[to].signer.as_ref().unwrap().status().relayed;
+        for number in (0..20).map(|ahead| first + ahead) {
+            let signatures = vec![self.nodes[to].card.proofs[0]];
+            self.deliver(
+                to,
+                Duration::ZERO,
+                Input::Call(link, Call::Signed { number, signatures, ledger_ms: 0 }),
+            );
+        }
+    }
+
+    pub fn reply(&mut self, link: LinkId, reply: Reply) {
+        let Some(&(to, from)) = self.links.get(&link) else { return };
+        let reply = match (reply, self.nodes[from].vice) {
+            (Reply::Answer(..), Some(Vice::WithholdsAnswers)) => return,
+            (Reply::Answer(id, Ok(answer)), Some(Vice::CorruptsAnswers)) => {
+                Reply::Answer(id, Ok(answer.corrupted()))
+            }
+            (reply, _) => reply,
+        };
+        if let Reply::Nonces(nonces) = &reply {
+            let is_new = |nonce| self.nonces.insert(postcard::to_stdvec(nonce).unwrap());
+            assert!(nonces.iter().all(is_new), "a nonce was handed out twice");
+        }
+        self.deliver(to, self.delay(from, to), Input::Reply(link, reply));
+    }
+
+    /// Links `node` with every peer that wants it too, and closes its links to all others.
+    pub fn connect(&mut self, node: usize, peers: BTreeSet<Key>) {
+        self.nodes[node].peers = peers;
+        for other in 0..self.nodes.len() {
+            let wants = |a: usize, b: usize| self.nodes[a].peers.contains(&self.nodes[b].card.identity);
+            let wanted = wants(node, other) && wants(other, node);
+            for (from, to) in [(node, other), (other, node)] {
+                let open: Vec<_> = self
+                    .links
+                    .iter()
+                    .filter(|(_, ends)| **ends == (from, to))
+                    .map(|(link, _)| *link)
+                    .collect();
+                if !wanted {
+                    open.into_iter().for_each(|link| self.close(link));
+                } else if open.is_empty() {
+                    Lane::ALL.into_iter().for_each(|lane| self.open(from, to, lane));
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, from: usize, to: usize, lane: Lane) {
+        let (link, peer) = (LinkId(self.serial), self.nodes[to].card.identity);
+        self.links.insert(link, (from, to));
+        self.deliver(from, Duration::ZERO, Input::Dialled { link, peer, lane });
+        self.deliver(to, Duration::ZERO, Input::Accepted { link, lane });
+    }
+
+    fn close(&mut self, link: LinkId) {
+        let (from, to) = self.links.remove(&link).unwrap();
+        for end in [from, to] {
+            self.deliver(end, self.delay(from, to), Input::Closed(link));
+        }
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        self.connect(node, BTreeSet::new());
+        let node = &mut self.nodes[node];
+        (node.signer, node.life) = (None, node.life + 1);
+        node.inbox.clear();
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        self.kill(node);
+        let node = &mut self.nodes[node];
+        node.signer = Some(Signer::new(node.card.identity, vec![node.encryption.clone()]));
+    }
+
+    /// The sum of one figure over all living signers.
+    pub fn total(&self, figure: fn(signer::Status) -> u64) -> u64 {
+        self.nodes.iter().filter_map(|node| node.signer.as_ref()).map(|signer| figure(signer.status())).sum()
+    }
+}

@@ -1,0 +1,104 @@
+//! How long a payout takes from its planning to the ledger, while members fail and lie.
+
+use crate::{
+    network::Vice,
+    world::{World, ms, worst},
+};
+
+fn warmed_up(members: usize) -> World {
+    let mut world = World::funded(members, members, 400);
+    world.waits_over(ms(500));
+    world
+}
+
+#[test]
+fn a_payout_takes_one_round_trip_and_one_session() {
+    let mut world = warmed_up(10);
+    let (sessions, submissions) = (world.net.total(|s| s.sessions), world.submissions);
+    // More than a stock of nonces lasts for. A message takes 1 ms, and so does each job.
+    let waits = world.waits_over(ms(6_000));
+    assert!(worst(&waits) <= 8);
+    assert_eq!(world.net.total(|s| s.sessions) - sessions, waits.len() as u64);
+    assert!(world.submissions - submissions <= 3 * waits.len() + 2, "only the lead and two stand-bys submit");
+}
+
+#[test]
+fn twenty_one_paused_members_cost_one_timeout() {
+    let mut world = warmed_up(64);
+    (1..64).step_by(3).for_each(|node| world.net.nodes[node].paused = true);
+    let hedges = world.net.total(|s| s.hedges);
+    let waits = world.waits_over(ms(2_000));
+    assert!(worst(&waits) < 100 && worst(&waits[1..]) <= 12);
+    assert_eq!(world.net.total(|s| s.hedges) - hedges, 1);
+}
+
+#[test]
+fn a_paused_lead_and_the_twenty_after_it_cost_a_moment_and_then_nothing() {
+    let mut world = warmed_up(64);
+    world.net.nodes[..21].iter_mut().for_each(|node| node.paused = true);
+    assert!(worst(&world.waits_over(ms(1_500))) < 600);
+    assert!(worst(&world.waits_over(ms(1_500))) <= 12);
+
+    world.net.nodes.iter_mut().for_each(|node| node.paused = false);
+    assert!(worst(&world.waits_over(ms(2_000))) < 300);
+    let leads = world.net.total(|s| (s.rank == Some(0)).into());
+    assert_eq!((leads, world.net.nodes[0].signer.as_ref().unwrap().status().rank), (1, Some(0)));
+}
+
+#[test]
+fn a_killed_lead_costs_nothing_and_its_return_little() {
+    let mut world = warmed_up(10);
+    world.net.kill(0);
+    assert!(worst(&world.waits_over(ms(1_000))) <= 12);
+    world.net.restart(0);
+    assert!(worst(&world.waits_over(ms(1_000))) < 250);
+    assert_eq!(world.net.total(|s| s.liars), 0, "no nonce from before the restart was asked for");
+}
+
+#[test]
+fn liars_are_caught_once_and_then_left_out() {
+    let mut world = warmed_up(10);
+    world.net.nodes[1..4].iter_mut().for_each(|node| node.vice = Some(Vice::CorruptsAnswers));
+    assert!(worst(&world.waits_over(ms(4_000))) < 50);
+    assert!((1..=3).contains(&world.net.total(|s| s.liars)));
+}
+
+#[test]
+fn members_that_answer_pings_but_not_requests_are_left_out() {
+    let mut world = warmed_up(10);
+    world.net.nodes[1..4].iter_mut().for_each(|node| node.vice = Some(Vice::WithholdsAnswers));
+    assert!(worst(&world.waits_over(ms(2_000))) < 250);
+    assert!(worst(&world.waits_over(ms(2_000))) <= 12);
+}
+
+#[test]
+fn leads_that_only_claim_to_have_signed_are_passed_over() {
+    let mut world = warmed_up(10);
+    world.net.nodes[..3].iter_mut().for_each(|node| node.vice = Some(Vice::ForgesSignatures));
+    assert!(worst(&world.waits_over(ms(3_000))) < 400);
+}
+
+#[test]
+fn payouts_wait_out_the_loss_of_a_quorum() {
+    let mut world = warmed_up(7);
+    let first = world.planned.len();
+    world.net.nodes[4..].iter_mut().for_each(|node| node.paused = true);
+    world.loaded = true;
+    world.run_for(ms(5_000));
+    world.net.nodes[6].paused = false;
+    world.run_for(ms(1_000));
+    assert!(worst(&world.waits_from(first)) < 6_500);
+}
+
+#[test]
+fn a_lead_far_from_the_ledger_is_helped_and_a_lost_region_costs_little() {
+    let mut world = World::unfounded(16, 16, 400);
+    world.net.wide = true;
+    let mut world = world.found(400);
+    world.waits_over(ms(2_000));
+    // Alone, the lead could submit one payout in each 210 ms, and they come every 100.
+    assert!(worst(&world.waits_over(ms(8_000))) < 500);
+    (0..16).step_by(4).for_each(|node| world.net.nodes[node].paused = true);
+    assert!(worst(&world.waits_over(ms(4_000))) < 2_000);
+    assert!(worst(&world.waits_over(ms(2_000))) < 500);
+}

@@ -1,0 +1,123 @@
+//! One signer, against a coordinator that is played by hand.
+
+use bitcoin::hashes::Hash;
+use federation::{KeyId, MemberIndex, PlanNumber, Planned};
+use signer::{Action, Call, Input, Lane, LinkId, Refusal, Reply, SessionId, Subject};
+use threshold::signing::{self, Session};
+
+use crate::world::{World, ms};
+
+const LINK: LinkId = LinkId(u64::MAX);
+
+/// Node 3, which has been taken out of the world, with one payout in flight.
+struct Cornered {
+    world: World,
+    signer: signer::Signer,
+    payout: Planned,
+}
+
+impl Cornered {
+    fn new() -> Self {
+        let mut world = World::funded(4, 4, 100);
+        world.mining = false;
+        world.waits_over(ms(200));
+        let (signer, payout) = (world.net.nodes[3].signer.take().unwrap(), (*world.planned[0].1).clone());
+        let mut cornered = Self { world, signer, payout };
+        cornered.reconnect();
+        cornered
+    }
+
+    fn reconnect(&mut self) {
+        self.give(Input::Closed(LINK));
+        self.give(Input::Accepted { link: LINK, lane: Lane::Urgent });
+    }
+
+    fn order(&mut self, count: usize) {
+        assert!(matches!(self.give(Input::Call(LINK, Call::Order(count))), Some(Reply::Nonces(_))));
+    }
+
+    fn give(&mut self, input: Input) -> Option<Reply> {
+        let (mut inputs, mut reply) = (vec![input], None);
+        while !inputs.is_empty() {
+            for action in self.signer.step(self.world.net.now, std::mem::take(&mut inputs)) {
+                match action {
+                    Action::Run(_, job) => inputs.push(Input::Done(job.run(&mut self.world.rng))),
+                    Action::Reply(LINK, answer) => reply = Some(answer),
+                    _ => {}
+                }
+            }
+        }
+        reply
+    }
+
+    fn ask(&mut self, subject: Subject, first_nonce: u64) -> Option<Result<(), Refusal>> {
+        let nonces =
+            (1..4).map(|member| (MemberIndex(member), signing::nonces(1, &mut self.world.rng).1)).collect();
+        let session =
+            Session::start(self.world.state.newest_ceremony().key().unwrap(), vec![[7; 32]], nonces);
+        let call = Call::Sign {
+            session: SessionId(0),
+            subject,
+            first_nonce,
+            request: session.unwrap().request().clone(),
+        };
+        self.give(Input::Call(LINK, call)).map(outcome)
+    }
+
+    fn planned(&self) -> Subject {
+        Subject::Transaction(self.payout.number, self.payout.txid)
+    }
+}
+
+fn outcome(reply: Reply) -> Result<(), Refusal> {
+    let Reply::Answer(_, answer) = reply else { panic!("{reply:?}") };
+    answer.map(drop)
+}
+
+/// Hashi #890.
+#[test]
+fn a_nonce_answers_once_and_dies_with_its_link() {
+    let mut node = Cornered::new();
+    node.order(2);
+    assert_eq!(node.ask(node.planned(), 0), Some(Ok(())));
+    assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::NoNonce)));
+    assert_eq!(node.ask(node.planned(), u64::MAX), Some(Err(Refusal::NoNonce)));
+    node.reconnect();
+    assert_eq!(node.ask(node.planned(), 1), Some(Err(Refusal::NoNonce)));
+}
+
+#[test]
+fn nothing_is_signed_without_a_mandate() {
+    let mut node = Cornered::new();
+    node.order(3);
+    let other = Subject::Transaction(node.payout.number, Hash::all_zeros());
+    assert_eq!(node.ask(other, 0), Some(Err(Refusal::NoMandate)));
+    assert_eq!(node.ask(Subject::Proof(KeyId(0)), 1), Some(Err(Refusal::NoMandate)), "that key is proven");
+    assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::NoNonce)), "a refusal uses up its nonce too");
+}
+
+#[test]
+fn a_request_from_ahead_of_the_log_waits_for_it_but_not_for_ever() {
+    let mut node = Cornered::new();
+    node.order(2);
+    let known = node.world.planned.len();
+    node.world.waits_over(ms(200));
+    let next = node.world.planned[known].1.clone();
+    assert_eq!(node.ask(Subject::Transaction(next.number, next.txid), 0), None);
+    let log = |node: &Cornered| Input::Log { state: node.world.state.clone(), caught_up: true };
+    assert_eq!(node.give(log(&node)).map(outcome), Some(Ok(())));
+
+    assert_eq!(node.ask(Subject::Transaction(PlanNumber(1_000), next.txid), 1), None);
+    node.world.run_for(ms(5_000));
+    assert_eq!(node.give(log(&node)).map(outcome), Some(Err(Refusal::Behind)));
+}
+
+#[test]
+fn a_coordinator_cannot_make_a_signer_hold_nonces_without_bound() {
+    let mut node = Cornered::new();
+    let huge = node.give(Input::Call(LINK, Call::Order(usize::MAX)));
+    assert!(matches!(huge, Some(Reply::Nonces(nonces)) if nonces.is_empty()));
+    (0..3).for_each(|_| node.order(2_048));
+    assert_eq!(node.ask(node.planned(), 2_047), Some(Err(Refusal::NoNonce)));
+    assert_eq!(node.ask(node.planned(), 2_048), Some(Ok(())));
+}

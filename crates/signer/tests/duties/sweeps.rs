@@ -1,0 +1,99 @@
+//! Who signs a sweep, how often, and what payouts notice of it.
+
+use std::time::Duration;
+
+use federation::Purpose;
+
+use crate::{
+    network::Vice,
+    world::{World, ms, worst},
+};
+
+fn planned_inputs(world: &World) -> u64 {
+    world.planned.iter().map(|(_, planned)| planned.inputs.len() as u64).sum()
+}
+
+/// Less the two that proved keys.
+fn signatures(world: &World) -> u64 {
+    world.net.total(|s| s.signatures) - 2
+}
+
+#[test]
+fn a_sweep_is_signed_once_and_everyone_does_a_part() {
+    let mut world = World::funded(7, 7, 3_000);
+    world.rotate(0..7);
+    world.await_retirement();
+    assert_eq!(signatures(&world), planned_inputs(&world));
+    let each = world.net.nodes.iter().map(|node| node.signer.as_ref().unwrap().status());
+    let (answers, coordinated): (Vec<_>, Vec<_>) =
+        each.map(|status| (status.answers, status.signatures)).unzip();
+    assert!(coordinated.iter().all(|count| *count >= 200), "{coordinated:?}");
+    assert!(answers.iter().max().unwrap() * 2 <= answers.iter().min().unwrap() * 3, "{answers:?}");
+}
+
+#[test]
+fn a_saturated_host_signs_nothing_twice_and_payouts_go_first() {
+    let mut world = World::funded(7, 7, 2_000);
+    // The first sweep reaches the ledger after about 20 s.
+    world.net.background_cost = Duration::from_micros(1_200);
+    world.rotate(0..7);
+    assert!(worst(&world.waits_over(ms(5_000))) <= 12);
+    world.await_retirement();
+    world.settle();
+    assert_eq!(signatures(&world), planned_inputs(&world));
+}
+
+#[test]
+fn payouts_keep_their_order_and_pace_across_disjoint_committees() {
+    let mut world = World::funded(4, 8, 1_000);
+    world.loaded = true;
+    world.rotate(4..8);
+    world.await_retirement();
+    world.run_for(ms(500));
+    assert!(worst(&world.waits_from(0)) <= 20);
+    let payouts =
+        || world.planned.iter().map(|(_, planned)| planned).filter(|p| p.purpose == Purpose::Payout);
+    assert!(
+        payouts().any(|payout| payout.signer != payout.destination)
+            && payouts().any(|payout| payout.signer.0 == 1)
+    );
+    assert_eq!(world.net.total(|s| s.shares as u64), 4, "the old committee has forgotten its shares");
+}
+
+fn sweep_despite(fault: impl Fn(&mut World, usize)) -> Duration {
+    let mut world = World::funded(7, 7, 1_600);
+    world.net.background_cost = Duration::from_micros(20);
+    world.rotate(0..7);
+    world.run_for(ms(100));
+    [2, 3].into_iter().for_each(|node| fault(&mut world, node));
+    let sweeps: Vec<_> = world.planned.iter().map(|(_, planned)| planned.txid).collect();
+    let took = world.run_until("the sweep", |world| sweeps.iter().all(|txid| world.taken.contains_key(txid)));
+    world.await_retirement();
+    assert!(world.net.total(|s| s.signatures) <= planned_inputs(&world) * 3 / 2);
+    took
+}
+
+#[test]
+fn dead_members_sweeps_are_taken_over() {
+    assert!(worst(&[sweep_despite(|world, node| world.net.kill(node))]) < 2_500);
+}
+
+#[test]
+fn paused_members_sweeps_are_taken_over() {
+    assert!(worst(&[sweep_despite(|world, node| world.net.nodes[node].paused = true)]) < 4_000);
+}
+
+#[test]
+fn hung_coordinators_sweeps_are_taken_over() {
+    assert!(
+        worst(&[sweep_despite(|world, node| world.net.nodes[node].vice = Some(Vice::NeverCoordinates))])
+            < 12_000
+    );
+}
+
+#[test]
+fn a_sweep_gets_past_members_that_withhold_or_lie() {
+    for vice in [Vice::WithholdsAnswers, Vice::CorruptsAnswers] {
+        assert!(worst(&[sweep_despite(|world, node| world.net.nodes[node].vice = Some(vice))]) < 6_000);
+    }
+}

@@ -1,0 +1,47 @@
+//! What members tell the log of their ledger nodes.
+
+use crate::world::{World, ms};
+
+#[test]
+fn an_idle_member_only_sends_heartbeats() {
+    let mut world = World::funded(4, 5, 100);
+    world.mining = false;
+    world.run_for(ms(2_000));
+    let entries = world.entries;
+    world.run_for(ms(world.state.params().presence_ms));
+    assert!((8..=12).contains(&(world.entries - entries)), "{}", world.entries - entries);
+    let present = world.net.nodes.iter().map(|node| world.state.is_present(&node.card.identity));
+    assert_eq!(present.collect::<Vec<_>>(), [true, true, true, true, false]);
+}
+
+#[test]
+fn settlement_catches_up_with_more_blocks_than_a_report_holds() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    (0..150).for_each(|_| drop(world.ledger.mine(world.now_us())));
+    let deep = u64::from(world.ledger.chain().height()) - 1;
+    assert!(world.run_until("settlement", |world| world.state.settled_height().0 == deep) < ms(2_000));
+    world.run_for(ms(2_000));
+    assert_eq!(world.state.settled_height().0, deep, "the tip has one confirmation, and needs two");
+}
+
+#[test]
+fn a_deep_reorganisation_halts_and_nodes_that_are_behind_do_not() {
+    let mut world = World::funded(4, 4, 100);
+    world.run_for(ms(3_000));
+    world.net.nodes[..3].iter_mut().for_each(|node| node.stuck_at = Some(1));
+    world.run_for(ms(6_000));
+    assert!(!world.state.is_halted());
+
+    world.net.nodes.iter_mut().for_each(|node| node.stuck_at = None);
+    world.run_for(ms(2_000));
+    world.ledger.invalidate(world.state.agreed_hash().unwrap());
+    world.run_until("a halt", |world| world.state.is_halted());
+}
+
+#[test]
+fn a_stand_by_posts_the_chunks_that_the_lead_cannot() {
+    let mut world = World::unfounded(4, 4, 2_500);
+    world.net.nodes[0].stuck_at = Some(0);
+    world.found(2_500);
+}

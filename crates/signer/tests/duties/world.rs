@@ -1,0 +1,338 @@
+//! A log and a ledger around the network. It checks P4's order on every submission.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use bitcoin::{Amount, Transaction, TxOut, Txid};
+use federation::{
+    Committee, Entry, Epoch, Event, FeeRate, Genesis, Height, Params, Planned, Request, RequestId, State,
+    Statement, Timestamp,
+    accounts::Accounts,
+    genesis::{BalancesFile, Charter, Replica},
+    governance::{self, Motion},
+    settlement::{Memo, scan},
+};
+use ledger::model::{Guards, Ledger, Limits, Tx, Wallet};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use signer::{
+    Action, Input, Time,
+    ledger::{Answer, Question, Tip},
+};
+use threshold::Secret;
+
+use crate::network::{CENTRE, Network};
+
+const COIN: u64 = 100_000;
+const LOG_BLOCK_MS: u128 = 25;
+const EPOCH_MS: u64 = 1_800_000_000_000;
+
+pub fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub struct World {
+    pub net: Network,
+    pub state: Arc<State>,
+    pub ledger: Ledger,
+    pub rng: ChaCha20Rng,
+    pub mining: bool,
+    /// Whether a withdrawal is requested every 100 ms.
+    pub loaded: bool,
+    /// While set, the ledger turns down whatever is planned at less than this rate, unless it comes with a child.
+    pub fee_floor: Option<FeeRate>,
+    pub planned: Vec<(Time, Arc<Planned>)>,
+    pub taken: BTreeMap<Txid, Time>,
+    pub submissions: usize,
+    pub entries: usize,
+    depositor: Secret,
+    outbox: Vec<(Time, Vec<u8>)>,
+}
+
+impl World {
+    /// Nodes from `members` on are spares. Nothing has happened yet.
+    pub fn unfounded(members: usize, nodes: usize, coins: u64) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let (net, depositor) = (Network::new(nodes, &mut rng), Secret::generate(&mut rng));
+        let opening = vec![(depositor.public().into(), Amount::from_sat(coins * COIN / 2))];
+        let (balances, file) = BalancesFile::encode("b", opening).unwrap();
+        let accounts = Accounts::opening(&balances, &file[..]).unwrap();
+        let replica = Replica {
+            name: "b1".into(),
+            key: [1; 32],
+            peer_address: "p:1".into(),
+            client_address: "c:1".into(),
+        };
+        let charter = Charter {
+            network: bitcoin::Network::Regtest,
+            params: Params { confirmation_depth: 2, grace_blocks: 2, pool_coins: 400, ..Params::default() },
+            balances: Some(balances),
+            replicas: vec![replica],
+            committee: committee(&net, 0..members),
+        };
+        Self {
+            state: Arc::new(State::new(&Genesis::parse(&charter.to_toml()).unwrap(), accounts)),
+            ledger: Ledger::new(Limits::default()),
+            mining: true,
+            loaded: false,
+            fee_floor: None,
+            planned: Vec::new(),
+            taken: BTreeMap::new(),
+            submissions: 0,
+            entries: 0,
+            outbox: Vec::new(),
+            net,
+            rng,
+            depositor,
+        }
+    }
+
+    /// Runs the founding ceremony, and settles the coins.
+    pub fn found(mut self, coins: u64) -> Self {
+        self.run_until("a key", |world| world.state.active().is_some());
+        let coin = TxOut {
+            value: Amount::from_sat(COIN),
+            script_pubkey: self.state.active().unwrap().group_key.script(),
+        };
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Reserve.script() };
+        for (serial, part) in vec![coin; coins as usize].chunks(1_500).enumerate() {
+            self.ledger
+                .pay(serial as u64, [part, std::slice::from_ref(&memo)].concat(), self.now_us())
+                .unwrap();
+        }
+        self.run_until("coins", |world| {
+            world.state.vault().pool(Epoch(0)).is_some_and(|pool| pool.count() == coins)
+        });
+        self
+    }
+
+    pub fn funded(members: usize, nodes: usize, coins: u64) -> Self {
+        Self::unfounded(members, nodes, coins).found(coins)
+    }
+
+    pub fn now_us(&self) -> u64 {
+        EPOCH_MS * 1_000 + self.net.now.as_micros() as u64
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        (0..span.as_millis()).for_each(|_| self.tick());
+    }
+
+    /// Returns how long it took.
+    pub fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.net.now;
+        while !done(self) {
+            assert!(self.net.now - began < Duration::from_secs(150), "waited in vain for {what}");
+            self.run_for(ms(5));
+        }
+        self.net.now - began
+    }
+
+    /// Pays withdrawals for this long, and gives each payout's wait from its planning to the ledger.
+    pub fn waits_over(&mut self, span: Duration) -> Vec<Duration> {
+        let first = self.planned.len();
+        self.loaded = true;
+        self.run_for(span);
+        self.loaded = false;
+        self.run_for(ms(150));
+        self.waits_from(first)
+    }
+
+    pub fn waits_from(&mut self, first: usize) -> Vec<Duration> {
+        let payouts: Vec<_> =
+            self.planned[first..].iter().filter(|(_, planned)| planned.is_payout()).cloned().collect();
+        assert!(!payouts.is_empty());
+        self.run_until("the payouts", |world| {
+            payouts.iter().all(|(_, planned)| world.taken.contains_key(&planned.txid))
+        });
+        payouts.iter().map(|(at, planned)| self.taken[&planned.txid] - *at).collect()
+    }
+
+    pub fn settle(&mut self) {
+        self.run_until("everything to settle", |world| world.state.vault().flights().next().is_none());
+    }
+
+    pub fn propose(&mut self, members: Range<usize>) {
+        let active = self.state.active().unwrap();
+        let action = governance::Action::Rotate {
+            parent: active.epoch,
+            committee: Arc::new(committee(&self.net, members)),
+        };
+        let motion =
+            Motion { ceremony: self.state.newest_ceremony().id, expires: self.state.now() + 60_000, action };
+        let voters =
+            self.net.nodes.iter().filter(|node| active.committee.member(&node.card.identity).is_some());
+        for (place, node) in voters.enumerate() {
+            let vote =
+                if place == 0 { Statement::Propose(motion.clone()) } else { Statement::Approve(motion.id()) };
+            self.outbox.push((self.net.now, vote.seal(self.state.id(), &node.custodian)));
+        }
+    }
+
+    /// Returns at activation.
+    pub fn rotate(&mut self, members: Range<usize>) {
+        let epochs = self.state.epochs().count();
+        self.propose(members);
+        self.run_until("activation", |world| world.state.epochs().count() > epochs);
+    }
+
+    pub fn await_retirement(&mut self) -> Duration {
+        self.run_until("retirement", |world| world.state.epoch(Epoch(0)).unwrap().retired_time.is_some())
+    }
+
+    fn tick(&mut self) {
+        self.net.now += ms(1);
+        let now_ms = self.net.now.as_millis();
+        if self.loaded && now_ms.is_multiple_of(100) {
+            self.withdraw();
+        }
+        if self.mining && now_ms.is_multiple_of(1_000) {
+            self.ledger.mine(self.now_us());
+        }
+        if now_ms.is_multiple_of(LOG_BLOCK_MS) {
+            self.append_block();
+        }
+        self.net.arrive();
+        for index in 0..self.net.nodes.len() {
+            let (now, node) = (self.net.now, &mut self.net.nodes[index]);
+            let Some(signer) = node.signer.as_mut().filter(|_| !node.paused) else { continue };
+            if !node.inbox.is_empty() || signer.wake_at() <= now {
+                signer
+                    .step(now, std::mem::take(&mut node.inbox))
+                    .into_iter()
+                    .for_each(|action| self.perform(index, action));
+            }
+        }
+    }
+
+    fn withdraw(&mut self) {
+        let request = Request {
+            account: self.depositor.public().into(),
+            id: RequestId::new(self.state.now(), self.rng.r#gen()),
+            amount: Amount::from_sat(1_000),
+            script: Wallet::new(1).script().clone(),
+        };
+        self.outbox
+            .push((self.net.now, request.seal(&self.depositor.sign(&request.message(self.state.id()).0))));
+    }
+
+    fn append_block(&mut self) {
+        let (now, time) = (self.net.now, Timestamp(self.now_us() / 1_000));
+        let arrived = self.outbox.extract_if(.., |(at, _)| *at <= now);
+        let entries: Vec<_> =
+            arrived.map(|(_, bytes)| Entry::open(&bytes, self.state.id()).unwrap()).collect();
+        self.entries += entries.len();
+        for event in Arc::make_mut(&mut self.state).apply(time, &entries) {
+            if let Event::Planned { transaction } = event {
+                self.planned.push((now, transaction));
+            }
+        }
+        for node in 0..self.net.nodes.len() {
+            self.net.deliver(
+                node,
+                self.net.delay(CENTRE, node),
+                Input::Log { state: self.state.clone(), caught_up: true },
+            );
+        }
+    }
+
+    pub fn post(&mut self, node: usize, statement: &Statement) {
+        let entry = statement.seal(self.state.id(), &self.net.nodes[node].identity);
+        self.outbox.push((self.net.now + self.net.delay(node, CENTRE), entry));
+    }
+
+    fn perform(&mut self, node: usize, action: Action) {
+        let delay = self.net.delay(node, CENTRE);
+        match action {
+            Action::Post(statement) => self.post(node, &statement),
+            Action::ReadKeys => {
+                self.net.deliver(node, ms(1), Input::Keys(vec![self.net.nodes[node].encryption.clone()]))
+            }
+            Action::Connect(peers) => self.net.connect(node, peers.into_keys().collect()),
+            Action::Call(link, call) => self.net.call(link, call),
+            Action::Reply(link, reply) => self.net.reply(link, reply),
+            Action::Run(lane, job) => self.net.run(node, lane, job, &mut self.rng),
+            Action::Ledger(question) => {
+                let (answer, wait) = self.ask(node, question);
+                self.net.deliver(node, 2 * delay + wait, Input::Ledger(answer));
+            }
+        }
+    }
+
+    fn ask(&mut self, node: usize, question: Question) -> (Answer, Duration) {
+        let chain = self.ledger.chain();
+        let top = chain.height().min(self.net.nodes[node].stuck_at.unwrap_or(u32::MAX));
+        let answer = match question {
+            Question::Tip { known } => {
+                let (hash, fee_rate) =
+                    (chain.at(top).unwrap().hash(), FeeRate(self.ledger.fee_estimate().0 / 1_000));
+                let tip = Answer::Tip(Ok(Tip { height: Height(top.into()), hash, fee_rate: Some(fee_rate) }));
+                return (tip, if known == Some(hash) { ms(100) } else { ms(0) });
+            }
+            Question::Block { height, watched } => {
+                let block = chain.at(height.0 as u32).filter(|_| height.0 <= u64::from(top));
+                let scanned = block.map(|block| scan(&block.to_bitcoin(), height, watched.into_iter()));
+                Answer::Block(scanned.ok_or(refusal(chain::code::INVALID_PARAMETER)))
+            }
+            Question::Mempool(txids) => {
+                let pooled = txids.iter().map(|txid| self.ledger.mempool().get(*txid).is_some());
+                Answer::Mempool(Ok((pooled.collect(), Height(top.into()))))
+            }
+            Question::Submit { number, transaction, child } => {
+                Answer::Submit(number, self.submit(node, transaction, child))
+            }
+        };
+        (answer, ms(0))
+    }
+
+    fn submit(
+        &mut self,
+        node: usize,
+        transaction: Transaction,
+        child: Option<Transaction>,
+    ) -> Result<(), chain::Error> {
+        self.submissions += 1;
+        let package: Vec<_> = [transaction].into_iter().chain(child).map(Tx::new).collect();
+        let (_, planned) =
+            self.planned.iter().find(|(_, planned)| planned.txid == package[0].txid).expect("P1: a plan");
+        let mut earlier =
+            self.planned.iter().filter(|(_, other)| other.is_payout() && other.number < planned.number);
+        assert!(
+            !planned.is_payout() || earlier.all(|(_, other)| self.taken.contains_key(&other.txid)),
+            "P4: order"
+        );
+        let is_new = self.ledger.mempool().get(planned.txid).is_none()
+            && self.ledger.chain().height_of(planned.txid).is_none();
+        if is_new
+            && package.len() == 1
+            && self.fee_floor.is_some_and(|floor| planned.fee < floor.of(planned.vbytes))
+        {
+            return Err(refusal(chain::code::REJECTED));
+        }
+        for tx in &package {
+            let verdict = self.ledger.send("signer", tx, Guards::default(), self.now_us());
+            assert!(
+                !verdict.as_ref().is_err_and(|rejection| rejection.reason().contains("script")),
+                "{verdict:?}"
+            );
+            verdict.map_err(|rejection| refusal(rejection.code()))?;
+            self.taken.entry(tx.txid).or_insert(self.net.now + self.net.delay(node, CENTRE));
+        }
+        Ok(())
+    }
+}
+
+fn refusal(code: i32) -> chain::Error {
+    chain::RpcError { code, message: String::new() }.into()
+}
+
+fn committee(net: &Network, members: Range<usize>) -> Committee {
+    Committee::new(net.nodes[members].iter().map(|node| node.card.clone()).collect(), None, None)
+}
+
+/// The longest of some waits, in milliseconds. `--nocapture` shows it.
+#[track_caller]
+pub fn worst(waits: &[Duration]) -> u128 {
+    let worst = waits.iter().max().unwrap().as_millis();
+    println!("{}: worst wait {worst} ms", std::panic::Location::caller());
+    worst
+}
