@@ -21,13 +21,17 @@ const MAX_CALLS: usize = 64;
 const MAX_LOAD: usize = 4 * MAX_ORDER;
 /// How long a call that is ahead of our log waits for it.
 const LOG_WAIT: Duration = Duration::from_secs(5);
+/// Background jobs have piled up once there have been some for this long.
+const BACKLOG: Duration = Duration::from_millis(100);
 
 /// The signing duty.
 #[derive(Default)]
 pub(crate) struct Signing {
     callers: BTreeMap<LinkId, Caller>,
-    /// When we last did background work for anyone. It tells a busy host from an idle coordinator.
+    /// When background jobs were last found to have piled up, and when there last were none.
     pub busy_at: Time,
+    idle_at: Time,
+    is_working: bool,
     pub answers: u64,
 }
 
@@ -75,6 +79,11 @@ impl Signing {
 
     /// Serves every call that the state allows by now.
     pub fn reconcile(&mut self, step: &mut Step, ceremonies: &Ceremonies, relayer: &Relayer) {
+        if !self.is_working {
+            self.idle_at = step.now;
+        } else if step.since(self.idle_at) > BACKLOG {
+            self.busy_at = step.now;
+        }
         for (&link, caller) in &mut self.callers {
             if caller.ping.take_if(|position| *position <= step.state.position()).is_some() {
                 step.act(Action::Reply(link, Reply::Pong));
@@ -87,10 +96,8 @@ impl Signing {
                     step.act(Action::Run(caller.lane, job));
                 }
             }
-            if caller.lane == Lane::Background && !caller.running.is_empty() {
-                self.busy_at = step.now;
-            }
         }
+        self.is_working = self.callers.values().any(|c| c.lane == Lane::Background && !c.running.is_empty());
     }
 
     pub fn nonces_made(

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod peers;
+mod standstill;
 mod turn;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -13,6 +14,7 @@ use attempt::{Attempt, Open, Progress};
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{KeyId, Statement, ceremony::Phase};
 pub(crate) use peers::Peers;
+use standstill::Standstill;
 use threshold::signing::{self, Answer, Session};
 pub(crate) use turn::{Turn, wave};
 
@@ -42,6 +44,7 @@ const PROBE_AT_REST: Duration = Duration::from_secs(10);
 pub(crate) struct Coordinator {
     pub peers: Peers,
     attempts: BTreeMap<Subject, Attempt>,
+    standstill: Standstill,
     next_session: SessionId,
     /// The key that is being proven, and from when the waves of its coordinators count.
     proving: Option<(KeyId, Time)>,
@@ -68,6 +71,7 @@ impl Coordinator {
     pub fn reconcile(&mut self, step: &mut Step, turn: Option<&Turn>, relayer: &Relayer, busy_at: Time) {
         let state = step.state;
         self.peers.write_off_debts(step.now);
+        self.standstill.advance(step.now, relayer, busy_at);
         self.attempts.retain(|subject, _| match subject {
             Subject::Proof(id) => unproven_key(step) == Some(*id),
             Subject::Transaction(number, _) => {
@@ -83,7 +87,7 @@ impl Coordinator {
             self.proving = None;
         }
         if let Some(turn) = turn {
-            unheard = unheard.min(self.take_up_flights(step, turn, relayer, busy_at));
+            unheard = unheard.min(self.take_up_flights(step, turn, relayer));
         }
         self.advance_attempts(step);
         self.peers.probe(step, step.ago(unheard));
@@ -106,7 +110,7 @@ impl Coordinator {
         if step.since(since) > patience { PROBE_WHEN_OVERDUE } else { PROBE_AT_REST }
     }
 
-    fn take_up_flights(&mut self, step: &Step, turn: &Turn, relayer: &Relayer, busy_at: Time) -> Duration {
+    fn take_up_flights(&mut self, step: &Step, turn: &Turn, relayer: &Relayer) -> Duration {
         let mut unheard = PROBE_AT_REST;
         // A committee that has left may leave flights behind for ever. They must not keep us busy.
         let mut reachable = BTreeMap::new();
@@ -125,7 +129,7 @@ impl Coordinator {
                 turn.has_come_for_payout(step, flight)
             } else {
                 unheard = unheard.min(PROBE_IN_SWEEP);
-                turn.has_come_for_background(step, flight, relayer.tracker.progress_at, busy_at)
+                turn.has_come_for_background(flight, self.standstill.waves(flight.planned.number))
             };
             if has_come {
                 self.take_up(step, Subject::of(&flight.planned), flight.planned.number.0);

@@ -201,7 +201,7 @@ impl Line {
         }
     }
 
-    /// False if this is not what we ordered. What was sent in excess spoils only the sender's own answers.
+    /// False if this is not what we ordered.
     pub fn deliver(&mut self, now: Time, nonces: Vec<PublicNonce>) -> bool {
         let is_ordered = self.order.take().is_some_and(|(count, _)| count == nonces.len());
         if is_ordered {

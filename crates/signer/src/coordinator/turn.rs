@@ -10,7 +10,6 @@ use federation::{Committee, MemberIndex, PlanNumber};
 
 use super::peers::Pace;
 use crate::{
-    Time,
     io::Step,
     relayer::{Standing, Tracked},
 };
@@ -19,10 +18,6 @@ use crate::{
 const STAND_BYS: usize = 2;
 /// A sweep is costly to sign twice, so its coordinator must be this much later than a payout's to count as gone.
 pub(super) const BACKGROUND_GRACE: Duration = Duration::from_millis(700);
-/// How long background work must have stood still before a coordinator that answers pings is passed over.
-const STANDSTILL: Duration = Duration::from_secs(3);
-/// Liars can keep us busy. After this long with nothing reaching the ledger, being busy is no excuse.
-const BUSY_STANDSTILL: Duration = Duration::from_secs(60);
 
 /// Stand-bys step in by waves that double in size: rank 1, then 2 and 3, then 4 to 7.
 pub(crate) fn wave(rank: usize) -> u32 {
@@ -55,32 +50,22 @@ impl Turn {
         payout.standing != Standing::Unknown && step.since(payout.since) >= patience * wave(self.rank)
     }
 
-    /// Background flights are dealt out in rotation. `progress_at` is when one last reached the ledger, and
-    /// `busy_at` when we last worked on one for anybody.
-    pub(super) fn has_come_for_background(
-        &self,
-        step: &Step,
-        flight: &Tracked,
-        progress_at: Time,
-        busy_at: Time,
-    ) -> bool {
+    /// Background flights are dealt out in rotation. One passes to its first heir when its owner falls silent, and
+    /// to more of them with each of the `waves` of a standstill.
+    pub(super) fn has_come_for_background(&self, flight: &Tracked, waves: u32) -> bool {
         let number = flight.planned.number;
         let owner = MemberIndex((number.0 % u64::from(self.size)) as u16);
         if owner == self.me {
             return flight.standing != Standing::Unknown;
         }
         let is_there = |member: &MemberIndex| !self.pace.is_silent(*member, BACKGROUND_GRACE);
-        let stuck = step.since(flight.since.max(progress_at));
-        let idle = stuck.min(step.since(busy_at));
-        let waves =
-            (idle.as_millis() / STANDSTILL.as_millis()).max(stuck.as_millis() / BUSY_STANDSTILL.as_millis());
         if flight.standing != Standing::Missing || waves == 0 && is_there(&owner) {
             return false;
         }
         let is_before_us =
             |member: &MemberIndex| *member == owner || lot(number, *member) < lot(number, self.me);
         let rank = (0..self.size).map(MemberIndex).filter(is_before_us).filter(is_there).count();
-        waves >= wave(rank).into()
+        waves >= wave(rank)
     }
 }
 

@@ -161,16 +161,14 @@ impl Network {
     /// Links `node` with every peer that wants it too, and closes its links to all others.
     pub fn connect(&mut self, node: usize, peers: BTreeSet<Key>) {
         self.nodes[node].peers = peers;
+        let mut ours: Vec<_> = self.links.iter().map(|(link, ends)| (*link, *ends)).collect();
+        ours.retain(|(_, (from, to))| *from == node || *to == node);
         for other in 0..self.nodes.len() {
             let wants = |a: usize, b: usize| self.nodes[a].peers.contains(&self.nodes[b].card.identity);
             let wanted = wants(node, other) && wants(other, node);
             for (from, to) in [(node, other), (other, node)] {
-                let open: Vec<_> = self
-                    .links
-                    .iter()
-                    .filter(|(_, ends)| **ends == (from, to))
-                    .map(|(link, _)| *link)
-                    .collect();
+                let open: Vec<_> =
+                    ours.iter().filter(|(_, ends)| *ends == (from, to)).map(|(link, _)| *link).collect();
                 if !wanted {
                     open.into_iter().for_each(|link| self.close(link));
                 } else if open.is_empty() {
