@@ -39,7 +39,7 @@ impl Snapshot {
         account: &Key,
         after: Option<RequestId>,
         backwards: bool,
-    ) -> impl Iterator<Item = Decision> + use<> {
+    ) -> impl Iterator<Item = Decision> {
         let after = after.map(|id| decision_key(account, id));
         self.scan(Table::Decisions.key(&[&account.0]), after, backwards).map(|(_, bytes)| decode(&bytes))
     }
