@@ -98,7 +98,7 @@ impl Snapshot {
         prefix: Vec<u8>,
         after: Option<Vec<u8>>,
         backwards: bool,
-    ) -> impl Iterator<Item = (Slice, Slice)> {
+    ) -> impl Iterator<Item = (Slice, Slice)> + use<> {
         // No key goes on for more than 48 bytes after its prefix.
         let (first, last) = (prefix.clone(), [&prefix[..], &[0xff; 49]].concat());
         let (low, high) =
