@@ -114,3 +114,13 @@ fn main() -> ExitCode {
         Err(usage) => usage.exit(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn no_two_options_clash() {
+        super::Cli::command().debug_assert();
+    }
+}

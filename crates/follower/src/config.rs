@@ -112,7 +112,8 @@ impl Federation {
     pub fn load(genesis: impl AsRef<Path>) -> Result<Self, Error> {
         let path = genesis.as_ref();
         let text = fs::read_to_string(path).map_err(|error| Error::file(path, error))?;
-        let genesis = Genesis::parse(&text).map_err(|error| Error::file(path, error))?;
+        let genesis = Genesis::parse(&text)
+            .map_err(|error| Error::file(path, format!("not a genesis file: {error}")))?;
         let replicas = genesis.charter.replicas.iter().cloned().map(|replica| ReplicaInfo {
             name: replica.name,
             key: replica.key,

@@ -29,11 +29,24 @@ pub enum Error {
     #[error(transparent)]
     Problem(#[from] Problem),
     /// No answer came, or it was not a gateway's.
-    #[error("no answer from the gateway: {0}")]
-    Transport(#[from] reqwest::Error),
+    #[error("no answer from the gateway{}", where_and_why(.0))]
+    Transport(reqwest::Error),
     /// The event stream held something else.
     #[error("the gateway sent a malformed event: {0}")]
     Event(#[from] serde_json::Error),
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Transport(error)
+    }
+}
+
+/// The innermost cause is the one that says something, such as "Connection refused".
+fn where_and_why(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    let at = error.url().map(|url| format!(" at {}", url.origin().ascii_serialization()));
+    format!("{}: {}", at.unwrap_or_default(), causes.last().unwrap_or(error))
 }
 
 impl Error {

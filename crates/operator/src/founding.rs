@@ -96,7 +96,7 @@ fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
         Ok((account, Amount::from_sat(amount.trim().parse().context("the amount must be whole satoshis")?)))
     };
     let text = files::read_text(path)?;
-    let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
+    let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty() && !line.starts_with('#'));
     lines
         .map(|(number, line)| parse(line).with_context(|| format!("{}, line {number}", path.display())))
         .collect()

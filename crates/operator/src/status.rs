@@ -110,7 +110,7 @@ impl Leave {
 impl fmt::Display for Leave {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let answer = match self.switch_off {
-            SwitchOff::ForGood => "Yes, for good. Keep its key file, in case of late deposits.",
+            SwitchOff::ForGood => "Yes, for good.",
             SwitchOff::Briefly if self.may_leave => "Yes, briefly.",
             SwitchOff::Briefly => "Not for good.",
             SwitchOff::No => "No.",

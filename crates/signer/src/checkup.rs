@@ -71,3 +71,24 @@ pub(crate) async fn answer(mut socket: TcpStream, health: Health, identity: &Sec
     let signature = identity.sign(&health.message(&challenge).0);
     socket.write_all(&postcard::to_stdvec(&(health, signature)).map_err(io::Error::other)?).await
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::OsRng;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_holder_of_the_cards_identity_key_is_believed() {
+        let ports = service::free_ports(1).unwrap();
+        let listener = TcpListener::bind(ports.address(0)).await.unwrap();
+        let [identity, other, custodian] = [(); 3].map(|()| Secret::generate(&mut OsRng));
+        let card = Card::new("erin", &ports.address(0).to_string(), &identity, &other, &custodian);
+        for (key, is_believed) in [(&identity, true), (&other, false)] {
+            let serve = async { answer(listener.accept().await?.0, Health::default(), key).await };
+            let (health, served) = tokio::join!(call(&card), serve);
+            assert_eq!((health.is_ok(), served.is_ok()), (is_believed, true));
+        }
+    }
+}

@@ -51,8 +51,7 @@ async fn a_node_that_is_started_wrongly_says_why_and_changes_nothing() {
     let before = contents(&alice.file(""));
     for role in ROLES {
         assert_refused(alice, GENESIS, role, "another federation").await;
-        assert_refused(alice, "CUSTODY_FOLLOWER__GENESIS=signer.toml", role, "signer.toml: unknown field")
-            .await;
+        assert_refused(alice, "CUSTODY_FOLLOWER__GENESIS=signer.toml", role, "not a genesis file").await;
     }
     for role in ["signer", "bulletin"] {
         assert_refused(alice, "CUSTODY_PASSPHRASE_FILE=wrong", role, "wrong passphrase").await;
@@ -129,11 +128,44 @@ async fn a_stale_swapped_or_foreign_motion_is_refused() {
     cold.assert_fails(approve, "not the motion that you reviewed").await;
     assert!(!cold.file("alice.approval").exists());
 
-    founders.alice().run("custody motion new rotate").await;
+    founders.alice().run("custody motion new rotate --config signer.toml").await;
     founders.vote([0, 1, 2]).await;
     founders.alice().assert_fails("custody motion check stale", "the motion is stale").await;
     founders.alice().assert_fails("custody motion submit stale-approval", "the motion is stale").await;
     founders.alice().run("custody watch --epoch 1").await;
     let status = founders.alice().json("status").await;
     assert_eq!((&status["ceremony"], &status["keys"][0]["members"]), (&1.into(), &4.into()));
+}
+
+#[tokio::test]
+async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances() {
+    let root = tempfile::tempdir().unwrap();
+    let mut machine = Machine::new(root.path().join("all-in-one"));
+    machine.set("NAME", "alice").set("CUSTODY_PASSPHRASE", "cold");
+    machine.set("ENDPOINT", "a:1").set("PEER", "a:2").set("CLIENT", "a:3");
+    let custodian = machine.step("cold-key").await;
+    machine.set("CUSTODIAN", &custodian);
+    for step in ["draft-card", "sign-card", "replica-card"] {
+        machine.step(step).await;
+    }
+    machine.run("sed s/a:1/b:1/ alice.card > forged; echo $CUSTODIAN,700 > balances; cat balances balances > twice").await;
+    let assemble = "custody genesis assemble --replicas alice.replica";
+    for (options, why) in [
+        ("--network regtest --members alice.draft", "not a signed member's card"),
+        ("--network regtest --members forged", "not signed by all three"),
+        ("--network regtest --members alice.card alice.card", "repeats a name or a key"),
+        ("--network regtest --members alice.card --set depth=6", "no parameter `depth`"),
+        ("--network regtest --members alice.card --balances-file twice", "twice"),
+        ("--network bitcoin --members alice.card --set start_height=1", "--set: block_interval_ms, grace"),
+    ] {
+        machine.assert_fails(&format!("{assemble} {options}"), why).await;
+    }
+    let overview = machine
+        .run(&format!("{assemble} --network regtest --members alice.card --balances-file balances"))
+        .await;
+    assert!(overview.contains("Opening balances: 700 sat"), "{overview}");
+    machine
+        .run("custody config new gateway --set listen=127.0.0.1:0 --out gateway.toml; echo > balances.bin")
+        .await;
+    machine.assert_fails("custody config check gateway gateway.toml", "balances.bin").await;
 }
