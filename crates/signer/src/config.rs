@@ -22,6 +22,9 @@ pub struct Config {
     pub ledger: String,
     /// The genesis file, and how to reach the log.
     pub follower: follower::Config,
+    /// How to lie. A normal build does not know this table, and refuses a file that has it.
+    #[cfg(feature = "misbehave")]
+    pub misbehave: Option<crate::misbehave::Config>,
 }
 
 impl Config {
@@ -35,6 +38,16 @@ impl Config {
         ledger: String,
     ) -> Self {
         let follower = follower::Config::new(genesis);
-        Self { key_file, passphrase_file: None, data_dir, listen, metrics, ledger, follower }
+        Self {
+            key_file,
+            passphrase_file: None,
+            data_dir,
+            listen,
+            metrics,
+            ledger,
+            follower,
+            #[cfg(feature = "misbehave")]
+            misbehave: None,
+        }
     }
 }

@@ -23,6 +23,8 @@ mod job;
 pub mod ledger;
 mod mandate;
 mod message;
+#[cfg(feature = "misbehave")]
+pub mod misbehave;
 mod relayer;
 mod shell;
 mod signer;

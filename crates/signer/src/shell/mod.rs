@@ -104,8 +104,11 @@ async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error>
     let (inputs, inbox) = mpsc::channel(QUEUED_INPUTS);
     let health =
         watch::Sender::new(Health { federation: id, encryption: public(&encryption), ..Health::default() });
+    let signer = Signer::new(identity.public().into(), encryption.into_iter().map(Arc::new).collect());
+    #[cfg(feature = "misbehave")]
+    let signer = crate::misbehave::Process::new(signer, config.misbehave.as_ref(), file, &identity, &writer)?;
     let shell = Shell {
-        signer: Signer::new(identity.public().into(), encryption.into_iter().map(Arc::new).collect()),
+        signer,
         links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe()),
         health,
         workers: Workers::start(&inputs)?,
@@ -127,7 +130,10 @@ fn public(keys: &[impl Borrow<Secret>]) -> Vec<Key> {
 }
 
 struct Shell {
+    #[cfg(not(feature = "misbehave"))]
     signer: Signer,
+    #[cfg(feature = "misbehave")]
+    signer: crate::misbehave::Process,
     /// When the signer's clock read 0.
     origin: Instant,
     federation: Digest,

@@ -53,6 +53,14 @@ impl SecretNonce {
     }
 }
 
+#[cfg(feature = "misbehave")]
+impl SecretNonce {
+    /// The public half, so that a test can tell which nonce a signer really uses.
+    pub fn public(&self) -> PublicNonce {
+        PublicNonce(self.0.each_ref().map(|k| k.public().expect("a hash is not zero")))
+    }
+}
+
 impl fmt::Debug for SecretNonce {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("SecretNonce(..)")

@@ -1,0 +1,144 @@
+//! A coordinator that tries to get what it must not have. It takes over the signer's urgent links.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bitcoin::{Txid, hashes::Hash};
+use federation::{Key, KeyId, MemberIndex, PlanNumber, State};
+use rand::Rng;
+use threshold::signing::{self, PublicNonce, Request, Session};
+
+use super::{Lie, Random};
+use crate::{Action, Call, Input, Lane, LinkId, Mandate, Reply, SessionId, Subject, Time, io::Retry};
+
+const ATTACK_EVERY: Duration = Duration::from_millis(700);
+/// Larger transactions would only make the attack slow.
+const MAX_INPUTS: usize = 4;
+/// The session of every request that has no mandate.
+const UNPLANNED: SessionId = SessionId(u64::MAX);
+
+#[derive(Default)]
+pub(super) struct Rogue {
+    asks_unplanned: bool,
+    reuses_nonces: bool,
+    victims: BTreeMap<LinkId, Victim>,
+    attack: Retry,
+    pub fooled: u64,
+}
+
+struct Victim {
+    peer: Key,
+    next_nonce: u64,
+    /// What the nonces on order are for.
+    target: Option<Target>,
+}
+
+#[derive(Clone)]
+struct Target {
+    planned: Subject,
+    unplanned: Subject,
+    mandate: Mandate,
+}
+
+impl Rogue {
+    pub fn new(lies: &BTreeSet<Lie>) -> Self {
+        let (asks_unplanned, reuses_nonces) =
+            (lies.contains(&Lie::UnplannedSpends), lies.contains(&Lie::ReusedNonces));
+        Self { asks_unplanned, reuses_nonces, ..Self::default() }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.asks_unplanned || self.reuses_nonces
+    }
+
+    /// Keeps the replies to its own calls, and passes on the rest.
+    pub fn intercept(
+        &mut self,
+        input: Input,
+        actions: &mut Vec<Action>,
+        rng: &mut impl Random,
+    ) -> Option<Input> {
+        match &input {
+            _ if !self.is_active() => {}
+            &Input::Dialled { link, peer, lane: Lane::Urgent } => {
+                self.victims.insert(link, Victim { peer, next_nonce: 0, target: None });
+            }
+            Input::Closed(link) => drop(self.victims.remove(link)),
+            Input::Reply(link, Reply::Nonces(nonces)) => {
+                self.ask(*link, nonces, actions, rng);
+                return None;
+            }
+            Input::Reply(_, Reply::Answer(session, answer)) => {
+                if *session == UNPLANNED && answer.is_ok() {
+                    tracing::error!("P1 is broken: a peer signed without a mandate");
+                    self.fooled += 1;
+                }
+                return None;
+            }
+            _ => {}
+        }
+        Some(input)
+    }
+
+    /// Orders nonces from everyone, for an attack on the newest small transaction in flight.
+    pub fn order(&mut self, now: Time, state: &State, actions: &mut Vec<Action>, rng: &mut impl Random) {
+        if self.victims.is_empty() || !self.attack.is_due(now, ATTACK_EVERY) {
+            return;
+        }
+        let small = state.vault().flights().filter(|flight| flight.planned.inputs.len() <= MAX_INPUTS);
+        let Some(flight) = small.last() else { return };
+        let (planned, number) = (Subject::of(&flight.planned), flight.planned.number);
+        let Ok(mandate) = Mandate::find(state, planned) else { return };
+        let invented = Txid::from_byte_array(rng.r#gen());
+        let unplanned = match (rng.gen_range(0..4), state.active()) {
+            (0, Some(active)) => Subject::Proof(KeyId(active.key_id.0)),
+            (1, _) => Subject::Transaction(PlanNumber(number.0 + 1), flight.planned.txid),
+            _ => Subject::Transaction(number, invented),
+        };
+        let target = Target { planned, unplanned, mandate };
+        for (link, victim) in self.victims.iter_mut().filter(|(_, victim)| victim.target.is_none()) {
+            victim.target = Some(target.clone());
+            actions.push(Action::Call(*link, Call::Order(target.mandate.message_count())));
+        }
+    }
+
+    fn ask(
+        &mut self,
+        link: LinkId,
+        nonces: &[PublicNonce],
+        actions: &mut Vec<Action>,
+        rng: &mut impl Random,
+    ) {
+        let Some(victim) = self.victims.get_mut(&link) else { return };
+        let first_nonce = victim.next_nonce;
+        victim.next_nonce += nonces.len() as u64;
+        let Some(target) = victim.target.take() else { return };
+        let asks = if self.asks_unplanned && !(self.reuses_nonces && rng.gen_bool(0.5)) {
+            vec![(UNPLANNED, target.unplanned)]
+        } else {
+            vec![(SessionId(0), target.planned), (SessionId(1), target.planned)]
+        };
+        for (session, subject) in asks {
+            let Some(request) = request(&target.mandate, &victim.peer, nonces, rng) else { return };
+            actions.push(Action::Call(link, Call::Sign { session, subject, first_nonce, request }));
+        }
+    }
+}
+
+/// A request with the victim's nonces and made-up ones for the other signers, so that no two are alike.
+fn request(
+    mandate: &Mandate,
+    victim: &Key,
+    nonces: &[PublicNonce],
+    rng: &mut impl Random,
+) -> Option<Request> {
+    let committee = &mandate.ceremony().committee;
+    let victim = committee.member(victim)?;
+    let (_, made_up) = signing::nonces(nonces.len(), rng);
+    let others = (0..).map(MemberIndex).filter(|member| *member != victim).take(committee.quorum() - 1);
+    let seats = others.map(|member| (member, made_up.clone())).chain([(victim, nonces.to_vec())]);
+    let session = Session::start(mandate.key(), mandate.messages(), seats.collect()).ok()?;
+    Some(session.request().clone())
+}

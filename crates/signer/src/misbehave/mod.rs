@@ -1,0 +1,240 @@
+//! A signer that lies, for tests. Only the cargo feature `misbehave` builds this.
+//!
+//! A [`Liar`] stands between an honest [`Signer`] and its driver, and changes what passes. So the honest duties
+//! hold no line that lies, and real processes and the simulator tell the same lies.
+
+mod ceremony;
+mod coordinator;
+mod evidence;
+mod log;
+mod process;
+
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+
+pub use evidence::Evidence;
+use federation::{State, Statement};
+pub(crate) use process::Process;
+use rand::{CryptoRng, RngCore};
+use serde::{Deserialize, Serialize};
+use threshold::Secret;
+
+use crate::{Action, Call, Input, Job, Reply, Signer, Time, ledger::Question};
+
+/// How long [`Lie::SlowPartials`] sits on an answer.
+const STALL: Duration = Duration::from_secs(2);
+
+/// The `[misbehave]` table of a signer's configuration. Relative paths start at that file's folder.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The lies to tell. With none, the signer is honest.
+    pub lies: BTreeSet<Lie>,
+    /// Gets a line `ceremony member output_key share` for each share that is derived.
+    pub export_shares: Option<PathBuf>,
+    /// Gets a line `public_nonce message` for each partial signature, before it is made.
+    pub trace_nonces: Option<PathBuf>,
+}
+
+/// One way to misbehave. They combine, but of those that replace the dealing only the first has effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lie {
+    /// Keeps its links open, and says nothing to peers, log or ledger.
+    Silent,
+    /// Posts its dealing, verdict and proof just before each deadline.
+    LastMoment,
+    /// Deals wrong shares to some of the members.
+    BadShares,
+    /// Deals with too many commitments, too few, or none.
+    WrongDegree,
+    /// Waits for the others' dealings, and deals so as to cancel them.
+    RogueKey,
+    /// Deals under another dealer's ephemeral key.
+    CopiedEphemeralKey,
+    /// Posts its dealing from an earlier ceremony, or else another member's.
+    ReplayedDealing,
+    /// Posts two different dealings.
+    TwoDealings,
+    /// Complains of good shares.
+    FalseComplaints,
+    /// Deals junk, and sends junk entries, some of them well signed, beside each statement.
+    MalformedEntries,
+    /// Proves neither its share nor the key.
+    WithheldProof,
+    /// Posts proofs of its share and of the key that do not verify.
+    FalseProof,
+    /// Reports invented deposits, tips, fees, relayed payouts and reorganisations.
+    FalseReports,
+    /// Answers pings and gives out nonces, but never signs.
+    WithheldPartials,
+    /// Signs two seconds late.
+    SlowPartials,
+    /// Sends wrong partial signatures.
+    BadPartials,
+    /// Answers pings, so that it keeps its turn, but neither coordinates nor relays.
+    IdleCoordinator,
+    /// Instead of coordinating, asks for signatures on what the log has not planned.
+    UnplannedSpends,
+    /// Instead of coordinating, asks for two signatures with each nonce.
+    ReusedNonces,
+}
+
+impl Lie {
+    /// Every lie.
+    pub const ALL: [Lie; 19] = [
+        Lie::Silent,
+        Lie::LastMoment,
+        Lie::BadShares,
+        Lie::WrongDegree,
+        Lie::RogueKey,
+        Lie::CopiedEphemeralKey,
+        Lie::ReplayedDealing,
+        Lie::TwoDealings,
+        Lie::FalseComplaints,
+        Lie::MalformedEntries,
+        Lie::WithheldProof,
+        Lie::FalseProof,
+        Lie::FalseReports,
+        Lie::WithheldPartials,
+        Lie::SlowPartials,
+        Lie::BadPartials,
+        Lie::IdleCoordinator,
+        Lie::UnplannedSpends,
+        Lie::ReusedNonces,
+    ];
+}
+
+/// Any source of randomness that is fit for keys.
+pub trait Random: RngCore + CryptoRng {}
+impl<R: RngCore + CryptoRng> Random for R {}
+
+/// What a liar wants done after a step.
+#[derive(Default)]
+pub struct Deeds {
+    /// As from an honest signer.
+    pub actions: Vec<Action>,
+    /// Bytes to append to the log as they are.
+    pub junk: Vec<Vec<u8>>,
+}
+
+/// Changes what one signer says.
+pub struct Liar {
+    lies: BTreeSet<Lie>,
+    identity: Arc<Secret>,
+    state: Option<Arc<State>>,
+    /// Ceremony statements that wait for their moment.
+    held: Vec<Statement>,
+    stalled: Vec<(Time, Action)>,
+    rogue: coordinator::Rogue,
+}
+
+impl Liar {
+    /// A liar with this identity.
+    pub fn new(lies: BTreeSet<Lie>, identity: Arc<Secret>) -> Self {
+        let rogue = coordinator::Rogue::new(&lies);
+        Self { lies, identity, state: None, held: Vec::new(), stalled: Vec::new(), rogue }
+    }
+
+    /// [`Signer::step`], with lies.
+    pub fn step(
+        &mut self,
+        honest: &mut Signer,
+        now: Time,
+        inputs: Vec<Input>,
+        rng: &mut impl Random,
+    ) -> Deeds {
+        let mut deeds = Deeds::default();
+        let mut passed = Vec::new();
+        for input in inputs {
+            if let Input::Log { state, .. } = &input {
+                self.state = Some(Arc::clone(state));
+            }
+            passed.extend(self.rogue.intercept(input, &mut deeds.actions, rng));
+        }
+        let actions = honest.step(now, passed);
+        let Some(state) = self.state.clone() else { return Deeds { actions, ..deeds } };
+        for action in actions {
+            self.twist(now, &state, action, &mut deeds, rng);
+        }
+        self.release_held(&state, &mut deeds, rng);
+        deeds.actions.extend(self.stalled.extract_if(.., |(due, _)| *due <= now).map(|(_, action)| action));
+        self.rogue.order(now, &state, &mut deeds.actions, rng);
+        if self.tells(Lie::Silent) {
+            deeds
+                .actions
+                .retain(|action| !matches!(action, Action::Post(_) | Action::Call(..) | Action::Reply(..)));
+        }
+        deeds
+    }
+
+    /// How often a peer has signed something that it was asked for without a mandate. Anything but 0 breaks P1.
+    pub fn peers_fooled(&self) -> u64 {
+        self.rogue.fooled
+    }
+
+    fn tells(&self, lie: Lie) -> bool {
+        self.lies.contains(&lie)
+    }
+
+    fn twist(&mut self, now: Time, state: &State, action: Action, deeds: &mut Deeds, rng: &mut impl Random) {
+        let is_idle = self.tells(Lie::IdleCoordinator) || self.tells(Lie::Silent) || self.rogue.is_active();
+        match action {
+            Action::Post(statement) => self.twist_statement(state, statement, deeds, rng),
+            Action::Run(_, Job::Inspect { ceremony, me, secret }) if self.tells(Lie::FalseComplaints) => {
+                self.held.push(ceremony::false_verdict(&ceremony, me, &secret, rng));
+            }
+            Action::Run(lane, Job::Prove { ceremony, key, share, .. }) if self.tells(Lie::FalseReports) => {
+                let observation = log::false_observation(rng);
+                deeds.actions.push(Action::Run(lane, Job::Prove { ceremony, key, share, observation }));
+            }
+            Action::Reply(link, Reply::Answer(session, Ok(answer))) => {
+                let answer = if self.tells(Lie::BadPartials) { answer.corrupted() } else { answer };
+                let due = if self.tells(Lie::SlowPartials) { now + STALL } else { now };
+                if !self.tells(Lie::WithheldPartials) {
+                    self.stalled.push((due, Action::Reply(link, Reply::Answer(session, Ok(answer)))));
+                }
+            }
+            Action::Call(_, Call::Order(_) | Call::Sign { .. } | Call::Signed { .. }) if is_idle => {}
+            // The question never comes back, which stops the relayer for good.
+            Action::Ledger(Question::Submit { .. }) if is_idle => {}
+            action => deeds.actions.push(action),
+        }
+    }
+
+    fn twist_statement(
+        &mut self,
+        state: &State,
+        statement: Statement,
+        deeds: &mut Deeds,
+        rng: &mut impl Random,
+    ) {
+        if self.tells(Lie::MalformedEntries) {
+            deeds.junk.push(log::junk(&statement, state, &self.identity, rng));
+        }
+        match statement {
+            Statement::Report(report) if self.tells(Lie::FalseReports) => {
+                deeds.actions.extend(log::false_report(report, state, rng).into_iter().map(Action::Post));
+            }
+            Statement::ShareProof { .. } | Statement::KeyProof { .. } if self.tells(Lie::WithheldProof) => {}
+            Statement::ShareProof { ceremony, observation, .. } if self.tells(Lie::FalseProof) => {
+                let signature = Secret::generate(rng).sign(&[0; 32]);
+                self.held.push(Statement::KeyProof { ceremony, signature });
+                self.held.push(Statement::ShareProof { ceremony, observation, proof: signature });
+            }
+            Statement::Dealing { .. } | Statement::Verdict { .. } | Statement::ShareProof { .. } => {
+                // The honest duty posts again while the first is still held.
+                self.held.retain(|held| std::mem::discriminant(held) != std::mem::discriminant(&statement));
+                self.held.push(statement);
+            }
+            statement => deeds.actions.push(Action::Post(statement)),
+        }
+    }
+
+    fn release_held(&mut self, state: &State, deeds: &mut Deeds, rng: &mut impl Random) {
+        let me = self.identity.public().into();
+        for statement in self.held.extract_if(.., |held| ceremony::is_due(&self.lies, state, held)) {
+            let statements = ceremony::falsify(&self.lies, state, &me, statement, rng);
+            deeds.actions.extend(statements.into_iter().map(Action::Post));
+        }
+    }
+}
