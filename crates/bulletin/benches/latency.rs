@@ -11,6 +11,7 @@
 mod testnet;
 
 use std::{
+    collections::HashMap,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering},
@@ -95,19 +96,24 @@ impl Bench {
         assert!(all.len() >= u64::from(sent) * self.readers.len() as u64, "entries are missing");
 
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| all.value_at_quantile(quantile) / 1000);
-        let cores = |index: usize| (after[index] - before[index]).max(0.0) / seconds;
+        // A killed replica takes its count with it.
+        let used = |pid: u32| after[&pid] - before.get(&pid).unwrap_or(&0.0);
+        let replicas =
+            self.net.running().into_iter().map(|index| used(self.net.pid(index))).sum::<f64>() / seconds;
+        let clients = used(std::process::id()) / seconds;
         let memory =
             self.net.running().into_iter().map(|index| self.net.peak_memory_mib(index)).max().unwrap();
-        println!("{name:<44}{p50:>7}{p99:>7}{max:>7}{:>10.2}{:>9.2}{memory:>10}", cores(0), cores(1));
+        println!("{name:<44}{p50:>7}{p99:>7}{max:>7}{replicas:>10.2}{clients:>9.2}{memory:>10}");
     }
 
-    /// Of all running replicas, and of this process, which holds all the clients.
-    fn cpu_seconds(&self) -> [f64; 2] {
+    /// Of each running replica, and of this process, which holds all the clients.
+    fn cpu_seconds(&self) -> HashMap<u32, f64> {
         let of = |pid: u32| {
             let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
             stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum::<f64>()
         };
-        [self.net.running().into_iter().map(|index| of(self.net.pid(index))).sum(), of(std::process::id())]
+        let replicas = self.net.running().into_iter().map(|index| self.net.pid(index));
+        replicas.chain([std::process::id()]).map(|pid| (pid, of(pid))).collect()
     }
 
     async fn read_history(&self, name: &str) {
@@ -222,6 +228,7 @@ async fn main() {
     if wanted("steady") {
         steady().await;
     }
+
     if wanted("faults") {
         faults().await;
     }

@@ -135,3 +135,51 @@ impl Sources {
         self.current
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four replicas at `height`. Replica 2 is near, and the others are 100 ms away.
+    fn hear_all(sources: &mut Sources, height: u64, now: Instant) {
+        for (replica, round_trip_ms) in [100, 100, 0, 100].into_iter().enumerate() {
+            sources.heard(replica, height, true, now, Duration::from_millis(round_trip_ms));
+        }
+    }
+
+    #[test]
+    fn a_trickle_of_blocks_does_not_put_off_the_deadline() {
+        let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
+        hear_all(&mut sources, 10, now);
+        assert_eq!(sources.choose(now), Some(2));
+        assert_eq!(sources.deadline(now), Some(now + PATIENCE));
+        sources.delivered(9, 1000, Duration::ZERO);
+        assert_eq!(sources.deadline(now + PATIENCE / 2), Some(now + PATIENCE));
+        sources.delivered(10, 1000, Duration::ZERO);
+        assert_eq!(sources.deadline(now + PATIENCE / 2), None);
+    }
+
+    #[test]
+    fn a_source_is_not_blamed_for_a_long_history_or_a_slow_caller() {
+        let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
+        hear_all(&mut sources, 1_000_000, now);
+        sources.choose(now);
+        sources.deadline(now);
+        sources.delivered(1, 1000, 9 * PATIENCE);
+        assert_eq!(sources.deadline(now), Some(now + 10 * PATIENCE));
+        sources.delivered(2, BRISK_BYTES, Duration::ZERO);
+        assert_eq!(sources.deadline(now + 10 * PATIENCE), Some(now + 11 * PATIENCE));
+    }
+
+    #[test]
+    fn the_near_replica_is_shunned_for_a_while_and_then_preferred_again() {
+        let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
+        hear_all(&mut sources, 10, now);
+        sources.choose(now);
+        sources.leave(now);
+        hear_all(&mut sources, 10, now);
+        assert_eq!([sources.choose(now), sources.choose(now)], [Some(0), None]);
+        hear_all(&mut sources, 20, now + DISGRACE);
+        assert_eq!(sources.choose(now + DISGRACE), Some(2));
+    }
+}

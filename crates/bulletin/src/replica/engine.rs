@@ -92,8 +92,8 @@ async fn take_part(
             Some(finalization) => Floor::Finalized(finalization),
             None => Floor::Genesis(RawBlock::genesis(&node.cluster.namespace).digest()),
         };
-        let inline =
-            Inline::new(runtime.child("inline"), Proposer::new(node.clone()), mailbox, marshal::one_epoch());
+        let proposer = Proposer::new(node.clone());
+        let inline = Inline::new(runtime.child("inline"), proposer.clone(), mailbox, marshal::one_epoch());
         let patience =
             Arc::new(Mutex::new(Patience::new(node.cluster.max_faulty(), tokio::time::Instant::now())));
         let timing = node.config.timing();
@@ -104,7 +104,7 @@ async fn take_part(
             blocker: peers,
             automaton: inline.clone(),
             relay: inline.clone(),
-            reporter: Observer { store: inline, patience: patience.clone() },
+            reporter: Observer { store: inline, node: node.clone(), proposer, patience: patience.clone() },
             strategy: Sequential,
             partition: "votes".into(),
             mailbox_size: NZUsize!(1024),

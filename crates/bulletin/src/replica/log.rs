@@ -119,14 +119,29 @@ impl Log {
         Ok(true)
     }
 
-    /// Waits until the disk has kept up well enough for another append.
+    /// Whether the disk has kept up well enough for another append.
+    pub fn has_room(&self) -> bool {
+        let tail = lock(&self.tail);
+        tail.end.offset < tail.durable.offset + 2 * FLUSH_BYTES
+    }
+
     pub async fn room(&self) {
-        let offset = self.end.borrow().offset;
-        wait(&self.durable, |durable| offset < durable.offset + 2 * FLUSH_BYTES).await;
+        let mut flushes = self.durable.subscribe();
+        while !self.has_room() {
+            let _ = flushes.changed().await;
+        }
     }
 
     pub async fn reached(&self, height: u64) {
         wait(&self.end, |end| end.height >= height).await;
+    }
+
+    /// Waits until the archive has the record at `height`.
+    pub async fn persist(&self, height: u64) {
+        if self.durable_height() < height {
+            self.flush_early.notify_one();
+            wait(&self.durable, |durable| durable.height >= height).await;
+        }
     }
 
     /// Moves frames from memory to the archive, for as long as the disk works.

@@ -174,6 +174,8 @@ pub(super) async fn skip_to_log(mailbox: &Mailbox, node: &Node) -> Option<Finali
     let Record { block, certificate, .. } = node.log.certified()?;
     let finalization = node.verifier.parse(&certificate?)?;
     if mailbox.get_processed().await.is_none_or(|processed| processed.height().get() < block.height) {
+        // The store will never deliver the blocks that it skips, so they must not be in memory only.
+        node.log.persist(block.height).await;
         // Handing it the block saves a fetch, which no peer might be able to answer.
         let _ = mailbox.verified(finalization.proposal.round, digested(block)).await;
         mailbox.set_floor(finalization.clone());

@@ -63,8 +63,8 @@ pub enum ReplicaError {
     #[error("timing must have 0 < pace_ms < idle_interval_ms < leader_timeout_ms < view_timeout_ms")]
     Timing,
     /// A port could not be opened.
-    #[error("cannot listen on {0}: {1}")]
-    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Listen(io::Error),
     /// The disk failed, or holds something else.
     #[error("the replica's data: {0}")]
     Disk(#[from] io::Error),
@@ -129,23 +129,22 @@ impl Replica {
         let info = &node.cluster.replicas[node.me];
         let peer_address = listen_address(node.config.peer_listen, &info.peer_address)?;
         let client_address = listen_address(node.config.client_listen, &info.client_address)?;
-        // The engine opens its own port, and would panic where this gives an error.
-        drop(std::net::TcpListener::bind(peer_address).map_err(|e| ReplicaError::Listen(peer_address, e))?);
-
         let clients = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .max_blocking_threads(node.config.limits.admission_threads + 8)
             .thread_name("bulletin-clients")
             .enable_all()
             .build()?;
-        let listener = match {
+        let bind = |address| {
             let _inside = clients.enter();
-            service::bind(client_address)
-        } {
+            service::bind(address)
+        };
+        // The engine opens the peer port again by itself, and would panic where this gives an error.
+        let listener = match bind(peer_address).and_then(|_| bind(client_address)) {
             Ok(listener) => listener,
             Err(error) => {
                 clients.shutdown_background();
-                return Err(ReplicaError::Listen(client_address, error));
+                return Err(ReplicaError::Listen(error));
             }
         };
         let status = node.status.clone();

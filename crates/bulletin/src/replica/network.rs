@@ -63,6 +63,7 @@ pub(super) fn start(
     config.bypass_ip_check = true;
     config.tracked_peer_sets = NZUsize!(1);
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(128));
+    config.max_concurrent_handshakes = NZU32!(64);
     config.dial_frequency = Duration::from_millis(50);
     config.peer_connection_cooldown = Duration::from_millis(250);
     config.dial_timeout = Duration::from_secs(2);

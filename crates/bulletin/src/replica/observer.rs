@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use commonware_actor::Feedback;
+use commonware_codec::Encode;
 use commonware_consensus::{
     Reporter, Viewable,
     simplex::{scheme::ed25519::Scheme, types::Activity},
@@ -10,13 +11,27 @@ use commonware_consensus::{
 use commonware_cryptography::sha256::Digest;
 use tokio::time::Instant;
 
-use super::patience::Patience;
-use crate::lock;
+use super::{node::Node, patience::Patience, proposer::Proposer};
+use crate::{block::Record, certificate::Finalization, lock};
 
 #[derive(Clone)]
 pub(super) struct Observer<R> {
     pub store: R,
+    pub node: Arc<Node>,
+    pub proposer: Proposer,
     pub patience: Arc<Mutex<Patience>>,
+}
+
+impl<R> Observer<R> {
+    /// Serves a final block without waiting for the store's next disk write. Whatever this short cut
+    /// misses, a fork included, the store delivers a moment later.
+    fn publish(&self, finalization: &Finalization) {
+        if self.node.log.has_room()
+            && let Some(block) = self.proposer.candidate(&finalization.proposal.payload)
+        {
+            let _ = self.node.accept(&Record::new(block, Some(finalization.encode())));
+        }
+    }
 }
 
 impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Observer<R> {
@@ -29,7 +44,10 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Observer<R> 
                 patience.view_ended(activity.view().get(), Instant::now());
                 metrics::gauge!("bulletin_timeout_stretch").set(patience.stretch());
             }
-            Activity::Finalization(_) => lock(&self.patience).view_finalized(Instant::now()),
+            Activity::Finalization(finalization) => {
+                self.publish(finalization);
+                lock(&self.patience).view_finalized(Instant::now());
+            }
             _ => {}
         }
         self.store.report(activity)

@@ -159,3 +159,59 @@ impl Pool {
         self.queues.iter().map(|queue| queue.bytes).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOME: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+
+    fn offer(pool: &mut Pool, append: &Tagged, class: Class, from: IpAddr, waiter: &Waiter) -> bool {
+        pool.insert((append.id(), append), Admitted { class, author: [1; 32] }, from, 0, waiter).is_ok()
+    }
+
+    fn tagged(tag: u64, bytes: usize) -> Tagged {
+        Tagged { tag, entry: vec![0; bytes].into() }
+    }
+
+    #[test]
+    fn a_resend_is_answered_and_a_new_tag_is_ordered_again() {
+        let (mut pool, (waiter, mut told)) = (Pool::new(Limits::default()), mpsc::channel(8));
+        let (first, second, none) = (tagged(1, 10), tagged(2, 10), HashSet::new());
+        for _ in 0..2 {
+            offer(&mut pool, &first, Class::Bulk, HOME, &waiter);
+        }
+        assert!(!pool.wants_block(&[first.id()].into()));
+        // A lying leader's other bytes under the same tag settle nothing.
+        pool.finalize(&RawBlock::new(4, 0, [0; 32], &[tagged(1, 11)]));
+        pool.finalize(&RawBlock::new(5, 0, [0; 32], &pool.select(&none)));
+        offer(&mut pool, &first, Class::Bulk, HOME, &waiter);
+        assert_eq!(std::iter::from_fn(|| told.try_recv().ok()).collect::<Vec<_>>(), [(1, 5), (1, 5)]);
+        assert_eq!(pool.queued_bytes(), 0);
+
+        offer(&mut pool, &second, Class::Bulk, HOME, &waiter);
+        assert_eq!(pool.select(&none), [second]);
+    }
+
+    #[test]
+    fn every_class_has_room_and_background_causes_no_block() {
+        let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
+        for (class, first_tag) in [(Class::Background, 0), (Class::Bulk, 100), (Class::Control, 200)] {
+            for tag in first_tag..first_tag + 16 {
+                assert!(offer(&mut pool, &tagged(tag, MAX_BODY_BYTES / 16 - 12), class, HOME, &waiter));
+            }
+            assert_eq!(pool.wants_block(&HashSet::new()), class != Class::Background);
+        }
+        let tags: Vec<_> = pool.select(&HashSet::new()).iter().map(|append| append.tag).collect();
+        assert_eq!(tags, (200..210).chain(0..2).chain(100..104).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_replayer_elsewhere_does_not_use_up_an_authors_allowance() {
+        let limits = Limits { author_bytes_per_s: 2 * MIN_COST_BYTES, ..Limits::default() };
+        let (mut pool, waiter, away) = (Pool::new(limits), mpsc::channel(1).0, [10, 0, 0, 1].into());
+        let taken = [1, 2, 3].map(|tag| offer(&mut pool, &tagged(tag, 1), Class::Control, away, &waiter));
+        assert_eq!(taken, [true, true, false]);
+        assert!(offer(&mut pool, &tagged(4, 1), Class::Control, HOME, &waiter));
+    }
+}

@@ -1,7 +1,7 @@
 //! What a replica proposes, when, and what it votes for.
 
 use std::{
-    collections::HashSet,
+    collections::{HashSet, VecDeque},
     pin::pin,
     sync::{Arc, Mutex},
     time::Duration,
@@ -31,22 +31,39 @@ const MAX_UNFINAL_BLOCKS: u64 = 16;
 /// How old a proposal's timestamp may be, beside the skew: generous, as it may have lain in queues.
 const MAX_PROPOSAL_AGE_MS: u64 = 10_000;
 
+/// A block's certificate comes within a view or two.
+const KEPT_CANDIDATES: usize = 4;
+
 #[derive(Clone)]
 pub(super) struct Proposer {
     node: Arc<Node>,
-    /// When the last block was proposed or seen. Pacing goes by this, so that no clock's skew enters it.
-    last_block_at: Arc<Mutex<Instant>>,
+    /// The last few blocks proposed or seen, and when. Pacing goes by these times, so that no clock's
+    /// skew enters it.
+    candidates: Arc<Mutex<VecDeque<(Instant, Digested<RawBlock>)>>>,
 }
 
 impl Proposer {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, last_block_at: Arc::new(Mutex::new(Instant::now())) }
+        Self { node, candidates: Arc::default() }
+    }
+
+    /// The block with this hash, if it was proposed or seen just now.
+    pub fn candidate(&self, hash: &Digest) -> Option<RawBlock> {
+        let candidates = lock(&self.candidates);
+        candidates.iter().find(|(_, block)| block.digest() == *hash).map(|(_, block)| block.inner().clone())
+    }
+
+    fn saw(&self, block: &Digested<RawBlock>) {
+        let mut candidates = lock(&self.candidates);
+        candidates.push_front((Instant::now(), block.clone()));
+        candidates.truncate(KEPT_CANDIDATES);
     }
 
     /// Waits out the pace, and then for an entry, for the application, or for the idle interval.
     async fn wait_for_cause(&self, proposed: &HashSet<AppendId>) {
         let timing = self.node.config.timing();
-        let (last, pace) = (*lock(&self.last_block_at), Duration::from_millis(timing.pace_ms));
+        let Some(last) = lock(&self.candidates).front().map(|&(at, _)| at) else { return };
+        let pace = Duration::from_millis(timing.pace_ms);
         let idle_at = last + Duration::from_millis(timing.idle_interval_ms);
         sleep_until(last + pace).await;
         loop {
@@ -104,17 +121,18 @@ impl Application<Runtime> for Proposer {
             self.wait_for_cause(&HashSet::new()).await;
             Vec::new()
         };
-        *lock(&self.last_block_at) = Instant::now();
         let timestamp_ms = self.node.now_ms().max(parent.timestamp_ms);
-        Some(digested(RawBlock::new(parent.height + 1, timestamp_ms, parent_hash, &appends)))
+        let block = digested(RawBlock::new(parent.height + 1, timestamp_ms, parent_hash, &appends));
+        self.saw(&block);
+        Some(block)
     }
 
     /// The engine has already checked the block's height and parent.
     async fn verify(&mut self, _: (Runtime, Self::Context), mut ancestry: impl Ancestry<RawBlock>) -> bool {
-        *lock(&self.last_block_at) = Instant::now();
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return false;
         };
+        self.saw(&block);
         let (block, parent) = (block.inner(), parent.inner());
         let max_skew_ms = self.node.config.timing().max_clock_skew_ms;
         if !is_timely(block.timestamp_ms, parent.timestamp_ms, self.node.now_ms(), max_skew_ms) {

@@ -38,6 +38,9 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     // Without the rest of a quorum there is nothing to vote on, nor a way to know what was missed.
     let others_in_quorum = node.cluster.replicas.len() - node.cluster.max_faulty() - 1;
     let mut others = survey(node, view_timeout).await;
+    if others.answers < others_in_quorum {
+        tracing::info!("waiting until enough other replicas answer on their client ports");
+    }
     while others.answers < others_in_quorum {
         sleep(Duration::from_millis(50)).await;
         others = survey(node, 4 * view_timeout).await;

@@ -10,6 +10,7 @@ use std::{
 
 use bytes::BytesMut;
 use futures::{FutureExt, StreamExt, future::try_join_all};
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
@@ -32,6 +33,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const BATCH: (usize, usize) = (256, 64 << 10);
 /// How many entries one thread admits in a turn. Short turns keep a flood from delaying other clients.
 const ADMISSION_TURN: usize = 16;
+const RESERVED_DESCRIPTORS: usize = 256;
 const QUEUED_ANSWERS: usize = 1 << 14;
 
 struct Server {
@@ -44,7 +46,7 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
     let limits = node.config.limits;
     let admission_threads = Semaphore::new(limits.admission_threads.max(1));
     let server = Arc::new(Server { node, admission_threads, started: Instant::now() });
-    let places = Arc::new(Semaphore::new(limits.connections));
+    let places = Arc::new(Semaphore::new(limits.connections.min(spare_descriptors())));
     loop {
         match (listener.accept().await, places.clone().try_acquire_owned()) {
             (Ok((stream, from)), Ok(place)) => {
@@ -60,6 +62,12 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
             }
         }
     }
+}
+
+/// Clients must never take the file descriptors that the engine needs: it would die of that.
+fn spare_descriptors() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    limit.saturating_sub(RESERVED_DESCRIPTORS).max(limit / 2)
 }
 
 struct Session {

@@ -106,6 +106,28 @@ async fn all_are_killed_together_and_their_archives_torn() {
     load.check(&net).await;
 }
 
+/// The second kill comes while they are still recovering from the first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_are_killed_again_as_soon_as_they_vote() {
+    let (mut net, load) = started(4).await;
+    for round in 1..=3 {
+        load.flows(15).await;
+        net.kill_all();
+        net.start_all();
+        for index in 0..4 {
+            until_voting(&net, index, 2 * round).await;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        net.kill_all();
+        net.start_all();
+        for index in 0..4 {
+            until_voting(&net, index, 2 * round + 1).await;
+        }
+    }
+    load.flows(10).await;
+    load.check(&net).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn all_are_killed_together_and_only_a_quorum_returns_with_one_disk_lost() {
     let (mut net, load) = started(4).await;
