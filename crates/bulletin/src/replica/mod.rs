@@ -6,9 +6,9 @@
 //!                         other replicas ─► its own reader ───┘
 //! ```
 //!
-//! Final blocks reach the log by whichever way is first, so catching up is nothing special. On a
-//! restart the replica serves what it has at once, and [`rejoin`] decides when it votes. A failed
-//! write is fatal.
+//! Final blocks reach the log by whichever way is first, so catching up is nothing special. (Usually
+//! that is the [`observer`]'s short cut past the marshal.) On a restart the replica serves what it has
+//! at once, and [`rejoin`] decides when it votes. A failed write is fatal.
 
 mod admission;
 mod archive;

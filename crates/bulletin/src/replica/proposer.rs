@@ -39,8 +39,10 @@ pub(super) struct Proposer {
     node: Arc<Node>,
     /// The last few blocks proposed or seen, and when. Pacing goes by these times, so that no clock's
     /// skew enters it.
-    candidates: Arc<Mutex<VecDeque<(Instant, Digested<RawBlock>)>>>,
+    candidates: Arc<Mutex<VecDeque<Candidate>>>,
 }
+
+type Candidate = (Instant, Digested<RawBlock>);
 
 impl Proposer {
     pub fn new(node: Arc<Node>) -> Self {

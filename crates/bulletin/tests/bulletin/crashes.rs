@@ -7,22 +7,9 @@ use std::{fs, io::Write, path::Path, process::Command};
 use bulletin::{Preset, Timing};
 
 use crate::{
-    load::{Load, eventually, until},
+    load::{Load, eventually, started, until, until_voting},
     testnet::Testnet,
 };
-
-async fn until_voting(net: &Testnet, index: usize, starts: usize) {
-    until("a replica to vote", || net.log(index).matches("voting").count() >= starts).await;
-}
-
-async fn started(replicas: usize) -> (Testnet, Load) {
-    let net = Testnet::started(replicas);
-    for index in 0..replicas {
-        until_voting(&net, index, 1).await;
-    }
-    let load = Load::start(&net.cluster).await;
-    (net, load)
-}
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());

@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     frames::{self, APPEND, ERROR, FOLLOW, REFUSED, append, framed, hello},
-    load::{Load, eventually, read},
+    load::{eventually, read, started},
     testnet::Testnet,
 };
 
@@ -38,8 +38,7 @@ async fn error_for(mut stream: TcpStream, bytes: &[u8]) -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn malformed_requests_get_an_error_and_harm_nothing() {
-    let net = Testnet::started(4);
-    let load = Load::start(&net.cluster).await;
+    let (net, load) = started(4).await;
     let greeted = |request: &[u8]| [&hello(&net.cluster.namespace), request].concat();
     let cases = [
         (hello(&[8; 32]), "namespace"),

@@ -33,6 +33,20 @@ pub async fn until(what: &str, condition: impl Fn() -> bool) {
     .await;
 }
 
+pub async fn until_voting(net: &Testnet, index: usize, starts: usize) {
+    until("a replica to vote", || net.log(index).matches("voting").count() >= starts).await;
+}
+
+/// A testnet under load, once every replica votes. A quorum alone would let the load start earlier.
+pub async fn started(replicas: usize) -> (Testnet, Load) {
+    let net = Testnet::started(replicas);
+    for index in 0..replicas {
+        until_voting(&net, index, 1).await;
+    }
+    let load = Load::start(&net.cluster).await;
+    (net, load)
+}
+
 /// The blocks from 1 to `height`.
 pub async fn read(cluster: Cluster, height: u64) -> Vec<Block> {
     let (mut reader, mut blocks) = (Reader::new(cluster, None), Vec::new());
