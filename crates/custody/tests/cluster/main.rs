@@ -6,6 +6,7 @@ mod bench;
 mod checker;
 mod demo;
 mod devnet;
+mod recovery;
 
 use std::process::{Command, Output};
 

@@ -1,0 +1,37 @@
+# A wiped node learns who was in charge from the certified log, not from signatures
+
+**Problem.** A wiped node cannot check a snapshot; it can only check who signed it. The design has the operator name "a recent
+epoch or checkpoint", because a retired committee has nothing left to lose and could sign an invented one. But a configuration
+is written once and then forgotten. A devnet's names epoch 0, and must still work after a handover in which every founder has
+left. A rule that is safe only while someone keeps a file fresh is not safe. These options were weighed on paper; the last two
+were built.
+
+| The node believes | Why not |
+|---|---|
+| t signatures of the named committee | once that committee has retired, it can sign anything, and nothing tells the node that it has |
+| a chain of hand-overs, each signed by the committee before | the retired committee signs a second hand-over, to itself |
+| the same, if the signatures are in certified blocks | admission is no promise: one lying leader can put any bytes in a block |
+| the *first* hand-over that each committee signs on the log | sound if there is one, but a committee that leaves without signing it leaves the hole open for ever |
+| f + 1 replicas that serve the same hash | it makes the bulletin, which is trusted for order only, the judge of balances |
+| **what the state machine says, fed only motions, ceremonies and checkpoints** | chosen as the default |
+| **one checkpoint that the operator names** | kept, for logs too long to read |
+
+Rotations depend on no request and no ledger block. So the real state machine, with no accounts and without those entries,
+activates the same committees at the same positions, and counts a checkpoint's votes only while their epoch is active. That is
+`Succession`, in 40 lines, with no second implementation of the rules and no new signature. A retired committee would have to
+rewrite certified blocks, and whoever can do that also deceives a replay from genesis.
+
+**One dependency was hiding.** A custodian may have 16 open motions. Motions about money are open in the full state and
+rejected in the light one, so a rotation could have been over the limit in one and under it in the other. The limit now counts
+rotations and aborts apart from the rest.
+
+**The price** is that a wiped node reads and hashes the whole log, so this time does grow with the log's length; see
+[restart-time.md](restart-time.md) for the figure. A restart never pays it. This departs from the design's rule in that the
+named epoch need not be recent; the rule's purpose, that a retired committee cannot vouch, holds without the operator's care.
+
+`a_retired_committee_cannot_vouch_even_with_its_word_on_the_log` has the founders put a checkpoint of an invented state on
+the log, through a replica that admits anything. The node ignores it. The same statement from the active committee is
+believed, which shows that nothing else was wrong with the forgery.
+
+A side effect that we kept: every node takes the same snapshots, so one that differs from the signed checkpoint has a bad bit
+or a bad build. It stops. Nothing else would notice a state machine that is not deterministic until it signed differently.
