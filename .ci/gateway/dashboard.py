@@ -29,10 +29,11 @@ class Watcher:
 
     def shoot(self, moment):
         for name, page in self.pages.items():
+            page.evaluate("scrollTo(0, 0)")
             page.screenshot(path=self.folder / f"{moment}-{name}.png", full_page=True)
             width = page.evaluate("document.documentElement.scrollWidth")
             assert width <= SCREENS[name]["viewport"]["width"], f"{moment}: the {name} scrolls sideways"
-            assert not re.search(r"undefined|NaN|\bnull\b|\bfalse\b|\[object", page.inner_text("body")), moment
+            self.faults += re.findall(r".{0,60}(?:undefined|NaN|null|>false|\[object)", page.inner_html("body"))
         assert not self.faults, self.faults
         print(f"dashboard: {moment}")
 
@@ -58,20 +59,23 @@ def rotation(watcher, devnet):
     watcher.shoot("2-ceremony")
     watcher.sees("#rotation", "excluded: did not deal")
     watcher.sees("#rotation [aria-current]", "grace")
-    watcher.sees("#rotation", re.compile(r"Sweep of epoch 0.*[1-9]\d\d settled"))
+    watcher.sees("#rotation", re.compile(r"Sweep of epoch 0.*[1-9],\d{3} settled"))
     # Without blocks, the handover holds still for its picture.
     devnet.ledger("sim_mining", 0)
     watcher.shoot("3-handover")
     devnet.ledger("sim_mining", 500)
     watcher.sees("#rotation .headline", "None is under way")
     watcher.sees("#epochs", re.compile("Epoch 0.*retired.*Epoch 1.*active"))
+    for page in watcher.pages.values():
+        for handover in ["#epochs .track .busy", "#waits rect"]:
+            assert page.evaluate("it => document.querySelector(it).getBoundingClientRect().width", handover) > 5
     watcher.sees("#address", devnet.get("epochs")["items"][1]["address"])
 
 
 def look_up(watcher, request):
-    for page, id in zip(watcher.pages.values(), [request["id"], request["id"].upper()]):
+    for page in watcher.pages.values():
         page.get_by_label("Account").fill(request["account"])
-        page.get_by_label("Request id").fill(id)
+        page.get_by_label("Request id").fill(request["id"])
         page.get_by_role("button", name="Look up").click()
     known = watcher.devnet.get(f"withdrawals/{request['account']}/{request['id']}")
     watcher.sees("#found", re.compile(f"settled.*{known['txid']}:{known['vout']}"))

@@ -27,11 +27,17 @@ def fuzz(devnet):
         subprocess.run(command, cwd=devnet.folder, env=os.environ | {"NO_PROXY": "127.0.0.1"}, check=True)
 
 
+def lint_metrics(devnet):
+    with devnets.HTTP.open(f"{devnet.gateway}/metrics") as metrics:
+        subprocess.run(["promtool", "check", "metrics"], input=metrics.read(), check=True)
+
+
 def main(binary, screenshots):
     screenshots.mkdir(parents=True, exist_ok=True)
     with devnets.running(binary, *OPTIONS, *(f"--set={parameter}" for parameter in PARAMETERS)) as devnet:
         dashboard.check(devnet, screenshots)
         fuzz(devnet)
+        lint_metrics(devnet)
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ const MAX_SCRIPT_LEN: usize = 42;
 /// A UUIDv7. It carries the request's time, and ids sort by that time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "Uuid", into = "Uuid")]
-#[schema(value_type = String, format = "uuid")]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[0-9a-fA-F]{4}-[0-9a-fA-F]{12}$")]
 pub struct RequestId(Uuid);
 
 /// An id that is not a UUIDv7.

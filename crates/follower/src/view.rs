@@ -1,7 +1,7 @@
 //! An epoch as the outside sees it. The gateway and the audit print this same type.
 
 use federation::{
-    Epoch, Height, Key, Position, State,
+    Epoch, Height, Key, Position, State, Timestamp,
     epochs::{EpochRecord, EpochState},
 };
 use serde::{Deserialize, Serialize};
@@ -11,26 +11,26 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EpochView {
     /// Its number, from 0.
-    #[schema(value_type = u64)]
     pub epoch: Epoch,
     /// `active`, `grace`, `sweeping` or `retired`.
-    #[schema(value_type = String, example = "active")]
     pub state: EpochState,
     /// Its members' names, in the order of their shares.
     pub members: Vec<String>,
     /// How many of them it takes to sign.
     pub threshold: u16,
     /// The x-only key in the address.
-    #[schema(value_type = String)]
     pub group_key: Key,
     /// Its deposit address.
     pub address: String,
     /// The position of the log at which it was activated.
-    #[schema(value_type = u64)]
     pub activated_at: Position,
     /// The last ledger block in which deposits to it are credited. Null while it is active.
-    #[schema(value_type = Option<u64>, required)]
+    #[schema(required)]
     pub last_grace_height: Option<Height>,
+    /// When it was activated, in Unix milliseconds.
+    pub activated_time: Timestamp,
+    /// When it retired.
+    pub retired_time: Option<Timestamp>,
 }
 
 impl EpochView {
@@ -50,6 +50,8 @@ impl EpochView {
             address: state.address(&record.group_key).to_string(),
             activated_at: record.activated_at,
             last_grace_height: record.last_grace_height,
+            activated_time: record.activated_time,
+            retired_time: record.retired_time,
         }
     }
 }

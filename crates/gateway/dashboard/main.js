@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { drawWaits } from "./chart.js";
-import { count, duration, h, number, short, show, words } from "./dom.js";
+import { duration, h, number, short, show, words } from "./dom.js";
 import { drawAddress, drawHeld, drawReserves, enableLookup } from "./funds.js";
 import { drawEpochs, drawRotation } from "./rotation.js";
 import { drawSigners } from "./signers.js";
@@ -67,7 +67,8 @@ function drawFreshness() {
   freshness.className = `pill ${live ? "good" : "bad"}`;
   freshness.textContent = live ? `Live · position ${number(latest.status.position)}` : "Stale";
   banner.hidden = !why;
-  banner.textContent = why + (latest ? ` What you see is at least ${duration(Date.now() - movedAt)} old.` : "");
+  const age = latest ? ` What you see is at least ${duration(Date.now() - movedAt)} old.` : "";
+  if (why) banner.textContent = why + age;
   if (latest) drawAddress(latest, live);
 }
 
@@ -87,7 +88,7 @@ function drawFigures({ status, members, waits, reserves }) {
     "figures",
     figure("Active key", key ? `Epoch ${key.epoch}` : "Founding", key && `${key.threshold} of ${key.members} sign`),
     figure("Withdrawals accepted", number(status.next_sequence), `${number(reserves.unsettled.count)} not yet settled`),
-    figure("Longest wait, last minute", longest ? duration(longest) : "–", `${count(paid, "withdrawal")} paid`),
+    figure("Longest wait", longest ? duration(longest) : "–", `${number(paid)} paid in the last minute`),
     figure("Settled height", number(status.settled_height), `tip ${number(status.tip)} · ${status.fee_rate} sat/vB`),
   );
 }

@@ -60,7 +60,7 @@ function memberTile(ceremony, name) {
     among("without_share") && "complained: bad share",
   ].filter(Boolean);
   const [tone, doing] = {
-    dealing: among("awaited") ? ["warn", "awaited"] : ["busy", "answered"],
+    dealing: among("awaited") ? ["warn", "awaited"] : ["busy", "dealt"],
     verdicts: among("awaited") ? ["warn", "awaited"] : ["busy", "checked"],
     proving: among("ready") ? ["good", "proven"] : ["warn", "awaited"],
     activated: among("ready") ? ["good", "proven"] : ["warn", "unproven"],

@@ -19,8 +19,7 @@ pub(crate) fn check(
 ) -> Vec<(&'static str, Severity, Option<String>)> {
     let keys = members::margins(state);
     let each_key = |test: fn(&KeyMargin) -> bool, what: &str| {
-        let say =
-            |key: &KeyMargin| format!("Epoch {} {what}. Missing: {}.", key.epoch, key.missing.join(", "));
+        let say = |key: &KeyMargin| format!("Epoch {} {what} {}.", key.epoch, key.missing.join(", "));
         sentences(keys.iter().filter(|key| test(key) && !key.missing.is_empty()).map(say))
     };
     let when = |raised: bool, message: &str| raised.then(|| message.to_owned());
@@ -42,7 +41,7 @@ pub(crate) fn check(
             Critical,
             when(!books.balance(), "The coins do not equal the liabilities and the reserve."),
         ),
-        ("key_frozen", Critical, each_key(|key| key.margin < 0, "has too few members to sign")),
+        ("key_frozen", Critical, each_key(|key| key.margin < 0, "cannot sign: it lacks")),
         ("rotate_now", Critical, bad_shares(state)),
         (
             "reserve_low",
@@ -62,18 +61,14 @@ pub(crate) fn check(
             Critical,
             when(orphans > 0, &format!("Coins from lost blocks that are not back: {orphans}.")),
         ),
-        ("no_margin", Warning, each_key(|key| key.margin == 0, "cannot stand another failure")),
+        ("no_margin", Warning, each_key(|key| key.margin == 0, "cannot stand another failure: it lacks")),
         (
             "settlement_behind",
             Warning,
             when(lag > MAX_SETTLEMENT_LAG_BLOCKS, &format!("{lag} blocks are deep enough, but not settled.")),
         ),
         ("ceremony_aborted", Warning, aborted(state)),
-        (
-            "members_absent",
-            Warning,
-            each_key(|key| key.margin > 0, "has members that are absent or have not proven their share"),
-        ),
+        ("members_absent", Warning, each_key(|key| key.margin > 0, "lacks")),
         (
             "deposits_held",
             Warning,
