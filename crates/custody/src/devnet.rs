@@ -36,6 +36,8 @@ enum Command {
         options: Options,
     },
     /// Init if needed, start the nodes that are down, fund a new federation, and wait until its coins have settled.
+    ///
+    /// If the folder already holds a devnet, the options are ignored.
     Up {
         #[command(flatten)]
         folder: Folder,

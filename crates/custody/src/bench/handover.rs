@@ -73,7 +73,14 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
             Devnet::temporary(std::env::current_exe()?, &options).await?
         }
     };
-    lab::bench::run(&devnet, plan, &say).await
+    let running = devnet.processes();
+    let report = lab::bench::run(&devnet, plan, &say).await;
+    let still: Vec<&String> = devnet.processes().iter().map(|(node, _)| &node.name).collect();
+    // The federation is built to hide a crash from its clients, so the figures would not show one.
+    for (node, _) in running.iter().filter(|(node, _)| !still.contains(&&node.name)) {
+        say(format!("{} has stopped; its log ends:\n{}", node.name, devnet.log_tail(node)));
+    }
+    report
 }
 
 fn print(report: &Report, json: bool) -> Result<()> {

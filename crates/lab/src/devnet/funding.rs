@@ -1,6 +1,6 @@
 //! Gives a new federation its coins. It mines the blocks itself, so the ledger's own pace does not matter.
 
-use std::{collections::HashSet, fs, sync::Arc, time::Duration};
+use std::{collections::HashSet, fs, sync::Arc, time::{Duration, Instant}};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{
@@ -18,6 +18,7 @@ use crate::{patiently, probes};
 const TRANSACTIONS: &str = "funding.bin";
 const FUNDED: &str = "funded";
 const OUTPUT_VBYTES: u64 = 43;
+const GATEWAY_PATIENCE: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(50);
 
 impl Devnet {
@@ -140,11 +141,11 @@ async fn until(follower: &mut Follower, reached: impl Fn(&State) -> bool) -> Res
 
 /// So that a client's first read shows the funded federation. A dead gateway is not waited for.
 async fn await_position(gateway: &Node, position: Position) {
-    let reached = async {
-        while probes::position(gateway).await? < position {
-            tokio::time::sleep(POLL).await;
-        }
-        Ok(())
-    };
-    let _dead_or_stuck = patiently("a gateway to catch up", reached).await;
+    let start = Instant::now();
+    while start.elapsed() < GATEWAY_PATIENCE
+        && probes::get(gateway, "healthz").await.is_ok()
+        && !probes::position(gateway).await.is_ok_and(|reached| reached >= position)
+    {
+        tokio::time::sleep(POLL).await;
+    }
 }
