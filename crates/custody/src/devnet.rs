@@ -10,6 +10,7 @@ use lab::{
     devnet::{Carried, Manifest, Usage, expand_names},
 };
 use serde_json::json;
+use tokio::runtime::Runtime;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -130,7 +131,10 @@ pub fn run(Args { command, json }: Args) -> Result<()> {
 
 /// Runs one of the lab's commands, and exits with 2 if its options made no sense.
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    block_on_runtime(Runtime::new()?, work)
+}
+
+pub fn block_on_runtime<T>(runtime: Runtime, work: impl Future<Output = Result<T>>) -> Result<T> {
     let outcome = runtime.block_on(work);
     runtime.shutdown_background();
     if let Some(usage) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Usage>()) {

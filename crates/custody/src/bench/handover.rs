@@ -14,7 +14,7 @@ use lab::{
     bench::{Plan, Report, Wait},
 };
 
-use crate::devnet::{block_on, open};
+use crate::devnet::{block_on_runtime, open};
 
 #[derive(clap::Args)]
 #[command(
@@ -43,7 +43,10 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     // For its file descriptors: a heavy load keeps thousands of connections open.
     service::harden();
-    let report = block_on(async {
+    // The runtime's threads are the clients. Nodes are started from this one, which keeps its priority.
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.enable_all().on_thread_start(lab::load::favour_this_thread).build()?;
+    let report = block_on_runtime(runtime, async {
         tokio::select! {
             () = service::shutdown() => bail!("interrupted"),
             report = measure(&args) => report,

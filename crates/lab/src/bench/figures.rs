@@ -38,6 +38,7 @@ pub struct Figures {
     pub coins_swept: u64,
     pub signer_cpu_s: f64,
     pub peak_signer_rss_mib: f64,
+    pub signers_unmeasured: usize,
     /// When the span began, in seconds after the first request.
     pub started_s: f64,
 }
@@ -59,7 +60,8 @@ impl Figures {
             handover_s,
             coins_swept,
             signer_cpu_s,
-            peak_signer_rss_mib
+            peak_signer_rss_mib,
+            signers_unmeasured
         )
     }
 }
@@ -118,6 +120,7 @@ impl<'a> Run<'a> {
             overhead_vbytes_per_withdrawal: self.overhead(&times),
             signer_cpu_s: rounded(used.cpu_s),
             peak_signer_rss_mib: rounded(used.peak_rss_bytes / f64::from(1 << 20)),
+            signers_unmeasured: used.unmeasured,
             started_s: seconds(first_us, *times.start()),
             ..Figures::default()
         };

@@ -99,7 +99,6 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
     let mut spans = Vec::new();
     if let Some(seconds) = plan.steady {
         hold_steady(&load, plan, Duration::from_secs(seconds.into())).await;
-        spans.push((None, usage.take().await));
     } else {
         sleep(WARM_UP).await;
         for _ in 0..plan.handovers {
@@ -111,6 +110,9 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
     ensure!(!load.has_run_dry(), "the depositors ran out of money: give the devnet more coins");
     say("waiting for the last payouts to settle".into());
     load.stop().await;
+    if plan.steady.is_some() {
+        spans.push((None, usage.take().await));
+    }
     let history = recorder.finish().await?;
 
     say("checking the promises".into());

@@ -6,12 +6,17 @@ use futures::future::join_all;
 
 use crate::{Devnet, Role, devnet::Node, probes::Metrics};
 
+/// A signer on a saturated host may be slow to answer.
+const ATTEMPTS: usize = 4;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Used {
     /// Summed over all signers.
     pub(super) cpu_s: f64,
     /// The largest that any signer has been since it started.
     pub(super) peak_rss_bytes: f64,
+    /// Signers that did not answer, and so are missing from the other two.
+    pub(super) unmeasured: usize,
 }
 
 pub(super) struct Usage<'a> {
@@ -29,14 +34,17 @@ impl<'a> Usage<'a> {
 
     /// What has been used since the last call.
     pub(super) async fn take(&mut self) -> Used {
-        let signers: Vec<&Node> = self.devnet.with_role(Role::Signer).collect();
-        for (node, metrics) in
-            signers.iter().zip(join_all(signers.iter().map(|node| Metrics::of(node))).await)
-        {
-            if let Ok(metrics) = metrics {
-                self.note(node, &metrics);
+        let mut signers: Vec<&Node> = self.devnet.with_role(Role::Signer).collect();
+        for _ in 0..ATTEMPTS {
+            let answers = join_all(signers.iter().map(|node| Metrics::of(node))).await;
+            for (node, metrics) in std::mem::take(&mut signers).into_iter().zip(answers) {
+                match metrics {
+                    Ok(metrics) => self.note(node, &metrics),
+                    Err(_) => signers.push(node),
+                }
             }
         }
+        self.used.unmeasured = signers.len();
         std::mem::take(&mut self.used)
     }
 

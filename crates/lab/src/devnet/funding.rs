@@ -1,6 +1,11 @@
 //! Gives a new federation its coins. It mines the blocks itself, so the ledger's own pace does not matter.
 
-use std::{collections::HashSet, fs, sync::Arc, time::{Duration, Instant}};
+use std::{
+    collections::HashSet,
+    fs,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{

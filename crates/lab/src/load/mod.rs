@@ -17,38 +17,38 @@ use tokio_util::task::TaskTracker;
 
 use crate::recorder::Depositor;
 
-/// A load that is being sent. Dropping it stops it.
+/// A load that is being sent. Dropping it stops it at once.
 pub struct Load {
-    rates: mpsc::Sender<f64>,
+    /// Each change has a time, and takes effect when the *schedule* gets there. A sender that has fallen behind
+    /// therefore still sends all that was due, and its lateness shows in the waits.
+    changes: mpsc::Sender<(u64, Change)>,
     orders: TaskTracker,
+}
+
+#[derive(Clone, Copy)]
+enum Change {
+    Rate(f64),
+    Stop,
 }
 
 impl Load {
     /// The schedule has a thread of its own, so that neither slow answers nor a busy runtime can hold it back.
-    pub(crate) fn start(mut schedule: Schedule, depositor: Arc<Depositor>) -> Self {
-        let ((rates, commands), orders, runtime) = (mpsc::channel(), TaskTracker::new(), Handle::current());
+    pub(crate) fn start(schedule: Schedule, depositor: Arc<Depositor>) -> Self {
+        let ((changes, inbox), orders, runtime) = (mpsc::channel(), TaskTracker::new(), Handle::current());
         let tracker = orders.clone();
         std::thread::spawn(move || {
-            'sending: while let Some((time_us, order)) = schedule.next() {
-                loop {
-                    match commands
-                        .recv_timeout(Duration::from_micros(time_us.saturating_sub(service::now_us())))
-                    {
-                        Ok(rate) => schedule.set_rate(rate),
-                        Err(RecvTimeoutError::Timeout) => break,
-                        Err(RecvTimeoutError::Disconnected) => break 'sending,
-                    }
-                }
+            favour_this_thread();
+            keep_to(schedule, &inbox, |time_us, order| {
                 tracker.spawn_on(Arc::clone(&depositor).carry_out(time_us, order), &runtime);
-            }
+            });
             tracker.close();
         });
-        Self { rates, orders }
+        Self { changes, orders }
     }
 
     /// Changes the rate of withdrawals.
     pub fn set_rate(&self, rate: f64) {
-        let _run_dry = self.rates.send(rate);
+        let _run_dry = self.changes.send((service::now_us(), Change::Rate(rate)));
     }
 
     /// Whether the load has ended early, because the accounts have nothing left.
@@ -56,9 +56,56 @@ impl Load {
         self.orders.is_closed()
     }
 
-    /// Sends nothing new, and waits until every request is decided or given up.
+    /// Ends the schedule now, and waits until every request that was due is decided or given up.
     pub async fn stop(self) {
-        drop(self.rates);
+        let _run_dry = self.changes.send((service::now_us(), Change::Stop));
         self.orders.wait().await;
+    }
+}
+
+fn keep_to(
+    mut schedule: Schedule,
+    changes: &mpsc::Receiver<(u64, Change)>,
+    mut send: impl FnMut(u64, Order),
+) {
+    let mut coming = None;
+    while let Some((time_us, order)) = schedule.next() {
+        loop {
+            let early = Duration::from_micros(time_us.saturating_sub(service::now_us()));
+            match coming.take().map_or_else(|| changes.recv_timeout(early), Ok) {
+                Ok((at_us, change)) if at_us > time_us => break coming = Some((at_us, change)),
+                Ok((_, Change::Rate(rate))) => schedule.set_rate(rate),
+                Ok((_, Change::Stop)) | Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Timeout) => break,
+            }
+        }
+        send(time_us, order);
+    }
+}
+
+/// Real depositors do not queue for the federation's processors. Where this process may, it puts the calling
+/// thread ahead of the nodes. Processes that the thread starts would inherit that.
+pub fn favour_this_thread() {
+    #[cfg(target_os = "linux")]
+    let _unprivileged = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -10);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Devnet, Options};
+
+    #[test]
+    fn a_sender_that_is_late_still_sends_all_that_was_due() {
+        let dir = tempfile::tempdir().unwrap();
+        let devnet = Devnet::init("custody", dir.path(), &Options::quick()).unwrap();
+        let profile = Profile { rate: 8.0, bursty: false, deposit_rate: 0.0, seed: 1 };
+        let state = devnet.federation().opening_state().unwrap();
+        let (changes, inbox) = mpsc::channel();
+        changes.send((1_999_999, Change::Rate(16.0))).unwrap();
+        changes.send((3_999_999, Change::Stop)).unwrap();
+        let mut sent = 0;
+        keep_to(Schedule::new(profile, devnet.depositors().unwrap(), &state, 0), &inbox, |_, _| sent += 1);
+        assert_eq!(sent, 2 * 8 + 2 * 16 - 1, "the gap that was running at the change keeps its length");
     }
 }
