@@ -189,3 +189,78 @@ async fn read_frame(socket: &mut BufReader<OwnedReadHalf>, limit: usize) -> io::
 fn invalid(problem: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, problem.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    fn member(federation: u8) -> Credentials {
+        Credentials {
+            federation: Digest([federation; 32]),
+            identity: Arc::new(Secret::generate(&mut rand::thread_rng())),
+        }
+    }
+
+    fn key(member: &Credentials) -> Key {
+        member.identity.public().into()
+    }
+
+    async fn sockets() -> (TcpStream, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        (
+            TcpStream::connect(listener.local_addr().unwrap()).await.unwrap(),
+            listener.accept().await.unwrap().0,
+        )
+    }
+
+    async fn link(from: &Credentials, meant: Key, to: &Credentials, welcome: Key) -> [io::Result<Stream>; 2] {
+        let (near, far) = sockets().await;
+        tokio::join!(from.dial(near, meant, Lane::Background), to.accept(far, |peer| *peer == welcome)).into()
+    }
+
+    #[tokio::test]
+    async fn messages_of_any_length_arrive_whole_up_to_the_limit() {
+        let (a, b) = (member(1), member(1));
+        let [mut near, mut far] = link(&a, key(&b), &b, key(&a)).await.map(Result::unwrap);
+        assert_eq!((far.peer, far.lane), (key(&a), Lane::Background));
+        // With its 3 bytes of length, the second fills a frame exactly.
+        let messages =
+            [0, FRAME_BYTES - 3, FRAME_BYTES, 400_000, MAX_MESSAGE_BYTES].map(|length| vec![7u8; length]);
+        let sent = messages.clone();
+        tokio::spawn(async move {
+            for message in sent {
+                drop(near.writer.write(&encode(&message)).await);
+            }
+        });
+        for message in &messages[..4] {
+            assert_eq!(&far.reader.read::<Vec<u8>>().await.unwrap(), message);
+        }
+        assert_eq!(far.reader.read::<Vec<u8>>().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[tokio::test]
+    async fn strangers_other_federations_and_wrong_addresses_get_no_link() {
+        let (a, b, stranger) = (member(1), member(1), member(1));
+        let abroad = Credentials { federation: Digest([2; 32]), identity: Arc::clone(&a.identity) };
+        for (from, to) in [(&stranger, &b), (&abroad, &b), (&a, &stranger)] {
+            assert!(link(from, key(&b), to, key(&a)).await.iter().all(Result::is_err));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_greeting_is_worthless_on_another_connection() {
+        let (a, b, thief) = (member(1), member(1), member(1));
+        let ((from_a, to_thief), (from_thief, to_b)) = (sockets().await, sockets().await);
+        let steal = async {
+            let (mut reader, _writer, _) = thief.agree_on_keys(to_thief, false).await.unwrap();
+            let greeting: Greeting = reader.read().await.unwrap();
+            let (_, mut writer, _) = thief.agree_on_keys(from_thief, true).await.unwrap();
+            writer.write(&encode(&greeting)).await.unwrap();
+        };
+        let (_, (), accepted) =
+            tokio::join!(a.dial(from_a, key(&b), Lane::Urgent), steal, b.accept(to_b, |_| true));
+        assert_eq!(accepted.err().unwrap().to_string(), "it did not prove its identity to us");
+    }
+}
