@@ -102,3 +102,19 @@ fn a_lead_far_from_the_ledger_is_helped_and_a_lost_region_costs_little() {
     assert!(worst(&world.waits_over(ms(4_000))) < 2_000);
     assert!(worst(&world.waits_over(ms(2_000))) < 500);
 }
+
+#[test]
+fn passed_payouts_of_a_frozen_committee_hold_up_no_others() {
+    let mut world = World::funded(4, 8, 400);
+    world.rotate(4..8);
+    world.net.nodes[..4].iter_mut().for_each(|node| node.paused = true);
+    world.loaded = true;
+    world.run_for(ms(5_000));
+    world.loaded = false;
+    world.fund(200);
+    for (_, payout) in world.planned.clone().into_iter().filter(|(_, planned)| planned.is_payout()) {
+        world.vote(federation::governance::Action::Pass { txid: payout.txid });
+    }
+    world.run_for(ms(1_000));
+    assert!(worst(&world.waits_over(ms(4_000))) <= 12);
+}

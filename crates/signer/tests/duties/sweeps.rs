@@ -97,3 +97,18 @@ fn a_sweep_gets_past_members_that_withhold_or_lie() {
         assert!(worst(&[sweep_despite(|world, node| world.net.nodes[node].vice = Some(vice))]) < 6_000);
     }
 }
+
+/// THORChain's vault mca3. To this member, every sweep that has been mined looks missing.
+#[test]
+fn a_member_whose_ledger_node_is_stuck_does_not_sign_the_sweep_again() {
+    let mut world = World::funded(4, 4, 1_000);
+    world.net.nodes[3].stuck_at = Some(world.ledger.chain().height());
+    world.run_for(ms(3_000));
+    world.mining = false;
+    world.run_for(ms(1_500));
+    world.rotate(0..4);
+    world.run_for(ms(300));
+    world.ledger.mine(world.now_us());
+    world.run_for(ms(15_000));
+    assert_eq!(signatures(&world), planned_inputs(&world));
+}

@@ -89,6 +89,13 @@ impl World {
     /// Runs the founding ceremony, and settles the coins.
     pub fn found(mut self, coins: u64) -> Self {
         self.run_until("a key", |world| world.state.active().is_some());
+        self.fund(coins);
+        self
+    }
+
+    /// Settles these coins under the active key, which has none yet.
+    pub fn fund(&mut self, coins: u64) {
+        let epoch = self.state.active().unwrap().epoch;
         let coin = TxOut {
             value: Amount::from_sat(COIN),
             script_pubkey: self.state.active().unwrap().group_key.script(),
@@ -96,13 +103,16 @@ impl World {
         let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Reserve.script() };
         for (serial, part) in vec![coin; coins as usize].chunks(1_500).enumerate() {
             self.ledger
-                .pay(serial as u64, [part, std::slice::from_ref(&memo)].concat(), self.now_us())
+                .pay(
+                    self.now_us() + serial as u64,
+                    [part, std::slice::from_ref(&memo)].concat(),
+                    self.now_us(),
+                )
                 .unwrap();
         }
         self.run_until("coins", |world| {
-            world.state.vault().pool(Epoch(0)).is_some_and(|pool| pool.count() == coins)
+            world.state.vault().pool(epoch).is_some_and(|pool| pool.count() == coins)
         });
-        self
     }
 
     pub fn funded(members: usize, nodes: usize, coins: u64) -> Self {
@@ -151,12 +161,9 @@ impl World {
         self.run_until("everything to settle", |world| world.state.vault().flights().next().is_none());
     }
 
-    pub fn propose(&mut self, members: Range<usize>) {
+    /// Every custodian of the active committee approves.
+    pub fn vote(&mut self, action: governance::Action) {
         let active = self.state.active().unwrap();
-        let action = governance::Action::Rotate {
-            parent: active.epoch,
-            committee: Arc::new(committee(&self.net, members)),
-        };
         let motion =
             Motion { ceremony: self.state.newest_ceremony().id, expires: self.state.now() + 60_000, action };
         let voters =
@@ -171,7 +178,8 @@ impl World {
     /// Returns at activation.
     pub fn rotate(&mut self, members: Range<usize>) {
         let epochs = self.state.epochs().count();
-        self.propose(members);
+        let (parent, committee) = (Epoch(epochs as u64 - 1), Arc::new(committee(&self.net, members)));
+        self.vote(governance::Action::Rotate { parent, committee });
         self.run_until("activation", |world| world.state.epochs().count() > epochs);
     }
 
@@ -295,11 +303,10 @@ impl World {
         let (_, planned) =
             self.planned.iter().find(|(_, planned)| planned.txid == package[0].txid).expect("P1: a plan");
         let mut earlier =
-            self.planned.iter().filter(|(_, other)| other.is_payout() && other.number < planned.number);
-        assert!(
-            !planned.is_payout() || earlier.all(|(_, other)| self.taken.contains_key(&other.txid)),
-            "P4: order"
-        );
+            self.state.vault().flights().take_while(|flight| flight.planned.number < planned.number);
+        let is_in_order = earlier
+            .all(|flight| !flight.holds_back_payouts() || self.taken.contains_key(&flight.planned.txid));
+        assert!(is_in_order || !planned.is_payout(), "P4: payout {} came early", planned.number);
         let is_new = self.ledger.mempool().get(planned.txid).is_none()
             && self.ledger.chain().height_of(planned.txid).is_none();
         if is_new
