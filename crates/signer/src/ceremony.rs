@@ -122,6 +122,10 @@ impl Ceremonies {
 
     pub fn derived(&mut self, ceremony: CeremonyId, key: &GroupKey, share: Option<Arc<Share>>) {
         if let Some(seat) = self.seats.get_mut(&ceremony).filter(|seat| seat.is_for(key)) {
+            match share {
+                Some(_) => tracing::info!(%ceremony, "we hold a share"),
+                None => tracing::warn!(%ceremony, "we were dealt a bad share"),
+            }
             seat.share = Work::Done(share);
         }
     }

@@ -213,14 +213,17 @@ impl Duties {
         let turn = self.coordinator.turn(step);
         self.rank = turn.as_ref().map(|turn| turn.rank);
         self.relayer.reconcile(step, &self.coordinator.peers, turn.as_ref().is_some_and(Turn::is_on_call));
-        self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, self.signing.busy_at);
+        // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
+        let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
+        let busy_at = if lags { step.now } else { self.signing.busy_at };
+        self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_at);
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));
             if let Some(turn) = &turn {
                 self.watcher.post_chunks(step, turn.rank, turn.pace.patience());
             }
         }
-        self.coordinator.has_urgent_work() || self.relayer.unsigned().any(|flight| flight.planned.is_payout())
+        self.coordinator.has_urgent_work()
     }
 
     fn take_result(&mut self, step: &mut Step, done: Done) {
@@ -246,7 +249,7 @@ impl Duties {
 
     fn take_answer(&mut self, now: Time, answer: Answer) {
         match answer {
-            Answer::Tip(tip) => self.watcher.chain.tip_read(now, tip.ok()),
+            Answer::Tip(tip) => self.watcher.chain.tip_read(now, tip),
             Answer::Block(block) => self.watcher.chain.block_read(now, block.ok()),
             Answer::Mempool(pooled) => self.relayer.tracker.checked(now, pooled.ok()),
             Answer::Submit(number, verdict) => self.relayer.submitted(now, number, verdict),

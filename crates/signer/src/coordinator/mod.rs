@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use attempt::{Attempt, Open, Progress};
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{KeyId, Statement, ceremony::Phase};
+use federation::{CeremonyId, KeyId, Statement, ceremony::Phase};
 pub(crate) use peers::Peers;
 use standstill::Standstill;
 use threshold::signing::{self, Answer, Session};
@@ -26,7 +26,7 @@ use crate::{
 
 /// The nonces that the lead and its stand-bys hold from every peer, so that a payout takes one round trip.
 const STOCK: usize = 32;
-/// The most mandates that have sessions open, by lane.
+/// The most mandates of one key that have sessions open, by lane.
 const MAX_SIGNING: [usize; 2] = [24, 3];
 /// The most signatures that those are for, in each lane. A session holds 128 bytes for each, for each signer.
 const MAX_MESSAGES: usize = 2_048;
@@ -48,9 +48,20 @@ pub(crate) struct Coordinator {
     next_session: SessionId,
     /// The key that is being proven, and from when the waves of its coordinators count.
     proving: Option<(KeyId, Time)>,
+    /// Whether a payout that could be signed is not.
+    awaits_payout: bool,
     pub hedges: u64,
     pub liars: u64,
     pub signatures: u64,
+}
+
+/// What the older attempts for one key, in one lane, have taken up.
+#[derive(Default)]
+struct Budget {
+    signing: usize,
+    messages: usize,
+    /// One attempt orders nonces at a time, so stocks need no reservations.
+    is_ordering: bool,
 }
 
 impl Coordinator {
@@ -59,7 +70,7 @@ impl Coordinator {
     }
 
     pub fn has_urgent_work(&self) -> bool {
-        self.proving.is_some() || self.attempts.values().any(|attempt| attempt.mandate.lane() == Lane::Urgent)
+        self.awaits_payout || self.proving.is_some()
     }
 
     /// Our place in the active committee, if we have one.
@@ -86,15 +97,14 @@ impl Coordinator {
         } else {
             self.proving = None;
         }
+        self.awaits_payout = false;
         if let Some(turn) = turn {
             unheard = unheard.min(self.take_up_flights(step, turn, relayer));
         }
         self.advance_attempts(step);
         self.peers.probe(step, step.ago(unheard));
         if on_call {
-            for line in self.peers.lines(Lane::Urgent).filter(|line| line.stock() <= STOCK / 2) {
-                line.fill_to(step, STOCK);
-            }
+            self.peers.restock(step, STOCK);
         }
     }
 
@@ -116,13 +126,11 @@ impl Coordinator {
         let mut reachable = BTreeMap::new();
         for flight in relayer.unsigned() {
             let Some(epoch) = step.state.epoch(flight.planned.signer) else { continue };
-            if !*reachable
-                .entry(epoch.epoch)
-                .or_insert_with(|| self.peers.pace(&epoch.committee, step.now).has_quorum)
-            {
-                continue;
-            }
-            let has_come = if flight.planned.is_payout() {
+            let has_quorum = || self.peers.pace(&epoch.committee, step.now).has_quorum;
+            let has_come = if !*reachable.entry(epoch.epoch).or_insert_with(has_quorum) {
+                false
+            } else if flight.planned.is_payout() {
+                self.awaits_payout = true;
                 if step.since(flight.since) > turn.pace.patience() {
                     unheard = PROBE_WHEN_OVERDUE;
                 }
@@ -131,12 +139,12 @@ impl Coordinator {
                 unheard = unheard.min(PROBE_IN_SWEEP);
                 turn.has_come_for_background(flight, self.standstill.waves(flight.planned.number))
             };
+            let subject = Subject::of(&flight.planned);
             if has_come {
-                self.take_up(step, Subject::of(&flight.planned), flight.planned.number.0);
-            } else if self.attempts.get(&Subject::of(&flight.planned)).is_some_and(|a| a.sessions.is_empty())
-            {
-                // Its own coordinator is back, and we have spent nothing on it yet.
-                self.attempts.remove(&Subject::of(&flight.planned));
+                self.take_up(step, subject, flight.planned.number.0);
+            } else if self.attempts.get(&subject).is_some_and(|attempt| attempt.sessions.is_empty()) {
+                // It is no longer ours, and we have no session to lose.
+                self.attempts.remove(&subject);
             }
         }
         unheard
@@ -150,26 +158,28 @@ impl Coordinator {
         }
     }
 
-    /// Oldest first. One attempt in each lane orders nonces at a time, so stocks need no reservations.
+    /// Oldest first. Each key has a budget of its own, so that a frozen committee holds up no other.
     fn advance_attempts(&mut self, step: &mut Step) {
-        for lane in Lane::ALL {
-            let (mut signing, mut messages, mut may_order) = (0, 0, true);
-            for attempt in self.attempts.values_mut().filter(|attempt| attempt.mandate.lane() == lane) {
-                let has_room = may_order && signing < MAX_SIGNING[lane as usize] && messages < MAX_MESSAGES;
-                if attempt.sessions.is_empty() && !has_room {
-                    continue;
-                }
-                match attempt.advance(step, &mut self.peers, self.next_session, may_order) {
-                    Progress::Waiting => {}
-                    Progress::Gathering => may_order = false,
-                    Progress::Started => {
-                        self.next_session.0 += 1;
-                        self.hedges += u64::from(attempt.sessions.len() > 1);
-                    }
-                }
-                signing += usize::from(!attempt.sessions.is_empty());
-                messages += attempt.sessions.len() * attempt.mandate.message_count();
+        let mut budgets: BTreeMap<(Lane, CeremonyId), Budget> = BTreeMap::new();
+        for attempt in self.attempts.values_mut() {
+            let lane = attempt.mandate.lane();
+            let used = budgets.entry((lane, attempt.mandate.ceremony().id)).or_default();
+            let is_spent = used.is_ordering
+                || used.signing >= MAX_SIGNING[lane as usize]
+                || used.messages >= MAX_MESSAGES;
+            if is_spent && attempt.sessions.is_empty() {
+                continue;
             }
+            match attempt.advance(step, &mut self.peers, self.next_session, !used.is_ordering) {
+                Progress::Waiting => {}
+                Progress::Gathering => used.is_ordering = true,
+                Progress::Started => {
+                    self.next_session.0 += 1;
+                    self.hedges += u64::from(attempt.sessions.len() > 1);
+                }
+            }
+            used.signing += usize::from(!attempt.sessions.is_empty());
+            used.messages += attempt.sessions.len() * attempt.mandate.message_count();
         }
     }
 

@@ -98,8 +98,16 @@ impl Peers {
         self.links.contains_key(&link)
     }
 
-    pub(super) fn lines(&mut self, lane: Lane) -> impl Iterator<Item = &mut Line> {
-        self.peers.values_mut().filter_map(move |peer| peer.lines[lane as usize].as_mut())
+    /// Fills each urgent stock that is half empty.
+    pub(super) fn restock(&mut self, step: &mut Step, target: usize) {
+        for peer in self.peers.values_mut() {
+            if !peer.is_shunned(step.now)
+                && let Some(line) = &mut peer.lines[Lane::Urgent as usize]
+                && line.stock() <= target / 2
+            {
+                line.fill_to(step, target);
+            }
+        }
     }
 
     pub fn links_to_others(&self, lane: Lane) -> impl Iterator<Item = LinkId> {
@@ -139,7 +147,7 @@ impl Peers {
         let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
         let quorum = *delays.clone().select_nth_unstable(committee.quorum() - 1).1;
         let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
-        Pace { delays, timeout, has_quorum: quorum < Duration::MAX }
+        Pace { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
     }
 }
 

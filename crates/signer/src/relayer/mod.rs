@@ -96,8 +96,9 @@ impl Relayer {
                 .get(&tracked.planned.number)
                 .is_some_and(|s| s.eager || tracked.planned.is_payout() && on_call)
         };
-        let waiting = self.tracker.open().filter(|tracked| tracked.planned.is_payout()).skip(1).any(is_eager);
         // A payout of ours may be waiting behind those that we had left to others.
+        let in_order = self.tracker.open().filter(|tracked| holds_back_payouts(state, &tracked.planned));
+        let waiting = in_order.skip(1).any(is_eager);
         let payout = self
             .next_payout(state)
             .filter(|tracked| self.is_due(step, tracked, waiting || is_eager(tracked)));

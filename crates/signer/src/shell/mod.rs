@@ -13,7 +13,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use federation::{Digest, Key, Statement};
@@ -113,6 +113,7 @@ async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error>
         health,
         workers: Workers::start(&inputs)?,
         key_file: Arc::new((key_file, passphrase)),
+        keys_modified: None,
         origin: Instant::now(),
         federation: id,
         identity,
@@ -139,6 +140,7 @@ struct Shell {
     federation: Digest,
     identity: Arc<Secret>,
     key_file: Arc<(PathBuf, Passphrase)>,
+    keys_modified: Option<SystemTime>,
     writer: Writer,
     links: Links,
     health: watch::Sender<Health>,
@@ -240,13 +242,20 @@ impl Shell {
         );
     }
 
-    fn read_keys(&self) {
+    /// Opening the file is made costly on purpose, so it is opened only once for each change.
+    fn read_keys(&mut self) {
+        let modified = std::fs::metadata(&self.key_file.0).and_then(|file| file.modified()).ok();
+        if std::mem::replace(&mut self.keys_modified, modified) == modified {
+            let file = self.key_file.0.display();
+            return tracing::warn!(%file, "our card names an encryption key that is not in the key file");
+        }
         let (key_file, inputs) = (Arc::clone(&self.key_file), self.inputs.clone());
         self.aside.spawn_blocking(move || {
             let (path, passphrase) = &*key_file;
-            tracing::warn!(file = %path.display(), "our card names a new encryption key; reading the key file again");
             match SignerKeys::open(path, passphrase) {
-                Ok(keys) => drop(inputs.blocking_send(Input::Keys(keys.encryption.into_iter().map(Arc::new).collect()))),
+                Ok(keys) => drop(
+                    inputs.blocking_send(Input::Keys(keys.encryption.into_iter().map(Arc::new).collect())),
+                ),
                 Err(error) => tracing::warn!(%error, "the key file could not be read"),
             }
         });

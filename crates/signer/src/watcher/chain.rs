@@ -33,6 +33,7 @@ pub(crate) struct Chain {
     /// Changes whenever a block comes or goes.
     pub version: u64,
     asking_tip: bool,
+    is_down: bool,
     /// While a block is being read, how many keys it is scanned for.
     reading: Option<usize>,
     /// Whether the last look found nothing more to read.
@@ -65,9 +66,14 @@ impl Chain {
         }
     }
 
-    pub fn tip_read(&mut self, now: Time, tip: Option<Tip>) {
+    pub fn tip_read(&mut self, now: Time, tip: Result<Tip, ::chain::Error>) {
         self.asking_tip = false;
-        let Some(tip) = tip else { return self.retry_at = now + RETRY_AFTER };
+        match (std::mem::replace(&mut self.is_down, tip.is_err()), &tip) {
+            (false, Err(error)) => tracing::warn!(%error, "the ledger node has stopped answering"),
+            (true, Ok(_)) => tracing::info!("the ledger node answers again"),
+            _ => {}
+        }
+        let Ok(tip) = tip else { return self.retry_at = now + RETRY_AFTER };
         self.tip = Some(tip);
         let differs = self.blocks.get(&tip.height).is_some_and(|block| block.summary.hash != tip.hash);
         self.drop_from(if differs { tip.height } else { tip.height + 1 });
