@@ -6,7 +6,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{Cluster, ReplicaInfo, wire};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What is at a replica's address. It is that party's own word, and proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,5 +41,42 @@ impl Cluster {
             foreign += usize::from(calls.next().await == Some(Sighting::Foreign));
         }
         foreign > self.max_faulty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{io::AsyncWriteExt, net::TcpListener};
+
+    use super::*;
+
+    /// Four addresses, of which the first `foreign` disown us and the others hang up.
+    async fn is_foreign_with(foreign: usize) -> bool {
+        let ports = service::free_ports(4).unwrap();
+        let mut replicas = Vec::new();
+        for index in 0..4 {
+            let address = ports.address(index).to_string();
+            let listener = TcpListener::bind(&address).await.unwrap();
+            tokio::spawn(async move {
+                let (mut socket, _) = listener.accept().await?;
+                if index < foreign {
+                    socket.write_all(&wire::Response::Error(wire::OTHER_NAMESPACE.into()).frame()).await?;
+                    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await?;
+                }
+                std::io::Result::Ok(())
+            });
+            replicas.push(ReplicaInfo {
+                name: String::new(),
+                key: [0; 32],
+                peer_address: String::new(),
+                client_address: address,
+            });
+        }
+        Cluster { namespace: [0; 32], replicas }.is_foreign().await
+    }
+
+    #[tokio::test]
+    async fn one_liar_in_four_cannot_turn_a_node_away() {
+        assert_eq!((is_foreign_with(1).await, is_foreign_with(2).await), (false, true));
     }
 }

@@ -24,7 +24,7 @@ Examples:
 
 It exits with 1 if the ceremony is aborted.")]
 pub struct Args {
-    /// Wait for the rotation that makes this epoch, even if nobody has voted for it yet.
+    /// Do not stop before the rotation that makes this epoch, even if nobody has voted for it yet.
     #[arg(long)]
     epoch: Option<u64>,
     /// When to stop.

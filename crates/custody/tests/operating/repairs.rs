@@ -17,8 +17,9 @@ async fn a_stalled_ceremony_names_the_absent_member_and_is_aborted() {
     founders.alice().run("custody motion new rotate --min-ready 3").await;
     founders.vote([0, BOB, CAROL]).await;
     founders.alice().await_json("status", "/rotation/awaited", ["dave"]).await;
-    let watched = founders.alice().run("timeout 5 custody watch 2>&1 || true").await;
-    assert!(watched.contains("3 of 4  waiting for dave"), "{watched}");
+    let watch = async || founders.alice().run("timeout 2 custody watch 2>&1 || true").await;
+    eventually("the live view", async || watch().await.contains("3 of 4  waiting for dave").then_some(()))
+        .await;
 
     founders.alice().step("propose-abort").await;
     founders.vote([0, BOB, DAVE]).await;
@@ -52,6 +53,29 @@ async fn a_machine_is_rebuilt_from_its_key_files_and_then_brings_a_new_card() {
 
     // Now both the log and the key need Bob.
     founders.operators[CAROL].hot.kill("signer").await;
+    founders.operators[CAROL].hot.kill("bulletin").await;
+    founders.assert_pays().await;
+}
+
+#[tokio::test]
+async fn a_lost_replica_returns_at_another_address() {
+    let mut founders = Founders::found().await;
+    let ports = service::free_ports(2).unwrap();
+    let (peer, client, bob) = (ports.address(0), ports.address(1), &mut founders.operators[BOB].hot);
+    bob.kill("bulletin").await;
+    fs::remove_dir_all(bob.file("bulletin-data")).unwrap();
+    bob.readdress("bulletin.toml", &[("peer_listen", peer), ("client_listen", client)]);
+
+    for (index, operator) in founders.operators.iter_mut().enumerate() {
+        operator.hot.set("CUSTODY_PEERS__BOB", peer).set("CUSTODY_FOLLOWER__REPLICAS__BOB", client);
+        if index != BOB {
+            operator.hot.kill("bulletin").await;
+        }
+        operator.hot.start("bulletin");
+    }
+    let bob = &founders.operators[BOB];
+    eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
+    assert!(!bob.hot.run("custody config check signer signer.toml").await.contains("cannot reach"));
     founders.operators[CAROL].hot.kill("bulletin").await;
     founders.assert_pays().await;
 }

@@ -25,7 +25,12 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     assert!(founders.operators[DAVE].hot.step("may-leave").await.starts_with("Yes, for good"));
     founders.operators[DAVE].hot.kill("signer").await;
 
+    // With Bob gone too, the new key needs Erin, and the old one cannot sign until Dave comes back.
+    founders.operators[BOB].hot.kill("signer").await;
     let late = founders.pay(&old_instructions, 70_000).await;
+    founders.alice().await_json("list held", "/items/0/releasable", false).await;
+    founders.alice().assert_fails(&format!("custody motion new release {late}"), "not yet settled").await;
+    founders.operators[DAVE].hot.start("signer");
     let held = founders.alice().await_json("list held", "/items/0/releasable", true).await;
     assert_eq!(held["items"][0]["reason"], "late");
     let listed = founders.alice().step("held").await;
@@ -36,8 +41,6 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     founders.vote([0, BOB, ERIN]).await;
     founders.await_balance(919_000).await;
 
-    // With Bob gone too, nothing can be signed without Erin.
-    founders.operators[BOB].hot.kill("signer").await;
     founders.assert_pays().await;
     founders.alice().step("evidence").await;
 }
