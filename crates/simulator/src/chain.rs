@@ -1,0 +1,212 @@
+//! The ledger node that all signers ask, and its miner.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bitcoin::{BlockHash, Transaction, TxOut, Txid};
+use chain::{Error, RpcError, code};
+use federation::{FeeRate, Height, Params, settlement::scan};
+use lab::history::Submitted;
+use ledger::model::{FeeMarket, Guards, Ledger, Limits, Tx};
+use rand::Rng;
+use signer::{
+    Input,
+    ledger::{Answer, Question, TIP_WAIT, Tip},
+};
+
+use crate::{
+    faults::Place,
+    signers::{Pid, name},
+    world::{Due, World},
+};
+
+/// How long a signer waits for an answer that does not come.
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Chain {
+    pub ledger: Ledger,
+    /// Every block that was ever mined, as signers read it.
+    blocks: BTreeMap<BlockHash, Arc<bitcoin::Block>>,
+    pub submissions: Vec<Submitted>,
+    /// The transactions that signers have submitted, by witness id, so that each is verified once.
+    known: BTreeMap<bitcoin::Wtxid, Arc<Tx>>,
+    pub highest_tip: Height,
+    /// Who waits for the tip to change, by the number of the question.
+    waiting: BTreeMap<u64, Pid>,
+    payments: u64,
+}
+
+impl Chain {
+    pub fn new(params: &Params) -> Self {
+        let ledger = Ledger::new(Limits { block_vbytes: params.block_vbytes, ..Limits::default() });
+        let genesis = ledger.chain().tip();
+        Self {
+            blocks: BTreeMap::from([(genesis.hash(), Arc::new(genesis.to_bitcoin()))]),
+            ledger,
+            submissions: Vec::new(),
+            known: BTreeMap::new(),
+            highest_tip: Height(0),
+            waiting: BTreeMap::new(),
+            payments: 0,
+        }
+    }
+
+    pub fn tip(&self) -> Tip {
+        let (tip, fee_rate) =
+            (self.ledger.chain().tip(), FeeRate(self.ledger.fee_estimate().0.div_ceil(1_000)));
+        Tip { height: Height(tip.height.into()), hash: tip.hash(), fee_rate: Some(fee_rate) }
+    }
+
+    /// The hash of the best chain's block at this height.
+    pub fn hash_at(&self, height: Height) -> Option<BlockHash> {
+        Some(self.ledger.chain().at(height.0.try_into().ok()?)?.hash())
+    }
+
+    pub fn block_at(&self, height: Height) -> Option<&Arc<bitcoin::Block>> {
+        self.blocks.get(&self.hash_at(height)?)
+    }
+
+    /// Forgets every transaction of the federation's that is not mined, or a random half of them.
+    pub fn lose_mempool(&mut self, rng: &mut impl Rng) {
+        let share = if rng.gen_bool(0.5) { 1.0 } else { 0.5 };
+        let lost: Vec<Txid> = self.known.values().map(|tx| tx.txid).filter(|_| rng.gen_bool(share)).collect();
+        let pooled: Vec<Txid> =
+            lost.into_iter().filter(|txid| self.ledger.mempool().get(*txid).is_some()).collect();
+        self.ledger.evict(Some(&pooled));
+    }
+
+    fn submit(&mut self, user: &str, transactions: Vec<Transaction>, now_us: u64) -> Result<(), Error> {
+        let mut known =
+            |tx: Transaction| Arc::clone(self.known.entry(tx.compute_wtxid()).or_insert_with(|| Tx::new(tx)));
+        let package: Vec<Arc<Tx>> = transactions.into_iter().map(&mut known).collect();
+        if let [alone] = &package[..] {
+            return Ok(self.ledger.send(user, alone, Guards::default(), now_us).map_err(RpcError::from)?);
+        }
+        match self.ledger.submit_package(user, &package, Guards::default(), now_us) {
+            Ok(outcome) if outcome.verdicts.iter().all(Result::is_ok) => Ok(()),
+            _ => Err(RpcError { code: code::REJECTED, message: "transaction failed".into() }.into()),
+        }
+    }
+}
+
+impl World {
+    pub fn pay(&mut self, outputs: Vec<TxOut>) {
+        self.chain.payments += 1;
+        let now_us = self.unix_us();
+        self.chain.ledger.pay(self.chain.payments, outputs, now_us).expect("a payment is standard");
+        self.record_verdicts();
+    }
+
+    fn record_verdicts(&mut self) {
+        for it in self.chain.ledger.take_submissions() {
+            self.note(format_args!("ledger: {} submits {}: {:?}", it.user, it.tx.txid, it.verdict));
+            let (transaction, accepted) = (Arc::new(Transaction::clone(&it.tx)), it.verdict.is_ok());
+            self.chain.submissions.push(Submitted {
+                time_us: it.unix_us,
+                user: it.user,
+                transaction,
+                accepted,
+            });
+        }
+    }
+
+    pub fn mine(&mut self) {
+        self.add_ledger_block(false);
+        self.announce_tip();
+        let interval = Duration::from_millis(self.scenario.params.block_interval_ms);
+        let delay = if self.scenario.blocks_at_random { self.up_to(2 * interval) } else { interval };
+        self.after(delay, Due::Mine);
+    }
+
+    fn add_ledger_block(&mut self, is_empty: bool) {
+        let (now_us, chain) = (self.unix_us(), &mut self.chain);
+        let (spike_until, rate) = self.faults.fee_spike;
+        let market =
+            if self.now < spike_until { FeeMarket { rate, share: 1.0 } } else { FeeMarket::default() };
+        chain.ledger.set_fee_market(market);
+        let draft = chain.ledger.draft(now_us);
+        let block = if is_empty { draft } else { draft.fill() }.seal(chain::sim::nobody().script_pubkey());
+        chain.ledger.apply(&ledger::model::Change::Extend(Arc::clone(&block)), now_us);
+        chain.blocks.insert(block.hash(), Arc::new(block.to_bitcoin()));
+        chain.highest_tip = chain.highest_tip.max(chain.tip().height);
+        self.note(format_args!("ledger: block {} holds {}", block.height, block.transactions.len() - 1));
+    }
+
+    /// Replaces the last `depth` blocks with a longer branch, in which transactions lie at other heights.
+    pub fn reorganise(&mut self, depth: u64) {
+        let tip = self.chain.tip().height.0;
+        let depth = depth.min(tip);
+        let Some(first_lost) = self.chain.hash_at(Height(tip + 1 - depth)) else { return };
+        self.chain.ledger.invalidate(first_lost);
+        if self.rng.gen_ratio(1, 3) {
+            self.chain.lose_mempool(&mut self.rng);
+        }
+        for _ in 0..=depth {
+            let is_empty = self.rng.gen_bool(0.6);
+            self.add_ledger_block(is_empty);
+        }
+        self.announce_tip();
+    }
+
+    fn announce_tip(&mut self) {
+        for pid in std::mem::take(&mut self.chain.waiting).into_values() {
+            self.reply(pid, Answer::Tip(Ok(self.chain.tip())));
+        }
+    }
+
+    pub fn time_out_tip(&mut self, number: u64) {
+        if let Some(pid) = self.chain.waiting.remove(&number) {
+            self.reply(pid, Answer::Tip(Ok(self.chain.tip())));
+        }
+    }
+
+    pub fn answer(&mut self, pid: Pid, question: Question) {
+        let Some(member) = self.signers.host_of(pid).map(|host| host.member) else { return };
+        let is_cut = self.faults.is_cut(self.now, Place::Member(member), Place::Ledger);
+        let (now_us, chain) = (self.unix_us(), &mut self.chain);
+        let answer = match question {
+            Question::Submit { number, .. } if is_cut => Answer::Submit(number, Err(unreachable())),
+            Question::Tip { known } if !is_cut && known == Some(chain.tip().hash) => {
+                chain.waiting.insert(self.scheduled, pid);
+                return self.after(TIP_WAIT, Due::TipTimeout(self.scheduled));
+            }
+            Question::Tip { .. } => Answer::Tip(Ok(chain.tip())),
+            Question::Block { height, watched } => {
+                let too_high = RpcError { code: code::INVALID_PARAMETER, message: "out of range".into() };
+                let block = chain.block_at(height).ok_or(too_high.into());
+                Answer::Block(block.map(|block| scan(block, height, watched.into_iter())))
+            }
+            Question::Mempool(txids) => {
+                let pooled = txids.iter().map(|txid| chain.ledger.mempool().get(*txid).is_some());
+                Answer::Mempool(Ok((pooled.collect(), chain.tip().height)))
+            }
+            Question::Submit { number, transaction, child } => {
+                let verdict =
+                    chain.submit(&name(member), [transaction].into_iter().chain(child).collect(), now_us);
+                self.record_verdicts();
+                Answer::Submit(number, verdict)
+            }
+        };
+        self.reply(pid, answer);
+    }
+
+    /// An answer may be lost after the ledger has acted on the question.
+    fn reply(&mut self, pid: Pid, answer: Answer) {
+        let Some(place) = self.signers.host_of(pid).map(|host| Place::Member(host.member)) else { return };
+        let is_lost = self.faults.is_cut(self.now, place, Place::Ledger)
+            || self.faults.is_cut(self.now, Place::Ledger, place)
+            || self.now < self.faults.lost_replies_until && self.rng.gen_bool(0.5);
+        let delay = if is_lost { self.up_to(TIMEOUT) } else { self.latency() };
+        let answer = match answer {
+            answer if !is_lost => answer,
+            Answer::Tip(_) => Answer::Tip(Err(unreachable())),
+            Answer::Block(_) => Answer::Block(Err(unreachable())),
+            Answer::Mempool(_) => Answer::Mempool(Err(unreachable())),
+            Answer::Submit(number, _) => Answer::Submit(number, Err(unreachable())),
+        };
+        self.after(delay, Due::Input(pid, Box::new(Input::Ledger(answer))));
+    }
+}
+
+fn unreachable() -> Error {
+    Error::Unreachable("timed out".into())
+}

@@ -1,0 +1,383 @@
+//! All that goes wrong. A fault is tied to a phase, since the phases of a ceremony are too short to hit by chance.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use federation::{State, ceremony, epochs::EpochState, governance::Action};
+use ledger::model::Rate;
+use rand::{
+    Rng,
+    seq::{IteratorRandom, SliceRandom},
+};
+use signer::misbehave::Lie;
+
+use crate::{
+    Climate,
+    scenario::{Member, pick},
+    signers::{Host, HostId},
+    world::{Due, NEVER, Time, World, ms},
+};
+
+/// What the federation is busy with. A running ceremony hides an older handover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "they are the protocol's")]
+pub enum Phase {
+    Founding,
+    Steady,
+    Dealing,
+    Verdicts,
+    Proving,
+    Grace,
+    Sweeping,
+}
+
+impl Phase {
+    /// Every phase, in order.
+    pub const ALL: [Self; 7] = [
+        Self::Founding,
+        Self::Steady,
+        Self::Dealing,
+        Self::Verdicts,
+        Self::Proving,
+        Self::Grace,
+        Self::Sweeping,
+    ];
+
+    fn of(state: &State) -> Self {
+        let oldest =
+            state.epochs().map(|epoch| state.epoch_state(epoch)).find(|it| *it != EpochState::Retired);
+        match (oldest, &state.newest_ceremony().phase) {
+            (None, _) => Self::Founding,
+            (_, ceremony::Phase::Dealing { .. }) => Self::Dealing,
+            (_, ceremony::Phase::Verdicts { .. }) => Self::Verdicts,
+            (_, ceremony::Phase::Proving { .. }) => Self::Proving,
+            (Some(EpochState::Grace), _) => Self::Grace,
+            (Some(EpochState::Sweeping), _) => Self::Sweeping,
+            _ => Self::Steady,
+        }
+    }
+}
+
+/// A kind of fault. Whom it strikes, and for how long, is drawn when it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    /// Signers are killed, and started again later.
+    Kill,
+    /// Signers are killed, and started again at once.
+    Restart,
+    /// Signers freeze with their links open.
+    Pause,
+    /// Signers come back with an empty disk.
+    Wipe,
+    /// Signers come back with an old disk.
+    Rollback,
+    /// Signers are started a second time, from a copy of their disk.
+    Twin,
+    /// Signers are cut off from the rest, and maybe from the log and the ledger.
+    Partition,
+    /// The same, in one direction only.
+    OneWayPartition,
+    /// All that some signers do takes up to 800 ms longer.
+    Slow,
+    /// Signers' clocks jump ahead, and run fast or slow.
+    ClockSkew,
+    /// Corrupt signers tell a few lies each.
+    Lies,
+    /// Every signer is killed, and the log stops too.
+    KillAll,
+    /// The log makes no blocks.
+    LogOutage,
+    /// The log delays, reorders, repeats and spoils entries, and admits junk.
+    LogDisorder,
+    /// The log's clock is ahead or behind.
+    LogClockSkew,
+    /// The log splits in two, and signers are then moved between the branches.
+    Fork,
+    /// The ledger replaces fewer blocks than the confirmation depth.
+    Reorg,
+    /// The ledger replaces settled blocks.
+    DeepReorg,
+    /// The ledger forgets transactions that it had taken.
+    LostMempool,
+    /// Others fill every block at a high fee.
+    FeeSpike,
+    /// Half of the ledger's answers are lost.
+    LostReplies,
+    /// Custodians abort the running ceremony.
+    AbortVote,
+}
+
+impl Fault {
+    /// Every kind.
+    pub const ALL: [Self; 22] = [
+        Self::Kill,
+        Self::Restart,
+        Self::Pause,
+        Self::Wipe,
+        Self::Rollback,
+        Self::Twin,
+        Self::Partition,
+        Self::OneWayPartition,
+        Self::Slow,
+        Self::ClockSkew,
+        Self::Lies,
+        Self::KillAll,
+        Self::LogOutage,
+        Self::LogDisorder,
+        Self::LogClockSkew,
+        Self::Fork,
+        Self::Reorg,
+        Self::DeepReorg,
+        Self::LostMempool,
+        Self::FeeSpike,
+        Self::LostReplies,
+        Self::AbortVote,
+    ];
+
+    /// Whether it may be drawn at random in this climate. A fork is planned apart.
+    pub(crate) fn suits(self, climate: Climate) -> bool {
+        match self {
+            Self::Fork => false,
+            Self::KillAll | Self::DeepReorg => climate != Climate::Tolerable,
+            _ => true,
+        }
+    }
+}
+
+/// One end of a path that can be cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    Member(Member),
+    Log,
+    Ledger,
+    Client,
+}
+
+/// The faults that are in force.
+#[derive(Default)]
+pub(crate) struct Faults {
+    phase: Option<Phase>,
+    entered: BTreeMap<Phase, usize>,
+    /// Until when nothing gets from any of these places to any of those.
+    cuts: Vec<(Time, Vec<Place>, Vec<Place>)>,
+    pub outage_until: Time,
+    pub disorder_until: Time,
+    pub lost_replies_until: Time,
+    pub fee_spike: (Time, Rate),
+    log_skew: (Time, i64),
+    pub forked_at: Option<Time>,
+    /// When the last fault that has struck so far ends, of those that end at all.
+    pub calm_from: Time,
+}
+
+impl Faults {
+    pub fn is_cut(&self, now: Time, from: Place, to: Place) -> bool {
+        self.cuts
+            .iter()
+            .any(|(until, these, those)| now < *until && these.contains(&from) && those.contains(&to))
+    }
+
+    pub fn log_skew_ms(&self, now: Time) -> i64 {
+        if now < self.log_skew.0 { self.log_skew.1 } else { 0 }
+    }
+}
+
+impl World {
+    /// Sets off the faults of a phase as it is entered.
+    pub fn follow_phase(&mut self, state: &State) {
+        let phase = Phase::of(state);
+        if self.faults.phase.replace(phase) == Some(phase) {
+            return;
+        }
+        let entered = self.faults.entered.entry(phase).or_default();
+        let time = std::mem::replace(entered, *entered + 1);
+        let usual_length = match phase {
+            Phase::Dealing | Phase::Verdicts | Phase::Proving => {
+                2 * self.scenario.latency + self.scenario.log_pace
+            }
+            Phase::Founding => ms(500),
+            Phase::Steady | Phase::Grace | Phase::Sweeping => ms(2 * self.scenario.params.block_interval_ms),
+        };
+        for (.., fault) in self.scenario.faults.clone().into_iter().filter(|it| (it.0, it.1) == (phase, time))
+        {
+            let delay = if self.rng.gen_ratio(1, 3) { Duration::ZERO } else { self.up_to(usual_length) };
+            self.faults.calm_from = self.faults.calm_from.max(self.now + delay);
+            self.after(delay, Due::Strike(fault));
+        }
+    }
+
+    pub fn strike(&mut self, fault: Fault) {
+        let longest = pick(&mut self.rng, &[300, 2_000, 2_000, 6_000, 12_000]);
+        let span = self.up_to(ms(longest));
+        let has_struck =
+            self.strike_services(fault, span).unwrap_or_else(|| self.strike_signers(fault, span));
+        if has_struck {
+            self.faults.calm_from = self.faults.calm_from.max(self.now + span);
+            *self.findings.strikes.entry((fault, Phase::of(&self.log.state()))).or_default() += 1;
+        }
+    }
+
+    /// Says whether the fault found anything to strike, or nothing if it is one for signers.
+    fn strike_services(&mut self, fault: Fault, span: Duration) -> Option<bool> {
+        let (until, depth, state) =
+            (self.now + span, self.scenario.params.confirmation_depth, self.log.state());
+        match fault {
+            Fault::Reorg if depth == 1 => return Some(false),
+            Fault::AbortVote if state.running_ceremony().is_none() || state.active().is_none() => {
+                return Some(false);
+            }
+            Fault::KillAll => {
+                self.faults.outage_until = self.faults.outage_until.max(until);
+                for host in self.hosts_in_service(|_| true) {
+                    let down = self.up_to(span);
+                    self.kill(host, down);
+                }
+            }
+            Fault::LogOutage => self.faults.outage_until = self.faults.outage_until.max(until),
+            Fault::LogDisorder => self.faults.disorder_until = self.faults.disorder_until.max(until),
+            Fault::LogClockSkew => self.faults.log_skew = (until, self.rng.gen_range(-5_000..=5_000)),
+            Fault::Fork => self.fork(),
+            Fault::Reorg | Fault::DeepReorg => {
+                let blocks =
+                    self.rng.gen_range(if fault == Fault::Reorg { 1..depth } else { depth..depth + 6 });
+                self.reorganise(blocks);
+            }
+            Fault::LostMempool => self.chain.lose_mempool(&mut self.rng),
+            Fault::FeeSpike => {
+                self.faults.fee_spike = (until, Rate(pick(&mut self.rng, &[5, 30, 150]) * 1_000))
+            }
+            Fault::LostReplies => self.faults.lost_replies_until = self.faults.lost_replies_until.max(until),
+            Fault::AbortVote => self.vote(&state, Action::Abort),
+            _ => return None,
+        }
+        self.note(format_args!("FAULT {fault:?} for {span:?}"));
+        Some(true)
+    }
+
+    fn strike_signers(&mut self, fault: Fault, span: Duration) -> bool {
+        let (climate, corrupt) = (self.scenario.climate, self.scenario.corrupt.clone());
+        let only_corrupt = match fault {
+            Fault::Lies => true,
+            Fault::Wipe | Fault::Rollback | Fault::Twin => climate != Climate::Severe,
+            _ => climate == Climate::Tolerable,
+        };
+        let mut victims = self.hosts_in_service(|host| !only_corrupt || corrupt.contains(&host.member));
+        victims.shuffle(&mut self.rng);
+        victims.truncate(pick(&mut self.rng, &[1, 1, 2, 2, 3, 8]));
+        let is_for_good = climate == Climate::Tolerable && self.rng.gen_bool(0.5);
+        let span = if is_for_good { NEVER } else { span };
+        self.note(format_args!("FAULT {fault:?} on hosts {victims:?} for {span:?}"));
+        if matches!(fault, Fault::Partition | Fault::OneWayPartition) {
+            self.partition(&victims, fault == Fault::OneWayPartition, span);
+        } else {
+            victims.iter().for_each(|host| self.strike_host(fault, *host, span));
+        }
+        !victims.is_empty()
+    }
+
+    fn hosts_in_service(&self, is_fit: impl Fn(&Host) -> bool) -> Vec<HostId> {
+        let hosts = self.signers.hosts.iter().enumerate();
+        hosts.filter(|(_, host)| host.in_service && is_fit(host)).map(|(id, _)| id).collect()
+    }
+
+    fn strike_host(&mut self, fault: Fault, id: HostId, span: Duration) {
+        let (until, moment) = (self.now + span, self.up_to(ms(200).min(span)));
+        let host = &mut self.signers.hosts[id];
+        match fault {
+            Fault::Kill => self.kill(id, span),
+            Fault::Restart => self.kill(id, moment),
+            Fault::Pause => host.paused_until = host.paused_until.max(until),
+            Fault::Slow => host.slow_until = host.slow_until.max(until),
+            Fault::Wipe | Fault::Rollback => {
+                host.disk.truncate(if fault == Fault::Wipe {
+                    0
+                } else {
+                    self.rng.gen_range(0..=host.disk.len())
+                });
+                self.kill(id, moment);
+            }
+            Fault::Twin => {
+                let twin = Host { pid: None, down_until: Time::ZERO, ..host.clone() };
+                self.signers.hosts.push(twin);
+                self.start(self.signers.hosts.len() - 1);
+                self.after(span, Due::Mend(self.signers.hosts.len() - 1));
+            }
+            Fault::ClockSkew => {
+                host.drift = (until, pick(&mut self.rng, &[0.3, 0.9, 1.1, 3.0]));
+                let jump = ms(pick(&mut self.rng, &[0, 1_000, 200_000]));
+                if let Some(process) = host.pid.and_then(|pid| self.signers.process(pid)) {
+                    process.clock.0 += jump;
+                }
+            }
+            Fault::Lies => {
+                self.corrupt(id, span);
+                self.kill(id, Duration::ZERO);
+            }
+            _ => unreachable!("{fault:?} does not strike one host"),
+        }
+    }
+
+    /// Whatever starts on this host tells a few lies, for this long.
+    pub fn corrupt(&mut self, id: HostId, span: Duration) {
+        let count = self.rng.gen_range(1..=3);
+        let lies = Lie::ALL.into_iter().choose_multiple(&mut self.rng, count);
+        self.note(format_args!("host {id} tells {lies:?} for {span:?}"));
+        self.signers.hosts[id].lies = lies.iter().copied().collect();
+        lies.into_iter().for_each(|lie| *self.findings.lies.entry(lie).or_default() += 1);
+        self.after(span, Due::Mend(id));
+    }
+
+    /// Lies about key generation need a liar that is there before the ceremony is.
+    pub fn corrupt_from_the_start(&mut self) {
+        // In a severe climate, liars and the members that they left without a share may be more than n−t.
+        let span = if self.scenario.climate == Climate::Severe { self.up_to(ms(30_000)) } else { NEVER };
+        for member in self.scenario.corrupt.clone() {
+            self.corrupt(member, span);
+        }
+    }
+
+    pub fn mend(&mut self, id: HostId) {
+        let host = &mut self.signers.hosts[id];
+        if host.member != id {
+            self.switch_off(id);
+        } else if !std::mem::take(&mut host.lies).is_empty() {
+            self.faults.calm_from = self.faults.calm_from.max(self.now);
+            self.kill(id, Duration::ZERO);
+        }
+    }
+
+    fn partition(&mut self, victims: &[HostId], is_one_way: bool, span: Duration) {
+        let inside: Vec<Place> =
+            victims.iter().map(|id| Place::Member(self.signers.hosts[*id].member)).collect();
+        let everywhere = (0..self.scenario.signers()).map(Place::Member).chain([Place::Log, Place::Ledger]);
+        // Often some paths stay, so that signers disagree on who is there.
+        let share = pick(&mut self.rng, &[0.5, 0.8, 1.0]);
+        let outside =
+            everywhere.filter(|place| !inside.contains(place) && self.rng.gen_bool(share)).collect();
+        let mut sides: [Vec<Place>; 2] = [inside, outside];
+        sides.shuffle(&mut self.rng);
+        let [these, those] = sides;
+        self.note(format_args!("nothing gets from {these:?} to {those:?}"));
+        if !is_one_way {
+            self.faults.cuts.push((self.now + span, those.clone(), these.clone()));
+        }
+        self.faults.cuts.push((self.now + span, these, those));
+    }
+
+    /// Splits the log, and then keeps moving signers between the branches, to have a coin signed away on both.
+    fn fork(&mut self) {
+        if self.faults.forked_at.is_none() {
+            self.faults.forked_at = Some(self.now);
+            self.log.branches.push(self.log.branches[0].clone());
+        }
+        let share_on_second = pick(&mut self.rng, &[0.0, 0.2, 0.5, 0.8, 1.0]);
+        for id in 0..self.signers.hosts.len() {
+            let branch = usize::from(self.rng.gen_bool(share_on_second));
+            // A running follower would see that the hashes do not link. Only the anchor tells a new process.
+            if std::mem::replace(&mut self.signers.hosts[id].branch, branch) != branch {
+                self.kill(id, Duration::ZERO);
+            }
+        }
+        let delay = ms(1_000) + self.up_to(ms(3_000));
+        self.after(delay, Due::Strike(Fault::Fork));
+    }
+}

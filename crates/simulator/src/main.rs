@@ -1,0 +1,99 @@
+//! `simulate`: plays a range of seeds, or replays one with a trace.
+
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    fmt::Debug,
+    process::ExitCode,
+    sync::atomic::{AtomicU64, Ordering},
+    time::{Duration, Instant},
+};
+
+use clap::{ArgAction, Parser};
+use cpu_time::ProcessTime;
+use rayon::prelude::*;
+use simulator::{Fault, Outcome, Phase, Scenario, Trace};
+
+/// Plays seeded scenarios against the five promises, and exits 1 if any fails.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to play. RAYON_NUM_THREADS limits how many run at once.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Prints faults, events and the ledger's verdicts. Twice, it also prints every message.
+    #[arg(long, action = ArgAction::Count, conflicts_with = "count")]
+    trace: u8,
+    /// Starts no more seeds once one has failed.
+    #[arg(long)]
+    fail_fast: bool,
+}
+
+thread_local! {
+    static PLAYING: Cell<u64> = const { Cell::new(0) };
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let trace = [Trace::Off, Trace::Events, Trace::Messages][usize::from(args.trace.min(2))];
+    // A release build stops at a panic, so the seed is named first.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        println!("seed {} panicked", PLAYING.get());
+        report_panic(panic);
+    }));
+
+    let (started, failed) = (Instant::now(), AtomicU64::new(0));
+    let play = |seed| {
+        PLAYING.set(seed);
+        let outcome = simulator::run(seed, trace);
+        for failure in &outcome.failures {
+            println!("seed {seed}: {failure}");
+        }
+        failed.fetch_add((!outcome.failures.is_empty()).into(), Ordering::Relaxed);
+        (seed, outcome)
+    };
+    let seeds = (args.seed..args.seed + args.count)
+        .take_while(|_| !args.fail_fast || failed.load(Ordering::Relaxed) == 0);
+    let outcomes: BTreeMap<u64, Outcome> = seeds.par_bridge().map(play).collect();
+
+    if args.count > 1 {
+        summarise(&outcomes);
+    }
+    let fingerprints: Vec<_> = outcomes.values().map(|outcome| outcome.fingerprint).collect();
+    println!(
+        "{} seeds, {} failed; {:.0?} simulated in {:.1?} ({:.1?} of CPU); fingerprint {:.16}",
+        outcomes.len(),
+        failed.load(Ordering::Relaxed),
+        outcomes.values().map(|outcome| outcome.length).sum::<Duration>(),
+        started.elapsed(),
+        ProcessTime::now().as_duration(),
+        federation::Digest::of("simulator/runs", &fingerprints),
+    );
+    if failed.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn summarise(outcomes: &BTreeMap<u64, Outcome>) {
+    let strikes = total(outcomes.values().flat_map(|outcome| outcome.strikes.clone()));
+    println!("\n{:16}{}", "strikes", Phase::ALL.map(|phase| format!("{:>9}", format!("{phase:?}"))).concat());
+    for fault in Fault::ALL {
+        let row = Phase::ALL.map(|phase| format!("{:9}", strikes.get(&(fault, phase)).unwrap_or(&0)));
+        println!("{:16}{}", format!("{fault:?}"), row.concat());
+    }
+    print_totals("climates", outcomes.keys().map(|seed| (Scenario::draw(*seed).climate, 1)));
+    print_totals("lies", outcomes.values().flat_map(|outcome| outcome.lies.clone()));
+    print_totals("reached", outcomes.values().flat_map(|outcome| outcome.counts.clone()));
+    println!();
+}
+
+fn print_totals<K: Ord + Debug>(title: &str, counts: impl Iterator<Item = (K, u64)>) {
+    println!("\n{title}: {:?}", total(counts));
+}
+
+fn total<K: Ord>(counts: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u64> {
+    let mut totals = BTreeMap::new();
+    counts.for_each(|(key, count)| *totals.entry(key).or_default() += count);
+    totals
+}

@@ -1,0 +1,281 @@
+//! Depositors, custodians and operators. They act on what the log shows, and try again until it has effect.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bitcoin::{Network, TxOut};
+use federation::{
+    Amount, Card, Committee, Digest, Genesis, Height, Key, Request, RequestId, State, Statement,
+    accounts::Accounts,
+    genesis::{BalancesFile, Charter, Replica},
+    governance::{Action, Motion},
+    settlement::Memo,
+};
+use lab::{
+    Depositors,
+    load::{Order, Profile, Schedule},
+};
+use rand::{CryptoRng, Rng, seq::IteratorRandom};
+use threshold::Secret;
+
+use crate::{
+    Scenario,
+    faults::Place,
+    scenario::{Lineup, Member},
+    signers::name,
+    world::{Due, Time, World, ms},
+};
+
+const DEPOSITORS: u64 = 10;
+const OPENING_BALANCE: Amount = Amount::from_sat(5_000_000);
+/// The coins hold this much more than depositors are owed, to pay the ledger's fees.
+const RESERVE: Amount = Amount::from_sat(20_000_000);
+/// Keeps a run with long faults cheap.
+const MAX_ORDERS: usize = 100;
+const RESEND_AFTER: Duration = Duration::from_secs(3);
+const MOTION_LIFETIME_MS: u64 = 60_000;
+
+pub(crate) struct People {
+    pub operators: Vec<Operator>,
+    depositors: Depositors,
+    is_funded: bool,
+    schedule: Option<Schedule>,
+    orders: usize,
+    /// The ledger's tip when the last order was carried out.
+    pub last_order_tip: Height,
+    /// The requests that the log has not decided, each with its entry and when it was last sent.
+    pub undecided: BTreeMap<RequestId, (Request, Vec<u8>, Time)>,
+    /// Custodians put no motion before this.
+    next_vote: Time,
+}
+
+/// One member's keys, and its newest card.
+pub(crate) struct Operator {
+    pub card: Card,
+    pub identity: Arc<Secret>,
+    /// The key file, which only grows.
+    pub encryption: Vec<Arc<Secret>>,
+    custodian: Secret,
+}
+
+impl Operator {
+    fn new(member: Member, rng: &mut (impl Rng + CryptoRng)) -> Self {
+        let [identity, encryption, custodian] = [(); 3].map(|()| Secret::generate(rng));
+        let card = Card::new(&name(member), "host:1", &identity, &encryption, &custodian);
+        Self { card, identity: Arc::new(identity), encryption: vec![Arc::new(encryption)], custodian }
+    }
+
+    fn renew_card(&mut self, rng: &mut (impl Rng + CryptoRng)) {
+        let encryption = Secret::generate(rng);
+        self.card = Card::new(&self.card.name, "host:1", &self.identity, &encryption, &self.custodian);
+        self.encryption.push(Arc::new(encryption));
+    }
+}
+
+impl People {
+    pub fn new(scenario: &Scenario, rng: &mut (impl Rng + CryptoRng)) -> Self {
+        Self {
+            operators: (0..scenario.signers()).map(|member| Operator::new(member, rng)).collect(),
+            depositors: Depositors { seed: Digest(*Secret::generate(rng).to_bytes()), count: DEPOSITORS },
+            is_funded: false,
+            schedule: None,
+            orders: 0,
+            last_order_tip: Height(0),
+            undecided: BTreeMap::new(),
+            next_vote: Time::ZERO,
+        }
+    }
+
+    /// The genesis file, and the opening balances.
+    pub fn found(&self, scenario: &Scenario) -> (Genesis, Accounts) {
+        let balances = (0..DEPOSITORS).map(|index| (self.depositors.account(index), OPENING_BALANCE));
+        let (balances, file) =
+            BalancesFile::encode("balances", balances.collect()).expect("they are distinct");
+        let opening = Accounts::opening(&balances, &file[..]).expect("it was just encoded");
+        let replica = Replica {
+            name: "b1".into(),
+            key: [1; 32],
+            peer_address: "b1:1".into(),
+            client_address: "b1:2".into(),
+        };
+        let charter = Charter {
+            network: Network::Regtest,
+            params: scenario.params.clone(),
+            balances: Some(balances),
+            replicas: vec![replica],
+            committee: self.committee(&scenario.committees[0]),
+        };
+        (Genesis::parse(&charter.to_toml()).expect("a scenario is valid"), opening)
+    }
+
+    pub fn member(&self, identity: &Key) -> Member {
+        self.operators.iter().position(|it| it.card.identity == *identity).expect("all cards are ours")
+    }
+
+    fn committee(&self, lineup: &Lineup) -> Committee {
+        let cards = lineup.members.iter().map(|member| self.operators[*member].card.clone());
+        let threshold = Some(lineup.threshold as u16);
+        Committee::new(cards.collect(), threshold, threshold.filter(|_| lineup.lenient))
+    }
+}
+
+impl World {
+    /// Whether every handover has been made, and its old key has retired.
+    pub fn has_handed_over(&self, state: &State) -> bool {
+        state.epochs().filter(|epoch| epoch.retired_time.is_some()).count() + 1
+            == self.scenario.committees.len()
+    }
+
+    /// Funds the first key, starts the load once that has settled, and sends undecided requests again.
+    pub fn look_after_money(&mut self) {
+        let state = self.log.state();
+        let Some(active) = state.active() else { return };
+        if !std::mem::replace(&mut self.people.is_funded, true) {
+            self.fund(&active.group_key);
+        }
+        if self.people.schedule.is_none() && state.can_afford(Amount::ZERO) {
+            let rate = self.scenario.withdrawals_per_s;
+            let profile = Profile { rate, bursty: true, deposit_rate: 0.5, seed: self.scenario.seed };
+            self.people.schedule =
+                Some(Schedule::new(profile, self.people.depositors, &state, self.unix_us()));
+            self.people.next_vote = self.now + self.up_to(ms(3_000));
+            self.plan_order();
+        }
+        let is_open = |request: &Request| {
+            !state.is_decided(request) && !request.id.expired(state.now(), state.params())
+        };
+        self.people.undecided.retain(|_, (request, ..)| is_open(request));
+        let mut overdue = Vec::new();
+        for (_, entry, sent_at) in self.people.undecided.values_mut() {
+            // A gateway turns requests away while none would be accepted.
+            if self.now >= *sent_at + RESEND_AFTER && state.deferral().is_none() {
+                *sent_at = self.now;
+                overdue.push(entry.clone());
+            }
+        }
+        overdue.into_iter().for_each(|entry| self.send_request(entry));
+    }
+
+    /// Coins of very different sizes, the smallest hardly worth their fee.
+    fn fund(&mut self, key: &Key) {
+        let weights: Vec<u64> = (0..self.scenario.coins).map(|_| 1 << self.rng.gen_range(0..16)).collect();
+        let (total, sum) = (self.opening.total() + RESERVE, weights.iter().sum::<u64>());
+        let coin = |weight| TxOut {
+            value: total * weight / sum + Amount::from_sat(330),
+            script_pubkey: key.script(),
+        };
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Reserve.script() };
+        self.pay(weights.into_iter().map(coin).chain([memo]).collect());
+    }
+
+    fn plan_order(&mut self) {
+        if let Some((at_us, order)) = self.people.schedule.as_mut().and_then(Iterator::next) {
+            self.after(Duration::from_micros(at_us - self.unix_us()), Due::Order(Box::new(order)));
+        }
+    }
+
+    pub fn carry_out(&mut self, order: Order) {
+        let state = self.log.state();
+        let is_forked = self.log.branches.len() > 1;
+        if !is_forked && (self.has_handed_over(&state) || self.people.orders >= MAX_ORDERS) {
+            return;
+        }
+        self.people.orders += 1;
+        self.people.last_order_tip = self.chain.tip().height;
+        match order {
+            Order::Withdraw { request, signed, .. } => {
+                let entry = request.seal(&signed.signature);
+                self.people.undecided.insert(request.id, (request, entry.clone(), self.now));
+                self.send_request(entry);
+            }
+            Order::Deposit { account, amount, stale } => self.deposit(&state, account, amount, stale),
+        }
+        self.plan_order();
+    }
+
+    fn send_request(&mut self, entry: Vec<u8>) {
+        let branch = self.rng.gen_range(0..self.log.branches.len());
+        self.post(Place::Client, branch, entry);
+    }
+
+    /// A `stale` deposit goes to any key that was ever seen: retired, unproven or aborted. A few have no memo.
+    fn deposit(&mut self, state: &State, account: Key, amount: Amount, stale: bool) {
+        let any = state.watched_keys().choose(&mut self.rng).filter(|_| stale).map(|watched| watched.key);
+        let key =
+            any.or(state.active().map(|active| active.group_key)).expect("the load began after founding");
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
+        let memo = self.rng.gen_ratio(9, 10).then_some(memo);
+        self.pay([TxOut { value: amount, script_pubkey: key.script() }].into_iter().chain(memo).collect());
+    }
+
+    /// Ends a halt, starts the next handover, and lets operators go.
+    pub fn govern(&mut self) {
+        let state = self.log.state();
+        if self.scenario.operators_leave {
+            self.dismiss_operators(&state);
+        }
+        if self.now < self.people.next_vote {
+            return;
+        }
+        let action = if state.is_halted() { Some(self.resumption(&state)) } else { self.rotation(&state) };
+        if let Some(action) = action {
+            self.vote(&state, action);
+            self.people.next_vote = self.now + ms(1_500) + self.up_to(ms(3_000));
+        }
+    }
+
+    fn resumption(&self, state: &State) -> Action {
+        let is_common = |height: &Height| state.settled_hash(*height) == self.chain.hash_at(*height);
+        let height = (0..=state.settled_height().0).rev().map(Height).find(is_common);
+        Action::Resume { height: height.unwrap_or(state.params().start_height) }
+    }
+
+    fn rotation(&mut self, state: &State) -> Option<Action> {
+        let parent = state.active().filter(|_| self.people.schedule.is_some())?;
+        let mut lineup = self.scenario.committees.get(parent.epoch.0 as usize + 1)?.clone();
+        let is_sweeping = state.epochs().filter(|epoch| epoch.retired_time.is_none()).count() > 1;
+        if state.running_ceremony().is_some() || is_sweeping && !lineup.hasty {
+            return None;
+        }
+        // After an abort, custodians settle for fewer members that are ready.
+        lineup.lenient |= state.newest_ceremony().id != parent.ceremony;
+        for &member in &lineup.members {
+            if self.rng.gen_ratio(1, 4) {
+                self.people.operators[member].renew_card(&mut self.rng);
+            }
+            self.start(member);
+            self.signers.hosts[member].in_service = true;
+        }
+        Some(Action::Rotate { parent: parent.epoch, committee: Arc::new(self.people.committee(&lineup)) })
+    }
+
+    /// Custodians' keys are cold, so a threshold of them can vote whatever has become of the signers.
+    pub fn vote(&mut self, state: &State, action: Action) {
+        let Some(committee) = state.active().map(|active| &active.committee) else { return };
+        let motion = Motion {
+            ceremony: state.newest_ceremony().id,
+            expires: state.now() + MOTION_LIFETIME_MS,
+            action,
+        };
+        for (index, card) in committee.members.iter().take(committee.quorum()).enumerate() {
+            let statement =
+                if index == 0 { Statement::Propose(motion.clone()) } else { Statement::Approve(motion.id()) };
+            let entry = statement
+                .seal(state.id(), &self.people.operators[self.people.member(&card.identity)].custodian);
+            self.after(ms(10) * index as u32, Due::Append(0, entry));
+        }
+    }
+
+    fn dismiss_operators(&mut self, state: &State) {
+        let to_come = &self.scenario.committees[state.epochs().count()..];
+        let is_needed = |member: Member| {
+            state.is_serving(&self.people.operators[member].card.identity)
+                || to_come.iter().any(|lineup| lineup.members.contains(&member))
+        };
+        let hosts = self.signers.hosts.iter().enumerate();
+        let idle = hosts.filter(|(_, host)| host.in_service && !is_needed(host.member));
+        for host in idle.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.note(format_args!("host {host} is no longer needed"));
+            self.switch_off(host);
+        }
+    }
+}

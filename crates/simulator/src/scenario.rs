@@ -1,0 +1,174 @@
+//! All that a seed fixes before a run starts.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use federation::{Params, committee::least_threshold};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Fault, Phase, world::ms};
+
+/// A signer's number. Its name is `s1` for 0.
+pub(crate) type Member = usize;
+
+/// How bad the faults get, and so what is promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Climate {
+    /// At most n−t of any committee are faulty, some for good. All promises hold, with P4's two minutes.
+    Tolerable,
+    /// Any signer may fail, and reorganisations may be deep. Work must get done once the faults end.
+    Severe,
+    /// The bulletin forks, and fewer than 2t−n signers lie or lose their disks. P1 and P5 hold.
+    Forked,
+}
+
+/// One run's federation, load and faults.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// What it was drawn from.
+    pub seed: u64,
+    /// How bad it gets.
+    pub climate: Climate,
+    pub(crate) params: Params,
+    /// Epoch 0's committee, and then one for each handover.
+    pub(crate) committees: Vec<Lineup>,
+    /// The signers that may lie, and the only ones that fail in a tolerable climate.
+    pub(crate) corrupt: Vec<Member>,
+    /// Whether they lie from the start.
+    pub(crate) has_born_liars: bool,
+    /// Each strikes when its phase is entered for the time given, from 0.
+    pub(crate) faults: Vec<(Phase, usize, Fault)>,
+    /// Whether signers are switched off as soon as the federation no longer needs them.
+    pub(crate) operators_leave: bool,
+    pub(crate) coins: usize,
+    pub(crate) withdrawals_per_s: f64,
+    /// The usual time for a message to arrive.
+    pub(crate) latency: Duration,
+    /// The time between blocks of a busy log.
+    pub(crate) log_pace: Duration,
+    pub(crate) blocks_at_random: bool,
+}
+
+/// Who is in a committee, and when custodians vote for it.
+#[derive(Clone, Debug)]
+pub(crate) struct Lineup {
+    pub members: Vec<Member>,
+    pub threshold: usize,
+    /// Whether `min_ready` is the threshold, rather than the default.
+    pub lenient: bool,
+    /// Whether the vote comes while the last handover is still sweeping.
+    pub hasty: bool,
+}
+
+impl Scenario {
+    /// The scenario of a seed.
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let climate = match rng.gen_range(0..10) {
+            0..4 => Climate::Tolerable,
+            4..9 => Climate::Severe,
+            _ => Climate::Forked,
+        };
+        let committees = draw_committees(rng);
+        let faults = draw_faults(climate, committees.len() - 1, rng);
+        let goes_deep = faults.iter().any(|(.., fault)| *fault == Fault::DeepReorg);
+        Self {
+            seed,
+            climate,
+            params: draw_params(rng),
+            corrupt: draw_corrupt(&committees, climate, rng),
+            has_born_liars: rng.gen_bool(0.6),
+            committees,
+            faults,
+            // A retired key's sweep must be signed again if a deep reorganisation undoes it.
+            operators_leave: !goes_deep && rng.gen_bool(0.7),
+            coins: pick(rng, &[1, 3, 8, 12, 20, 40]),
+            withdrawals_per_s: pick(rng, &[0.5, 1.0, 1.0, 3.0]),
+            latency: ms(pick(rng, &[1, 1, 5, 20, 60])),
+            log_pace: ms(pick(rng, &[25, 50, 80])),
+            blocks_at_random: rng.gen_bool(0.3),
+        }
+    }
+
+    /// How many signers there are in all.
+    pub(crate) fn signers(&self) -> usize {
+        self.committees.iter().flat_map(|lineup| &lineup.members).max().map_or(0, |last| last + 1)
+    }
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}
+
+fn draw_params(rng: &mut impl Rng) -> Params {
+    Params {
+        confirmation_depth: rng.gen_range(1..=3),
+        grace_blocks: rng.gen_range(0..=4),
+        block_interval_ms: pick(rng, &[500, 1_000, 1_500]),
+        block_vbytes: pick(rng, &[4_000, 10_000, 30_000]),
+        batch_interval_ms: pick(rng, &[0, 100, 500]),
+        phase_deadline_ms: pick(rng, &[2_000, 4_000]),
+        presence_ms: pick(rng, &[6_000, 15_000]),
+        max_backlog_ms: pick(rng, &[3_000, 10_000]),
+        liquidity_patience_ms: pick(rng, &[2_000, 20_000]),
+        snapshot_interval: pick(rng, &[100, 400, 100_000]),
+        pool_coins: 20,
+        ..Params::default()
+    }
+}
+
+/// Each committee keeps all, some or none of the one before.
+fn draw_committees(rng: &mut impl Rng) -> Vec<Lineup> {
+    let (mut committees, mut newcomers): (Vec<Lineup>, _) = (Vec::new(), 0..);
+    for _ in 0..=pick(rng, &[1, 1, 1, 2, 2, 3]) {
+        let size = pick(rng, &[1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 7]);
+        let mut members = committees.last().map_or(Vec::new(), |last| last.members.clone());
+        members.shuffle(rng);
+        members.truncate(pick(rng, &[0, size / 2, size - 1, size - 1, size]));
+        members.extend(newcomers.by_ref().take(size - members.len()));
+        members.shuffle(rng);
+        let threshold = size.min(least_threshold(size) + usize::from(rng.gen_ratio(1, 10)));
+        // No custodian can lower the founders' `min_ready`, and some of them may never answer.
+        let lenient = committees.is_empty() || rng.gen_bool(0.5);
+        committees.push(Lineup { members, threshold, lenient, hasty: rng.gen_ratio(1, 3) });
+    }
+    committees
+}
+
+/// As many as every committee can bear.
+fn draw_corrupt(committees: &[Lineup], climate: Climate, rng: &mut impl Rng) -> Vec<Member> {
+    let everyone: BTreeSet<Member> = committees.iter().flat_map(|lineup| lineup.members.clone()).collect();
+    let mut candidates: Vec<Member> = everyone.into_iter().collect();
+    candidates.shuffle(rng);
+    let mut corrupt = Vec::new();
+    for candidate in candidates {
+        corrupt.push(candidate);
+        let is_bearable = |Lineup { members, threshold, .. }: &Lineup| {
+            let count = members.iter().filter(|member| corrupt.contains(member)).count();
+            count <= members.len() - threshold
+                && (climate != Climate::Forked || count < 2 * threshold - members.len())
+        };
+        if !committees.iter().all(is_bearable) {
+            corrupt.pop();
+        }
+    }
+    corrupt
+}
+
+fn draw_faults(climate: Climate, handovers: usize, rng: &mut impl Rng) -> Vec<(Phase, usize, Fault)> {
+    let mut kinds: Vec<Fault> = Fault::ALL.into_iter().filter(|fault| fault.suits(climate)).collect();
+    kinds.extend([Fault::Lies; 3]);
+    // A few kinds, often repeated, meet one another more often than if each fault were drawn from all.
+    let count = rng.gen_range(2..=8);
+    let kinds: Vec<Fault> = kinds.choose_multiple(rng, count).copied().collect();
+    let mut faults: Vec<Fault> = (0..rng.gen_range(2..=12)).map(|_| pick(rng, &kinds)).collect();
+    if climate == Climate::Forked {
+        faults.push(Fault::Fork);
+    }
+    let mut place = |fault| match pick(rng, &Phase::ALL) {
+        Phase::Founding if fault != Fault::Fork => (Phase::Founding, 0, fault),
+        Phase::Founding => (Phase::Steady, 0, fault),
+        phase => (phase, rng.gen_range(0..handovers), fault),
+    };
+    faults.into_iter().map(&mut place).collect()
+}

@@ -1,0 +1,303 @@
+//! Hosts, their disks, and the signer processes on them. This takes the place of the signer's shell.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use follower::anchor::{Anchor, Guard, Step};
+use lab::history::NonceUse;
+use signer::{
+    Action, Input, Job, Lane, Signer,
+    misbehave::{Evidence, Liar, Lie},
+};
+
+use crate::{
+    Trace,
+    faults::Place,
+    links::End,
+    scenario::Member,
+    world::{Due, NEVER, Time, World, ms},
+};
+
+/// A member's own host has the member's number. Hosts of second copies come after those.
+pub(crate) type HostId = usize;
+/// Names one run of a signer. What was on its way to a process that has died is lost.
+pub(crate) type Pid = usize;
+
+/// A follower applies this many blocks at a time.
+const RUN_BLOCKS: usize = 64;
+/// A follower whose last block is older than this does not count as caught up.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+const CURVE_MULTIPLICATION: Duration = Duration::from_micros(40);
+
+pub(crate) struct Signers {
+    pub hosts: Vec<Host>,
+    processes: Vec<Option<Process>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Host {
+    pub member: Member,
+    pub pid: Option<Pid>,
+    /// Every anchor that was made durable. The last is what the disk holds; a backup may hold any other.
+    pub disk: Vec<Anchor>,
+    pub lies: BTreeSet<Lie>,
+    /// The branch of the log that it is shown.
+    pub branch: usize,
+    /// Whether its operator has it in service.
+    pub in_service: bool,
+    pub down_until: Time,
+    pub paused_until: Time,
+    pub slow_until: Time,
+    /// Until when its clock runs at which speed.
+    pub drift: (Time, f64),
+}
+
+pub(crate) struct Process {
+    pub host: HostId,
+    pub signer: Signer,
+    liar: Option<Liar>,
+    guard: Guard,
+    /// The last block of the log that it has applied.
+    pub position: usize,
+    pub is_reading: bool,
+    /// The members that it keeps links with.
+    pub peers: BTreeSet<Member>,
+    pub is_dialling: bool,
+    /// What has arrived while it was paused.
+    inbox: Vec<Input>,
+    /// Its own clock, and when that was last read.
+    pub clock: (Duration, Time),
+    alarm: Time,
+}
+
+impl Signers {
+    pub fn new(members: usize) -> Self {
+        let hosts = (0..members).map(|member| Host { member, ..Host::default() });
+        Self { hosts: hosts.collect(), processes: Vec::new() }
+    }
+
+    pub fn process(&mut self, pid: Pid) -> Option<&mut Process> {
+        self.processes[pid].as_mut()
+    }
+
+    /// The host of a process that is still running.
+    pub fn host_of(&self, pid: Pid) -> Option<&Host> {
+        Some(&self.hosts[self.processes[pid].as_ref()?.host])
+    }
+
+    pub fn running(&self) -> Vec<Pid> {
+        self.hosts.iter().filter_map(|host| host.pid).collect()
+    }
+}
+
+pub(crate) fn name(member: Member) -> String {
+    format!("s{}", member + 1)
+}
+
+impl World {
+    pub fn start(&mut self, id: HostId) {
+        let (pid, origin) = (self.signers.processes.len(), self.up_to(ms(5_000)));
+        let host = &mut self.signers.hosts[id];
+        if host.pid.is_some() || self.now < host.down_until {
+            return;
+        }
+        let keys = &self.people.operators[host.member];
+        let liar = || Liar::new(host.lies.clone(), Arc::clone(&keys.identity));
+        self.signers.processes.push(Some(Process {
+            host: id,
+            signer: Signer::new(keys.card.identity, keys.encryption.clone()),
+            liar: (!host.lies.is_empty()).then(liar),
+            guard: Guard::new(host.disk.last().copied()),
+            position: 0,
+            is_reading: false,
+            peers: BTreeSet::new(),
+            is_dialling: false,
+            inbox: Vec::new(),
+            clock: (origin, self.now),
+            alarm: NEVER,
+        }));
+        (host.pid, host.in_service, host.paused_until) = (Some(pid), true, Time::ZERO);
+        let member = host.member;
+        self.note(format_args!("{} starts on host {id}", name(member)));
+        self.offer_blocks(pid);
+    }
+
+    /// Ends the host's process, and starts another once it has been `down` for long enough.
+    pub fn kill(&mut self, id: HostId, down: Duration) {
+        let host = &mut self.signers.hosts[id];
+        host.down_until = host.down_until.max(self.now + down);
+        let (pid, in_service) = (host.pid.take(), host.in_service);
+        if let Some(pid) = pid {
+            self.signers.processes[pid] = None;
+            self.close_links_of(pid);
+        }
+        if in_service {
+            self.after(down, Due::Start(id));
+        }
+    }
+
+    pub fn switch_off(&mut self, id: HostId) {
+        self.signers.hosts[id].in_service = false;
+        self.kill(id, NEVER);
+    }
+
+    pub fn give(&mut self, pid: Pid, input: Input) {
+        if let Some(process) = self.signers.process(pid) {
+            process.inbox.push(input);
+            self.step(pid);
+        }
+    }
+
+    pub fn wake(&mut self, pid: Pid) {
+        if let Some(process) = self.signers.process(pid).filter(|process| process.alarm == self.now) {
+            process.alarm = NEVER;
+            self.step(pid);
+        }
+    }
+
+    fn step(&mut self, pid: Pid) {
+        let Signers { hosts, processes } = &mut self.signers;
+        let Some(process) = &mut processes[pid] else { return };
+        let Host { member, branch, paused_until, drift: (drift_until, speed), .. } = hosts[process.host];
+        if self.now < paused_until {
+            return self.set_alarm(pid, paused_until);
+        }
+        let speed = if self.now < drift_until { speed } else { 1.0 };
+        let local = process.clock.0 + (self.now - process.clock.1).mul_f64(speed);
+        process.clock = (local, self.now);
+
+        let inputs = std::mem::take(&mut process.inbox);
+        let (actions, junk) = match &mut process.liar {
+            None => (process.signer.step(local, inputs), Vec::new()),
+            Some(liar) => {
+                let deeds = liar.step(&mut process.signer, local, inputs, &mut self.rng);
+                self.findings.signed_without_mandate |= liar.peers_fooled() > 0;
+                (deeds.actions, deeds.junk)
+            }
+        };
+        let wake_at = self.now + (process.signer.wake_at() - local).div_f64(speed);
+        self.set_alarm(pid, wake_at);
+        for action in actions {
+            self.perform(pid, member, branch, action);
+        }
+        for entry in junk {
+            self.post(Place::Member(member), branch, entry);
+        }
+    }
+
+    /// An alarm that is set already may ring early, which a signer must not mind.
+    fn set_alarm(&mut self, pid: Pid, at: Time) {
+        if let Some(process) = self.signers.process(pid).filter(|process| at < process.alarm) {
+            process.alarm = at;
+            self.after(at - self.now, Due::Wake(pid));
+        }
+    }
+
+    fn perform(&mut self, pid: Pid, member: Member, branch: usize, action: Action) {
+        match action {
+            Action::Post(statement) => {
+                self.print(Trace::Messages, format_args!("{} posts {}", name(member), Brief(&statement)));
+                let entry = statement.seal(&self.genesis.id, &self.people.operators[member].identity);
+                self.post(Place::Member(member), branch, entry);
+            }
+            Action::ReadKeys => {
+                let keys = self.people.operators[member].encryption.clone();
+                let delay = self.up_to(ms(200));
+                self.after(delay, Due::Input(pid, Box::new(Input::Keys(keys))));
+            }
+            Action::Connect(peers) => {
+                let peers = peers.keys().map(|identity| self.people.member(identity)).collect();
+                self.connect(pid, peers);
+            }
+            Action::Call(link, call) => {
+                self.overhear(pid, &call);
+                self.send(link, End::Acceptor, Input::Call(link, call));
+            }
+            Action::Reply(link, reply) => self.send(link, End::Dialler, Input::Reply(link, reply)),
+            Action::Run(lane, job) => {
+                let work = CURVE_MULTIPLICATION * job.weight() as u32;
+                let queued = if lane == Lane::Background { ms(50) } else { ms(1) };
+                let delay = work + self.up_to(queued) + self.slowness(pid);
+                self.after(delay, Due::Run(pid, Box::new(job)));
+            }
+            Action::Ledger(question) => {
+                let delay = self.latency() + self.slowness(pid);
+                self.after(delay, Due::Ask(pid, Box::new(question)));
+            }
+        }
+    }
+
+    /// What a slow host adds to all that it does.
+    pub fn slowness(&mut self, pid: Pid) -> Duration {
+        let is_slow = self.signers.host_of(pid).is_some_and(|host| self.now < host.slow_until);
+        if is_slow { self.up_to(ms(800)) } else { Duration::ZERO }
+    }
+
+    pub fn run_job(&mut self, pid: Pid, job: Job) {
+        let Some(member) = self.signers.host_of(pid).map(|host| host.member) else { return };
+        for evidence in Evidence::of_job(&job) {
+            if let Evidence::Nonce { nonce, .. } = evidence {
+                let nonce = postcard::to_stdvec(&nonce).expect("a nonce encodes");
+                self.findings.nonce_uses.push(NonceUse { signer: name(member), nonce });
+            }
+        }
+        let done = job.run(&mut self.rng);
+        self.give(pid, Input::Done(done));
+    }
+
+    /// Tells a process that there are blocks to read.
+    pub fn offer_blocks(&mut self, pid: Pid) {
+        if self.signers.process(pid).is_some_and(|process| !std::mem::replace(&mut process.is_reading, true))
+        {
+            let delay = self.latency() + self.slowness(pid);
+            self.after(delay, Due::ReadLog(pid));
+        }
+    }
+
+    /// As the follower does: each block passes the guard, and the anchor is durable before the duties see it.
+    pub fn read_log(&mut self, pid: Pid) {
+        let Signers { hosts, processes } = &mut self.signers;
+        let Some(process) = &mut processes[pid] else { return };
+        let (id, host) = (process.host, &mut hosts[process.host]);
+        process.is_reading = false;
+        if self.now < host.paused_until
+            || self.faults.is_cut(self.now, Place::Log, Place::Member(host.member))
+        {
+            return;
+        }
+        let (blocks, mut signable) = (&self.log.branches[host.branch].blocks, None);
+        for block in blocks.iter().skip(process.position + 1).take(RUN_BLOCKS) {
+            match process.guard.observe(&block.state, block.hash, &block.record.events) {
+                Ok(Step::Wait) => {}
+                Ok(Step::Go) => signable = Some(block),
+                Ok(Step::Record(anchor)) => {
+                    host.disk.push(anchor);
+                    signable = Some(block);
+                }
+                Err(fork) => {
+                    self.findings.count("signers that refused a forked log");
+                    self.note(format_args!("host {id} halts: {fork}"));
+                    return self.kill(id, ms(1_000));
+                }
+            }
+            process.position += 1;
+        }
+        let is_behind = process.position + 1 < blocks.len();
+        if let Some(block) = signable {
+            let caught_up = !is_behind && self.now < block.made_at + STALE_AFTER;
+            let state = Arc::clone(&block.state);
+            self.give(pid, Input::Log { state, caught_up });
+        }
+        if is_behind {
+            self.offer_blocks(pid);
+        }
+    }
+}
+
+/// Prints no more of a value than fits a line.
+pub(crate) struct Brief<'a, T>(pub &'a T);
+
+impl<T: std::fmt::Debug> std::fmt::Display for Brief<'_, T> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:.220}", format!("{:?}", self.0))
+    }
+}

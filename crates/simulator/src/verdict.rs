@@ -1,0 +1,244 @@
+//! The judge. Safety is [`lab::check`]'s, as for real processes; liveness is that all work gets done in the end.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use federation::{Digest, Event, Height, Purpose, State, ceremony::Exclusion};
+use lab::{
+    History, Promise,
+    history::{LogBlock, MAX_WAIT_MS, NonceUse, Sighting, Submitted},
+};
+use signer::{Call, misbehave::Lie};
+
+use crate::{
+    Climate, Fault, Phase,
+    log::{Block, Branch},
+    signers::{Pid, name},
+    world::World,
+};
+
+/// All work must be done this long after the last fault has ended.
+const PATIENCE: Duration = Duration::from_secs(300);
+/// How long a run goes on after the log has forked.
+const FORK_LENGTH: Duration = Duration::from_secs(12);
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// Every broken promise, and all work that was left undone. A good run has none.
+    pub failures: Vec<String>,
+    /// Covers every entry, ledger verdict and nonce of the run, with their times.
+    pub fingerprint: Digest,
+    /// How much time was simulated.
+    pub length: Duration,
+    /// How often each fault struck, by the phase that the log was really in.
+    pub strikes: BTreeMap<(Fault, Phase), u64>,
+    /// How often a signer took up each lie.
+    pub lies: BTreeMap<Lie, u64>,
+    /// How often other things happened that a run should reach.
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+/// What the judge notes during a run.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub is_over: bool,
+    failures: Vec<String>,
+    pub nonce_uses: Vec<NonceUse>,
+    pub signed_without_mandate: bool,
+    sightings: Vec<Sighting>,
+    pub strikes: BTreeMap<(Fault, Phase), u64>,
+    pub lies: BTreeMap<Lie, u64>,
+    counts: BTreeMap<&'static str, u64>,
+}
+
+impl Findings {
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+}
+
+impl World {
+    /// Looks at each block of the log as it is made.
+    pub fn inspect(&mut self, block: &Block) {
+        for event in &block.record.events {
+            if let Event::BlockSettled { height, .. } = event {
+                self.findings
+                    .sightings
+                    .push(Sighting { settled: *height, highest_tip: self.chain.highest_tip });
+            }
+            milestone(event).into_iter().for_each(|what| self.findings.count(what));
+        }
+        if !block.record.events.is_empty() && !block.state.books().balance() {
+            self.findings.failures.push(format!("the books do not balance at {}", block.record.position));
+            self.findings.is_over = true;
+        }
+    }
+
+    /// On a forked log, a payout can be signed and then never have its turn to be submitted. It counts for P1.
+    pub fn overhear(&mut self, pid: Pid, call: &Call) {
+        let (Call::Signed { number, signatures, .. }, Some(_)) = (call, self.faults.forked_at) else {
+            return;
+        };
+        let Some(branch) = self.signers.host_of(pid).map(|host| host.branch) else { return };
+        let Some(position) = self.signers.process(pid).map(|process| process.position) else { return };
+        let Some(flight) = self.log.branches[branch].blocks[position].state.vault().flight(*number) else {
+            return;
+        };
+        let (transaction, time_us) = (Arc::new(flight.planned.signed(signatures)), self.unix_us());
+        self.chain.submissions.push(Submitted {
+            time_us,
+            user: "overheard".into(),
+            transaction,
+            accepted: false,
+        });
+    }
+
+    /// Ends the run when all is done, or should have been.
+    pub fn watch_progress(&mut self) {
+        if let Some(forked_at) = self.faults.forked_at {
+            return self.findings.is_over |= self.now >= forked_at + FORK_LENGTH;
+        }
+        match self.undone(&self.log.state()) {
+            None => self.findings.is_over |= self.now >= self.faults.calm_from,
+            Some(undone) if self.now >= self.faults.calm_from + PATIENCE => {
+                self.findings.failures.push(format!("{PATIENCE:?} after the last fault, {undone}"));
+                self.findings.is_over = true;
+                self.note_signers();
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn undone(&self, state: &State) -> Option<&'static str> {
+        let settled = state.settled_height();
+        let is_owed = |epoch| state.epoch(epoch).is_some_and(|record| record.retired_time.is_none());
+        let stuck =
+            state.vault().flights().filter(|flight| flight.orphaned || is_owed(flight.planned.signer));
+        let duties = [
+            (state.active().is_some(), "no key is active"),
+            (!state.is_halted(), "the federation is halted"),
+            (
+                state.settled_hash(settled) == self.chain.hash_at(settled),
+                "the settled block is not on the chain",
+            ),
+            (settled > self.people.last_order_tip, "blocks do not settle"),
+            (state.books().unsettled.count == 0, "an accepted withdrawal has not settled"),
+            (self.has_handed_over(state), "a handover is not complete"),
+            (self.people.undecided.is_empty(), "a request is undecided"),
+            (stuck.count() == 0, "a planned transaction has not settled"),
+        ];
+        duties.into_iter().find(|(is_done, _)| !is_done).map(|(_, undone)| undone)
+    }
+
+    fn note_signers(&mut self) {
+        for pid in self.signers.running() {
+            let member = self.signers.host_of(pid).expect("it is running").member;
+            let status = self.signers.process(pid).expect("it is running").signer.status();
+            self.note(format_args!("{}: {status:?}", name(member)));
+        }
+    }
+
+    pub fn judge(mut self) -> Outcome {
+        let violations = if self.faults.forked_at.is_some() { self.check_fork() } else { self.check_all() };
+        let mut failures: Vec<String> = violations.iter().map(ToString::to_string).collect();
+        if self.findings.signed_without_mandate {
+            failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
+        }
+        if !self.replays_alike() {
+            failures.push("a replay from genesis gives another state than going on from snapshots".into());
+        }
+        failures.append(&mut self.findings.failures);
+        let fingerprint = self.fingerprint();
+        let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
+        counts.insert("partial signatures", nonce_uses.len() as u64);
+        Outcome { failures, fingerprint, length: self.now, strikes, lies, counts }
+    }
+
+    fn check_all(&self) -> Vec<lab::Violation> {
+        lab::check(&self.history(records(&self.log.branches[0]).collect()))
+    }
+
+    /// P5 holds on each branch. P1 holds across them: both may plan to spend a coin, but only one plan is signed.
+    fn check_fork(&self) -> Vec<lab::Violation> {
+        let check = |log: Vec<LogBlock>, promise: Promise| {
+            lab::check(&self.history(log)).into_iter().filter(move |violation| violation.promise == promise)
+        };
+        let mut signed: BTreeSet<_> =
+            self.chain.submissions.iter().map(|it| it.transaction.compute_txid()).collect();
+        let mut both: Vec<LogBlock> = self.log.branches.iter().flat_map(records).collect();
+        both.sort_by_key(|block| block.position);
+        for block in &mut both {
+            block.events.retain(|event| match event {
+                Event::Planned { transaction } => signed.remove(&transaction.txid),
+                event => matches!(event, Event::Activated { .. }),
+            });
+        }
+        let each = self.log.branches.iter().flat_map(|branch| check(records(branch).collect(), Promise::P5));
+        check(both, Promise::P1).chain(each).collect()
+    }
+
+    /// There are no gateways here, so clients have no answers, readings or listings to hold against the log.
+    fn history(&self, log: Vec<LogBlock>) -> History {
+        History {
+            genesis: self.genesis.clone(),
+            opening: self.opening.clone(),
+            log,
+            exchanges: Vec::new(),
+            readings: Vec::new(),
+            listings: Vec::new(),
+            submissions: self.chain.submissions.clone(),
+            chain: (0..).map_while(|height| self.chain.block_at(Height(height)).cloned()).collect(),
+            tips: Vec::new(),
+            sightings: self.findings.sightings.clone(),
+            nonce_uses: self.findings.nonce_uses.clone(),
+            due: self.log.state().next_sequence(),
+            max_wait_ms: (self.scenario.climate == Climate::Tolerable).then_some(MAX_WAIT_MS),
+        }
+    }
+
+    fn replays_alike(&self) -> bool {
+        let mut state = State::new(&self.genesis, self.opening.clone());
+        for block in &self.log.branches[0].blocks[1..] {
+            state.apply(block.timestamp, &block.record.entries);
+        }
+        state.snapshot() == self.log.state().snapshot()
+    }
+
+    fn fingerprint(&self) -> Digest {
+        let heads: Vec<_> = self.log.branches.iter().map(|branch| branch.head().hash).collect();
+        let verdicts = self.chain.submissions.iter().map(|it| (it.time_us, &it.transaction, it.accepted));
+        let nonces: Vec<_> = self.findings.nonce_uses.iter().map(|it| &it.nonce).collect();
+        Digest::of("simulator/run", &(heads, verdicts.collect::<Vec<_>>(), nonces, self.scheduled))
+    }
+}
+
+fn records(branch: &Branch) -> impl Iterator<Item = LogBlock> {
+    branch.blocks[1..].iter().map(|block| block.record.clone())
+}
+
+fn milestone(event: &Event) -> Option<&'static str> {
+    Some(match event {
+        Event::Accepted { .. } => "withdrawals accepted",
+        Event::Refused { .. } => "withdrawals refused",
+        Event::DepositCredited { .. } => "deposits credited",
+        Event::DepositHeld { .. } => "deposits held",
+        Event::Retired { .. } => "handovers completed",
+        Event::CeremonyAborted { .. } => "ceremonies aborted",
+        Event::DealerExcluded { reason: Exclusion::Silent, .. } => "dealers excluded: silent",
+        Event::DealerExcluded { reason: Exclusion::InvalidDealing, .. } => {
+            "dealers excluded: invalid dealing"
+        }
+        Event::DealerExcluded { reason: Exclusion::BadShare, .. } => "dealers excluded: bad share",
+        Event::FalseComplaint { .. } => "false complaints",
+        Event::RotateNow { .. } => "bad shares found after activation",
+        Event::Resumed { .. } => "halts ended by a vote",
+        Event::Planned { transaction } if matches!(transaction.purpose, Purpose::Child { .. }) => {
+            "fee-paying children"
+        }
+        _ => return None,
+    })
+}
