@@ -40,7 +40,7 @@ pub struct Node {
 pub struct Network {
     pub nodes: Vec<Node>,
     pub now: Time,
-    /// Members take turns among four regions, 70 to 210 ms apart. The log and the ledger are in the last.
+    /// Each four members are in one of four regions, 70 to 210 ms apart. The log and the ledger are in the last.
     pub wide: bool,
     /// What a unit of background work takes, on one processor that all nodes share.
     pub background_cost: Duration,
@@ -52,7 +52,8 @@ pub struct Network {
     nonces: BTreeSet<Vec<u8>>,
 }
 
-pub const CENTRE: usize = 3;
+/// The log and the ledger are where this node is.
+pub const CENTRE: usize = 15;
 
 impl Network {
     pub fn new(size: usize, rng: &mut ChaCha20Rng) -> Self {
@@ -90,7 +91,7 @@ impl Network {
     }
 
     pub fn delay(&self, from: usize, to: usize) -> Duration {
-        let apart = (from % 4).abs_diff(to % 4) as u64;
+        let apart = (from / 4 % 4).abs_diff(to / 4 % 4) as u64;
         Duration::from_millis(if self.wide { (35 * apart).max(1) } else { 1 })
     }
 

@@ -96,9 +96,9 @@ fn a_lead_far_from_the_ledger_is_helped_and_a_lost_region_costs_little() {
     world.net.wide = true;
     let mut world = world.found(400);
     world.waits_over(ms(2_000));
-    // Alone, the lead could submit one payout in each 210 ms, and they come every 100.
+    // Alone, the lead and its stand-bys could submit one payout in each 210 ms, and they come every 100.
     assert!(worst(&world.waits_over(ms(8_000))) < 500);
-    (0..16).step_by(4).for_each(|node| world.net.nodes[node].paused = true);
+    (0..4).for_each(|node| world.net.nodes[node].paused = true);
     assert!(worst(&world.waits_over(ms(4_000))) < 2_000);
     assert!(worst(&world.waits_over(ms(2_000))) < 500);
 }
