@@ -29,6 +29,8 @@ pub(crate) struct Chain {
     pub submissions: Vec<Submitted>,
     /// The transactions that signers have submitted, by witness id, so that each is verified once.
     known: BTreeMap<bitcoin::Wtxid, Arc<Tx>>,
+    /// When the ledger first took each transaction.
+    pub taken_us: BTreeMap<Txid, u64>,
     pub highest_tip: Height,
     /// Who waits for the tip to change, by the number of the question.
     waiting: BTreeMap<u64, Pid>,
@@ -44,6 +46,7 @@ impl Chain {
             ledger,
             submissions: Vec::new(),
             known: BTreeMap::new(),
+            taken_us: BTreeMap::new(),
             highest_tip: Height(0),
             waiting: BTreeMap::new(),
             payments: 0,
@@ -100,6 +103,9 @@ impl World {
         for it in self.chain.ledger.take_submissions() {
             self.note(format_args!("ledger: {} submits {}: {:?}", it.user, it.tx.txid, it.verdict));
             let (transaction, accepted) = (Arc::new(Transaction::clone(&it.tx)), it.verdict.is_ok());
+            if accepted {
+                self.chain.taken_us.entry(it.tx.txid).or_insert(it.unix_us);
+            }
             self.chain.submissions.push(Submitted {
                 time_us: it.unix_us,
                 user: it.user,

@@ -2,7 +2,7 @@
 
 use std::{
     cell::Cell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::Debug,
     process::ExitCode,
     sync::atomic::{AtomicU64, Ordering},
@@ -12,7 +12,7 @@ use std::{
 use clap::{ArgAction, Parser};
 use cpu_time::ProcessTime;
 use rayon::prelude::*;
-use simulator::{Fault, Outcome, Phase, Scenario, Trace};
+use simulator::{Climate, Fault, Outcome, Phase, Scenario, Trace};
 
 /// Plays seeded scenarios against the five promises, and exits 1 if any fails.
 #[derive(Parser)]
@@ -85,7 +85,20 @@ fn summarise(outcomes: &BTreeMap<u64, Outcome>) {
     print_totals("climates", outcomes.keys().map(|seed| (Scenario::draw(*seed).climate, 1)));
     print_totals("lies", outcomes.values().flat_map(|outcome| outcome.lies.clone()));
     print_totals("reached", outcomes.values().flat_map(|outcome| outcome.counts.clone()));
+    let tolerable = outcomes.iter().filter(|(seed, _)| Scenario::draw(**seed).climate == Climate::Tolerable);
+    print_worst(
+        "longest waits with at most n-t faulty",
+        tolerable.map(|(seed, it)| (it.longest_wait, *seed)),
+    );
+    print_worst("longest runs", outcomes.iter().map(|(seed, it)| (it.length, *seed)));
     println!();
+}
+
+fn print_worst(title: &str, times: impl Iterator<Item = (Duration, u64)>) {
+    let times: BTreeSet<_> = times.collect();
+    let worst: Vec<_> =
+        times.iter().rev().take(5).map(|(time, seed)| format!("{time:.1?} (seed {seed})")).collect();
+    println!("\n{title}: {}", worst.join(", "));
 }
 
 fn print_totals<K: Ord + Debug>(title: &str, counts: impl Iterator<Item = (K, u64)>) {

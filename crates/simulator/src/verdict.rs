@@ -34,6 +34,8 @@ pub struct Outcome {
     pub fingerprint: Digest,
     /// How much time was simulated.
     pub length: Duration,
+    /// The longest that an accepted withdrawal waited for the ledger.
+    pub longest_wait: Duration,
     /// How often each fault struck, by the phase that the log was really in.
     pub strikes: BTreeMap<(Fault, Phase), u64>,
     /// How often a signer took up each lie.
@@ -152,10 +154,10 @@ impl World {
             failures.push("a replay from genesis gives another state than going on from snapshots".into());
         }
         failures.append(&mut self.findings.failures);
-        let fingerprint = self.fingerprint();
+        let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
         counts.insert("partial signatures", nonce_uses.len() as u64);
-        Outcome { failures, fingerprint, length: self.now, strikes, lies, counts }
+        Outcome { failures, fingerprint, length: self.now, longest_wait, strikes, lies, counts }
     }
 
     fn check_all(&self) -> Vec<lab::Violation> {
@@ -206,6 +208,24 @@ impl World {
             state.apply(block.timestamp, &block.record.entries);
         }
         state.snapshot() == self.log.state().snapshot()
+    }
+
+    fn longest_wait(&self) -> Duration {
+        let (mut accepted_us, mut longest_us) = (Vec::new(), 0);
+        for block in &self.log.branches[0].blocks {
+            for event in &block.record.events {
+                match event {
+                    Event::Accepted { .. } => accepted_us.push(block.record.time_us),
+                    Event::Planned { transaction } if transaction.is_payout() => {
+                        let taken_us = self.chain.taken_us.get(&transaction.txid).unwrap_or(&0);
+                        let first = transaction.payments[0].sequence.0 as usize;
+                        longest_us = longest_us.max(taken_us.saturating_sub(accepted_us[first]));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Duration::from_micros(longest_us)
     }
 
     fn fingerprint(&self) -> Digest {
