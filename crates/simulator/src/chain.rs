@@ -54,9 +54,19 @@ impl Chain {
     }
 
     pub fn tip(&self) -> Tip {
-        let (tip, fee_rate) =
-            (self.ledger.chain().tip(), FeeRate(self.ledger.fee_estimate().0.div_ceil(1_000)));
-        Tip { height: Height(tip.height.into()), hash: tip.hash(), fee_rate: Some(fee_rate) }
+        self.tip_at(self.ledger.chain().tip().hash())
+    }
+
+    fn tip_at(&self, hash: BlockHash) -> Tip {
+        let height = self.ledger.chain().block(hash).expect("the ledger keeps every block").height;
+        let fee_rate = Some(FeeRate(self.ledger.fee_estimate().0.div_ceil(1_000)));
+        Tip { height: Height(height.into()), hash, fee_rate }
+    }
+
+    fn ancestor(&self, tip: Tip, height: Height) -> Option<&Arc<bitcoin::Block>> {
+        let parent = |block: &&Arc<bitcoin::Block>| self.blocks.get(&block.header.prev_blockhash);
+        let depth = tip.height.0.checked_sub(height.0)?;
+        std::iter::successors(self.blocks.get(&tip.hash), parent).nth(depth as usize)
     }
 
     /// The hash of the best chain's block at this height.
@@ -86,7 +96,7 @@ impl Chain {
         }
         match self.ledger.submit_package(user, &package, Guards::default(), now_us) {
             Ok(outcome) if outcome.verdicts.iter().all(Result::is_ok) => Ok(()),
-            _ => Err(RpcError { code: code::REJECTED, message: "transaction failed".into() }.into()),
+            _ => Err(refusal(code::REJECTED)),
         }
     }
 }
@@ -155,35 +165,39 @@ impl World {
 
     fn announce_tip(&mut self) {
         for pid in std::mem::take(&mut self.chain.waiting).into_values() {
-            self.reply(pid, Answer::Tip(Ok(self.chain.tip())));
+            self.answer(pid, Question::Tip { known: None });
         }
     }
 
     pub fn time_out_tip(&mut self, number: u64) {
         if let Some(pid) = self.chain.waiting.remove(&number) {
-            self.reply(pid, Answer::Tip(Ok(self.chain.tip())));
+            self.answer(pid, Question::Tip { known: None });
         }
     }
 
+    /// A stale node shows an old chain, which may have been replaced since, and its mempool takes nothing.
     pub fn answer(&mut self, pid: Pid, question: Question) {
-        let Some(member) = self.signers.host_of(pid).map(|host| host.member) else { return };
+        let Some(host) = self.signers.host_of(pid) else { return };
+        let (member, stale) = (host.member, host.stale_ledger.filter(|(until, _)| self.now < *until));
         let is_cut = self.faults.is_cut(self.now, Place::Member(member), Place::Ledger);
+        let tip = stale.map_or(self.chain.tip(), |(_, hash)| self.chain.tip_at(hash));
         let (now_us, chain) = (self.unix_us(), &mut self.chain);
         let answer = match question {
-            Question::Submit { number, .. } if is_cut => Answer::Submit(number, Err(unreachable())),
-            Question::Tip { known } if !is_cut && known == Some(chain.tip().hash) => {
+            Question::Tip { known } if !is_cut && known == Some(tip.hash) => {
                 chain.waiting.insert(self.scheduled, pid);
                 return self.after(TIP_WAIT, Due::TipTimeout(self.scheduled));
             }
-            Question::Tip { .. } => Answer::Tip(Ok(chain.tip())),
+            Question::Tip { .. } => Answer::Tip(Ok(tip)),
             Question::Block { height, watched } => {
-                let too_high = RpcError { code: code::INVALID_PARAMETER, message: "out of range".into() };
-                let block = chain.block_at(height).ok_or(too_high.into());
+                let block = chain.ancestor(tip, height).ok_or(refusal(code::INVALID_PARAMETER));
                 Answer::Block(block.map(|block| scan(block, height, watched.into_iter())))
             }
             Question::Mempool(txids) => {
-                let pooled = txids.iter().map(|txid| chain.ledger.mempool().get(*txid).is_some());
-                Answer::Mempool(Ok((pooled.collect(), chain.tip().height)))
+                let is_pooled = |txid| stale.is_none() && chain.ledger.mempool().get(txid).is_some();
+                Answer::Mempool(Ok((txids.into_iter().map(is_pooled).collect(), tip.height)))
+            }
+            Question::Submit { number, .. } if is_cut || stale.is_some() => {
+                Answer::Submit(number, Err(refusal(code::VERIFY)))
             }
             Question::Submit { number, transaction, child } => {
                 let verdict =
@@ -215,4 +229,8 @@ impl World {
 
 fn unreachable() -> Error {
     Error::Unreachable("timed out".into())
+}
+
+fn refusal(code: i32) -> Error {
+    RpcError { code, message: "refused".into() }.into()
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use federation::{State, ceremony, epochs::EpochState, governance::Action};
+use federation::{Height, State, ceremony, epochs::EpochState, governance::Action};
 use ledger::model::Rate;
 use rand::{
     Rng,
@@ -80,6 +80,8 @@ pub enum Fault {
     Slow,
     /// Signers' clocks jump ahead, and run fast or slow.
     ClockSkew,
+    /// Signers' ledger nodes fall some blocks back, and stay there.
+    StaleLedger,
     /// Corrupt signers tell a few lies each.
     Lies,
     /// Every signer is killed, and the log stops too.
@@ -108,7 +110,7 @@ pub enum Fault {
 
 impl Fault {
     /// Every kind.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Kill,
         Self::Restart,
         Self::Pause,
@@ -119,6 +121,7 @@ impl Fault {
         Self::OneWayPartition,
         Self::Slow,
         Self::ClockSkew,
+        Self::StaleLedger,
         Self::Lies,
         Self::KillAll,
         Self::LogOutage,
@@ -308,6 +311,10 @@ impl World {
                     process.clock.0 += jump;
                 }
             }
+            Fault::StaleLedger => {
+                let height = self.chain.tip().height.0.saturating_sub(self.rng.gen_range(0..6));
+                host.stale_ledger = self.chain.hash_at(Height(height)).map(|tip| (until, tip));
+            }
             Fault::Lies => {
                 self.corrupt(id, span);
                 self.kill(id, Duration::ZERO);
@@ -364,6 +371,7 @@ impl World {
     }
 
     /// Splits the log, and then keeps moving signers between the branches, to have a coin signed away on both.
+    /// Corrupt signers help, by forgetting their anchors.
     fn fork(&mut self) {
         if self.faults.forked_at.is_none() {
             self.faults.forked_at = Some(self.now);
@@ -372,8 +380,12 @@ impl World {
         let share_on_second = pick(&mut self.rng, &[0.0, 0.2, 0.5, 0.8, 1.0]);
         for id in 0..self.signers.hosts.len() {
             let branch = usize::from(self.rng.gen_bool(share_on_second));
+            let host = &mut self.signers.hosts[id];
+            if self.scenario.corrupt.contains(&host.member) {
+                host.disk.clear();
+            }
             // A running follower would see that the hashes do not link. Only the anchor tells a new process.
-            if std::mem::replace(&mut self.signers.hosts[id].branch, branch) != branch {
+            if std::mem::replace(&mut host.branch, branch) != branch {
                 self.kill(id, Duration::ZERO);
             }
         }

@@ -29,8 +29,6 @@ const DEPOSITORS: u64 = 10;
 const OPENING_BALANCE: Amount = Amount::from_sat(5_000_000);
 /// The coins hold this much more than depositors are owed, to pay the ledger's fees.
 const RESERVE: Amount = Amount::from_sat(20_000_000);
-/// Keeps a run with long faults cheap.
-const MAX_ORDERS: usize = 100;
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 const MOTION_LIFETIME_MS: u64 = 60_000;
 
@@ -176,7 +174,7 @@ impl World {
     pub fn carry_out(&mut self, order: Order) {
         let state = self.log.state();
         let is_forked = self.log.branches.len() > 1;
-        if !is_forked && (self.has_handed_over(&state) || self.people.orders >= MAX_ORDERS) {
+        if !is_forked && (self.has_handed_over(&state) || self.people.orders >= self.scenario.max_orders) {
             return;
         }
         self.people.orders += 1;
@@ -207,11 +205,17 @@ impl World {
         self.pay([TxOut { value: amount, script_pubkey: key.script() }].into_iter().chain(memo).collect());
     }
 
-    /// Ends a halt, starts the next handover, and lets operators go.
+    /// Lets operators go, releases held deposits, ends a halt, and starts the next handover.
     pub fn govern(&mut self) {
         let state = self.log.state();
         if self.scenario.operators_leave {
             self.dismiss_operators(&state);
+        }
+        if let Some(held) =
+            state.held_deposits().find(|held| state.is_releasable(held)).filter(|_| self.rng.gen_ratio(1, 20))
+        {
+            let account = self.people.depositors.account(0);
+            self.vote(&state, Action::Release { deposit: held.deposit.outpoint, account });
         }
         if self.now < self.people.next_vote {
             return;

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub(crate) operators_leave: bool,
     pub(crate) coins: usize,
     pub(crate) withdrawals_per_s: f64,
+    /// The load ends after this many withdrawals and deposits, which keeps a run with long faults cheap.
+    pub(crate) max_orders: usize,
     /// The usual time for a message to arrive.
     pub(crate) latency: Duration,
     /// The time between blocks of a busy log.
@@ -72,7 +74,7 @@ impl Scenario {
         let committees = draw_committees(rng);
         let faults = draw_faults(climate, committees.len() - 1, rng);
         let goes_deep = faults.iter().any(|(.., fault)| *fault == Fault::DeepReorg);
-        Self {
+        let scenario = Self {
             seed,
             climate,
             params: draw_params(rng),
@@ -84,10 +86,18 @@ impl Scenario {
             operators_leave: !goes_deep && rng.gen_bool(0.7),
             coins: pick(rng, &[1, 3, 8, 12, 20, 40]),
             withdrawals_per_s: pick(rng, &[0.5, 1.0, 1.0, 3.0]),
+            max_orders: 100,
             latency: ms(pick(rng, &[1, 1, 5, 20, 60])),
             log_pace: ms(pick(rng, &[25, 50, 80])),
             blocks_at_random: rng.gen_bool(0.3),
-        }
+        };
+        if rng.gen_ratio(1, 40) { scenario.crowded() } else { scenario }
+    }
+
+    /// Enough payouts and sweeps at once to fill the signers' queues.
+    fn crowded(self) -> Self {
+        let params = Params { pool_coins: 200, ..self.params };
+        Self { params, coins: 300, withdrawals_per_s: 20.0, max_orders: 500, ..self }
     }
 
     /// How many signers there are in all.
@@ -121,7 +131,7 @@ fn draw_params(rng: &mut impl Rng) -> Params {
 fn draw_committees(rng: &mut impl Rng) -> Vec<Lineup> {
     let (mut committees, mut newcomers): (Vec<Lineup>, _) = (Vec::new(), 0..);
     for _ in 0..=pick(rng, &[1, 1, 1, 2, 2, 3]) {
-        let size = pick(rng, &[1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 7]);
+        let size = pick(rng, &[1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7, 7, 7, 7, 10]);
         let mut members = committees.last().map_or(Vec::new(), |last| last.members.clone());
         members.shuffle(rng);
         members.truncate(pick(rng, &[0, size / 2, size - 1, size - 1, size]));

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bitcoin::BlockHash;
 use follower::anchor::{Anchor, Guard, Step};
 use lab::history::NonceUse;
 use signer::{
@@ -47,6 +48,8 @@ pub(crate) struct Host {
     pub down_until: Time,
     pub paused_until: Time,
     pub slow_until: Time,
+    /// Until when its ledger node is stuck at which block.
+    pub stale_ledger: Option<(Time, BlockHash)>,
     /// Until when its clock runs at which speed.
     pub drift: (Time, f64),
 }

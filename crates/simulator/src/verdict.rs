@@ -74,9 +74,11 @@ impl World {
             }
             milestone(event).into_iter().for_each(|what| self.findings.count(what));
         }
-        if !block.record.events.is_empty() && !block.state.books().balance() {
+        if !block.record.events.is_empty()
+            && self.findings.failures.is_empty()
+            && !block.state.books().balance()
+        {
             self.findings.failures.push(format!("the books do not balance at {}", block.record.position));
-            self.findings.is_over = true;
         }
     }
 
@@ -107,7 +109,7 @@ impl World {
         match self.undone(&self.log.state()) {
             None => self.findings.is_over |= self.now >= self.faults.calm_from,
             Some(undone) if self.now >= self.faults.calm_from + PATIENCE => {
-                self.findings.failures.push(format!("{PATIENCE:?} after the last fault, {undone}"));
+                self.findings.failures.push(format!("{undone}, {PATIENCE:?} after the last fault"));
                 self.findings.is_over = true;
                 self.note_signers();
             }
@@ -122,13 +124,13 @@ impl World {
             state.vault().flights().filter(|flight| flight.orphaned || is_owed(flight.planned.signer));
         let duties = [
             (state.active().is_some(), "no key is active"),
+            (state.books().unsettled.count == 0, "P4 is broken: an accepted withdrawal has not settled"),
             (!state.is_halted(), "the federation is halted"),
             (
                 state.settled_hash(settled) == self.chain.hash_at(settled),
                 "the settled block is not on the chain",
             ),
             (settled > self.people.last_order_tip, "blocks do not settle"),
-            (state.books().unsettled.count == 0, "an accepted withdrawal has not settled"),
             (self.has_handed_over(state), "a handover is not complete"),
             (self.people.undecided.is_empty(), "a request is undecided"),
             (stuck.count() == 0, "a planned transaction has not settled"),
@@ -246,6 +248,7 @@ fn milestone(event: &Event) -> Option<&'static str> {
         Event::Refused { .. } => "withdrawals refused",
         Event::DepositCredited { .. } => "deposits credited",
         Event::DepositHeld { .. } => "deposits held",
+        Event::DepositReleased { .. } => "deposits released",
         Event::Retired { .. } => "handovers completed",
         Event::CeremonyAborted { .. } => "ceremonies aborted",
         Event::DealerExcluded { reason: Exclusion::Silent, .. } => "dealers excluded: silent",
