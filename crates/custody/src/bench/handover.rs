@@ -93,7 +93,7 @@ fn print(report: &Report, json: bool) -> Result<()> {
         return Ok(());
     }
     let top_level = text.lines().filter_map(|line| line.strip_prefix("  \"")?.split_once("\": "));
-    for (name, value) in top_level.filter(|(_, value)| !value.starts_with('[')) {
+    for (name, value) in top_level.filter(|(_, value)| !value.starts_with(['[', '{'])) {
         println!("{name:<32}{}", value.trim_end_matches(','));
     }
     Ok(())

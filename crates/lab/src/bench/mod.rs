@@ -6,7 +6,7 @@ pub mod recovery;
 mod usage;
 mod waits;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 pub use faults::Fault;
@@ -21,7 +21,7 @@ use self::{
     usage::{Usage, Used},
 };
 use crate::{
-    Devnet, History, Recorder, Role, Rotation, Violation,
+    Answer, Devnet, History, Recorder, Role, Rotation, Violation,
     devnet::Carried,
     load::{Load, Profile},
 };
@@ -77,6 +77,8 @@ pub struct Report {
     pub figures: Figures,
     /// How late the load generator was with its sends. It is part of the waits.
     pub send_lag_p99_ms: f64,
+    /// How often a request had to be sent again, by the code of the 503, or `no_answer`.
+    pub retries: BTreeMap<String, usize>,
     /// The load's seed.
     pub seed: u64,
     /// Each handover's own figures.
@@ -129,6 +131,7 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
         refused: run.waits.iter().filter(|wait| wait.sequence.is_none()).count(),
         figures: each.iter().copied().reduce(Figures::worse).context("nothing was measured")?,
         send_lag_p99_ms: figures::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
+        retries: count_retries(&history),
         seed: plan.seed,
         handovers: if plan.steady.is_some() { Vec::new() } else { each },
         violations,
@@ -139,6 +142,19 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
 /// The figures of all the requests in a history, whatever else happened in it.
 pub fn overall(history: &History) -> Figures {
     Run::of(history).figures(None, Used::default())
+}
+
+fn count_retries(history: &History) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for answer in history.exchanges.iter().flat_map(|exchange| &exchange.answers) {
+        let reason = match answer {
+            Answer::Undecided(code) => code,
+            Answer::None => "no_answer",
+            _ => continue,
+        };
+        *counts.entry(reason.to_string()).or_default() += 1;
+    }
+    counts
 }
 
 async fn hold_steady(load: &Load, plan: &Plan, time: Duration) {

@@ -8,8 +8,9 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gateway::api::SignedRequest;
+use rustix::process::{Resource, getrlimit};
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     time::{Instant, sleep_until},
 };
 
@@ -19,22 +20,34 @@ use crate::{Answer, PATIENCE};
 const SILENCE: Duration = Duration::from_millis(750);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// Each needs a connection. Further requests queue here, which counts toward their wait.
-const MAX_OPEN_PER_GATEWAY: usize = 12_000;
+/// Fewer than there are ports to connect from.
+const MAX_UNDECIDED: u64 = 20_000;
 
 pub(crate) struct Clients {
-    gateways: Vec<(gateway::Client, Semaphore)>,
+    gateways: Vec<gateway::Client>,
+    slots: Semaphore,
     turn: AtomicUsize,
 }
 
 impl Clients {
     pub(crate) fn new(urls: &[String]) -> Self {
-        let connect = |url| (gateway::Client::new([url]), Semaphore::new(MAX_OPEN_PER_GATEWAY));
-        Self { gateways: urls.iter().map(connect).collect(), turn: AtomicUsize::new(0) }
+        // A request may hold a connection to every gateway, and the rest of the process needs descriptors too.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
+        let slots = (descriptors / urls.len().max(1) as u64).clamp(1, MAX_UNDECIDED);
+        Self {
+            gateways: urls.iter().map(|url| gateway::Client::new([url])).collect(),
+            slots: Semaphore::new(slots as usize),
+            turn: AtomicUsize::new(0),
+        }
     }
 
     pub(crate) fn gateways(&self) -> impl Iterator<Item = &gateway::Client> {
-        self.gateways.iter().map(|(gateway, _)| gateway)
+        self.gateways.iter()
+    }
+
+    /// Room for one more undecided request. The time spent queueing for it is part of that request's wait.
+    pub(crate) async fn slot(&self) -> SemaphorePermit<'_> {
+        self.slots.acquire().await.expect("the semaphore is never closed")
     }
 
     /// Every answer, up to the first final one. Each request starts at the next gateway, dead or not, as
@@ -68,9 +81,7 @@ impl Clients {
     }
 
     async fn send(&self, gateway: usize, request: &SignedRequest) -> Answer {
-        let (gateway, connections) = &self.gateways[gateway];
-        let _connection = connections.acquire().await;
-        let error = match gateway.withdraw_once(request).await {
+        let error = match self.gateways[gateway].withdraw_once(request).await {
             Ok(accepted) => return Answer::Accepted(accepted.sequence),
             Err(error) => error,
         };

@@ -43,6 +43,7 @@ impl Depositor {
         scheduled_us: u64,
         repeat: bool,
     ) -> Answer {
+        let _slot = self.clients.slot().await;
         let sent_us = service::now_us();
         let mut answers = self.clients.withdraw(signed).await;
         if repeat {
