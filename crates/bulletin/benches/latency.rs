@@ -193,7 +193,9 @@ async fn saturated() {
     for _ in 0..std::thread::available_parallelism().unwrap().get() {
         std::thread::spawn(|| {
             service::lower_thread_priority();
-            while SPINNING.load(Ordering::Relaxed) {}
+            while SPINNING.load(Ordering::Relaxed) {
+                std::hint::spin_loop();
+            }
         });
     }
     bench.measure("130 readers, 50/s, all cores busy at nice 19", LIGHT).await;
