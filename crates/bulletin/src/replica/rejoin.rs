@@ -61,13 +61,21 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     let patience = view_timeout * if has_voted { STANDSTILL_VIEWS.0 } else { STANDSTILL_VIEWS.1 };
     tokio::select! {
         () = catch_up => {}
-        () = standstill(node, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
+        () = standstill(node, others.height, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
     }
     if has_voted { Ok(()) } else { service::write_atomically(voted_file, []) }
 }
 
-async fn standstill(node: &Node, patience: Duration) {
-    while timeout(patience, node.log.reached(node.log.height() + 1)).await.is_ok() {}
+/// Resolves once neither this replica's log nor any other's has grown for `patience`.
+async fn standstill(node: &Node, mut height: u64, patience: Duration) {
+    loop {
+        while timeout(patience, node.log.reached(node.log.height() + 1)).await.is_ok() {}
+        let latest = survey(node, patience).await.height;
+        if latest <= height.max(node.log.height()) {
+            return;
+        }
+        height = latest;
+    }
 }
 
 async fn survey(node: &Node, patience: Duration) -> Survey {

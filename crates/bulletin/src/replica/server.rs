@@ -30,9 +30,9 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that neither sends nor takes anything for this long is dropped. If alive, it reconnects.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests, or about how many bytes of them, a connection has in hand at a time.
-const BATCH: (usize, usize) = (256, 64 << 10);
-/// How many entries one thread admits in a turn. Short turns keep a flood from delaying other clients.
-const ADMISSION_TURN: usize = 16;
+const BATCH: (usize, usize) = (512, 128 << 10);
+/// Fewer entries than this are not worth waking another thread for.
+const MIN_TURN: usize = 16;
 const RESERVED_DESCRIPTORS: usize = 256;
 const QUEUED_ANSWERS: usize = 1 << 14;
 
@@ -153,7 +153,9 @@ impl Session {
             let mut pool = lock(&node.pool);
             appends.retain(|(id, append)| !pool.join(id, append.tag, &self.waiter));
         }
-        let verdicts = try_join_all(appends.chunks(ADMISSION_TURN).map(|turn| self.admit(turn))).await?;
+        // One turn for each thread: on a busy host, waiting to be scheduled costs more than the work.
+        let turn = appends.len().div_ceil(node.config.limits.admission_threads.max(1)).max(MIN_TURN);
+        let verdicts = try_join_all(appends.chunks(turn).map(|turn| self.admit(turn))).await?;
 
         let second = self.server.started.elapsed().as_secs();
         let mut refusals = Vec::new();

@@ -14,7 +14,7 @@ use tokio::{net::TcpStream, time::sleep};
 
 use crate::{
     frames::{self, APPEND, BODY_AT, FINAL, FOLLOW, HEAD, RECORD, REFUSED, certificate_at},
-    load::{Load, eventually, read, until},
+    load::{Load, eventually, read, started, until},
     testnet::{
         NOWHERE, Testnet,
         relay::{self, Route},
@@ -159,6 +159,32 @@ async fn writers_believe_neither_a_false_final_nor_a_false_refusal() {
         let net = Testnet::started(4);
         Load::start(&lie.cluster(&net).0).await.check(&net).await;
     }
+}
+
+/// The others go on, and say so, but no block reaches the wiped replica.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_replica_that_cannot_catch_up_does_not_vote() {
+    let (mut net, load) = started(4).await;
+    net.kill(3);
+    std::fs::remove_dir_all(net.data_dir(3)).unwrap();
+    let feeds = Arc::new(AtomicUsize::new(0));
+    for replica in &mut net.setups[3].cluster.replicas[..3] {
+        let (address, feeds) = (replica.client_address.clone(), feeds.clone());
+        replica.client_address =
+            relay::listen(move |client| Lie::SaysNothing.serve(client, address.clone(), feeds.clone()));
+    }
+    net.start(3);
+    until("the replica to ask for blocks", || feeds.load(Ordering::Relaxed) > 0).await;
+    // At 25 ms a block, this is well beyond the 4.5 s after which it would vote in a log that stood still.
+    load.flows(300).await;
+    assert_eq!(net.log(3).matches("voting").count(), 1, "it voted without the log");
+
+    net.kill(3);
+    net.setups[3].cluster = net.cluster.clone();
+    net.start(3);
+    net.kill(0);
+    load.flows(10).await;
+    load.check(&net).await;
 }
 
 /// Two processes hold replica 0's key. One talks to replicas 1 and 2, the other to replica 3, so in
