@@ -41,6 +41,11 @@ only in views after the one that made it final. Waiting for that without limit w
 permanent stop, and also a replica that is merely late to a cluster's first boot. So once the log has stood still for
 4.5 s it votes anyway, and counts as the one faulty replica.
 
+At first it judged that by its own log. We noticed when we removed the wait on purpose, and the test that wipes each
+replica still passed: they catch up faster than they start. A new test that withholds the blocks then failed, as the
+replica voted after 4.5 s while the others' log was growing. It now asks them before it concludes anything. Three other
+deliberate breaks (no certificate check, no timestamp check, a writer that believes one replica) each failed a test.
+
 **Bounded memory, and a mempool.** See [the log on disk](bulletin-log-on-disk.md) and
 [readers and writers](bulletin-clients.md).
 
