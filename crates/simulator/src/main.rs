@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Debug,
     process::ExitCode,
-    sync::atomic::{AtomicU64, Ordering},
+    sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
@@ -26,9 +26,9 @@ struct Args {
     /// Prints faults, events and the ledger's verdicts. Twice, it also prints every message.
     #[arg(long, action = ArgAction::Count, conflicts_with = "count")]
     trace: u8,
-    /// Starts no more seeds once one has failed.
-    #[arg(long)]
-    fail_fast: bool,
+    /// Starts no more seeds once a failure has this text in it.
+    #[arg(long, value_name = "TEXT")]
+    until: Option<String>,
 }
 
 thread_local! {
@@ -45,34 +45,34 @@ fn main() -> ExitCode {
         report_panic(panic);
     }));
 
-    let (started, failed) = (Instant::now(), AtomicU64::new(0));
+    let (started, is_found) = (Instant::now(), AtomicBool::new(false));
     let play = |seed| {
         PLAYING.set(seed);
         let outcome = simulator::run(seed, trace);
         for failure in &outcome.failures {
             println!("seed {seed}: {failure}");
+            is_found
+                .fetch_or(args.until.as_ref().is_some_and(|text| failure.contains(text)), Ordering::Relaxed);
         }
-        failed.fetch_add((!outcome.failures.is_empty()).into(), Ordering::Relaxed);
         (seed, outcome)
     };
-    let seeds = (args.seed..args.seed + args.count)
-        .take_while(|_| !args.fail_fast || failed.load(Ordering::Relaxed) == 0);
+    let seeds = (args.seed..args.seed + args.count).take_while(|_| !is_found.load(Ordering::Relaxed));
     let outcomes: BTreeMap<u64, Outcome> = seeds.par_bridge().map(play).collect();
+    let failed = outcomes.values().filter(|outcome| !outcome.failures.is_empty()).count();
 
     if args.count > 1 {
         summarise(&outcomes);
     }
     let fingerprints: Vec<_> = outcomes.values().map(|outcome| outcome.fingerprint).collect();
     println!(
-        "{} seeds, {} failed; {:.0?} simulated in {:.1?} ({:.1?} of CPU); fingerprint {:.16}",
+        "{} seeds, {failed} failed; {:.0?} simulated in {:.1?} ({:.1?} of CPU); fingerprint {:.16}",
         outcomes.len(),
-        failed.load(Ordering::Relaxed),
         outcomes.values().map(|outcome| outcome.length).sum::<Duration>(),
         started.elapsed(),
         ProcessTime::now().as_duration(),
         federation::Digest::of("simulator/runs", &fingerprints),
     );
-    if failed.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn summarise(outcomes: &BTreeMap<u64, Outcome>) {

@@ -29,6 +29,8 @@ const DEPOSITORS: u64 = 10;
 const OPENING_BALANCE: Amount = Amount::from_sat(5_000_000);
 /// The coins hold this much more than depositors are owed, to pay the ledger's fees.
 const RESERVE: Amount = Amount::from_sat(20_000_000);
+/// So that each payment fits the smallest block.
+const COINS_PER_PAYMENT: usize = 40;
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 const MOTION_LIFETIME_MS: u64 = 60_000;
 
@@ -162,7 +164,10 @@ impl World {
             script_pubkey: key.script(),
         };
         let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Reserve.script() };
-        self.pay(weights.into_iter().map(coin).chain([memo]).collect());
+        let coins: Vec<TxOut> = weights.into_iter().map(coin).collect();
+        for part in coins.chunks(COINS_PER_PAYMENT) {
+            self.pay([part, std::slice::from_ref(&memo)].concat());
+        }
     }
 
     fn plan_order(&mut self) {
