@@ -11,7 +11,7 @@ use bitcoin::{
     Amount, ScriptBuf, Transaction, TxIn, TxOut, Witness, Wtxid, absolute, merkle_tree, transaction,
 };
 
-use super::cluster::Cluster;
+use super::cluster::{Chunk, Cluster};
 use super::coins::{self, View};
 use super::consensus::{self, MAX_BLOCK_SIGOP_COST};
 use super::faucet::Filler;
@@ -116,6 +116,10 @@ impl Draft {
             if chunk.rate() < self.market.rate {
                 self.serve_market();
             }
+            if !is_cut_off[cluster] && RESERVED_VBYTES + chunk.vbytes > self.block_vbytes {
+                self.push_front_of(chunk);
+                is_cut_off[cluster] = true;
+            }
             let sigop_cost: u64 = chunk.entries.iter().map(|entry| entry.tx.sigop_cost).sum();
             is_cut_off[cluster] |= self.vbytes + chunk.vbytes > self.block_vbytes
                 || self.sigop_cost + sigop_cost > MAX_BLOCK_SIGOP_COST;
@@ -125,6 +129,19 @@ impl Draft {
         }
         self.serve_market();
         self
+    }
+
+    /// Core's clusters are smaller than its blocks, but ours may be set smaller still. A chunk that no block can
+    /// hold is then mined a part at a time, or it would wait for ever.
+    fn push_front_of(&mut self, chunk: &Chunk) {
+        for entry in &chunk.entries {
+            if self.vbytes + entry.tx.vbytes > self.block_vbytes
+                || self.sigop_cost + entry.tx.sigop_cost > MAX_BLOCK_SIGOP_COST
+            {
+                return;
+            }
+            self.push(&entry.tx, entry.fee);
+        }
     }
 
     fn push(&mut self, tx: &Arc<Tx>, fee: u64) {

@@ -22,6 +22,20 @@ fn small_blocks_take_packages_by_fee_rate_and_equals_by_age() {
 }
 
 #[test]
+fn a_package_that_is_larger_than_a_block_is_mined_in_parts() {
+    // Room for three transactions of 111 vbytes.
+    let mut world = World::with(Limits { block_vbytes: 700, ..Limits::default() });
+    let mut next = world.coin();
+    let package = [200, 200, 200, 9_000].map(|fee| {
+        let tx = world.accept(world.spend(next, fee));
+        next = coin(&tx, 0);
+        tx
+    });
+    assert_eq!(world.mine(), txids(&package[..3]));
+    assert_eq!(world.mine(), txids(&package[3..]));
+}
+
+#[test]
 fn other_peoples_traffic_holds_back_what_pays_less_until_a_child_pays_for_it() {
     let mut world = World::with(Limits { block_vbytes: 250_000, ..Limits::default() });
     let coins = world.coins(2);
