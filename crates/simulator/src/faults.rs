@@ -326,7 +326,8 @@ impl World {
     /// Whatever starts on this host tells a few lies, for this long.
     pub fn corrupt(&mut self, id: HostId, span: Duration) {
         let count = self.rng.gen_range(1..=3);
-        let lies = Lie::ALL.into_iter().choose_multiple(&mut self.rng, count);
+        let own = Lie::ALL.into_iter().choose_multiple(&mut self.rng, count);
+        let lies = if self.scenario.plot.is_empty() { own } else { self.scenario.plot.clone() };
         self.note(format_args!("host {id} tells {lies:?} for {span:?}"));
         self.signers.hosts[id].lies = lies.iter().copied().collect();
         lies.into_iter().for_each(|lie| *self.findings.lies.entry(lie).or_default() += 1);

@@ -43,7 +43,7 @@ pub enum Trace {
     Messages,
 }
 
-/// Plays the scenario of this seed to its end, and judges it.
-pub fn run(seed: u64, trace: Trace) -> Outcome {
-    world::World::new(Scenario::draw(seed), trace).run()
+/// Plays a scenario to its end, and judges it.
+pub fn run(scenario: Scenario, trace: Trace) -> Outcome {
+    world::World::new(scenario, trace).run()
 }

@@ -23,6 +23,9 @@ struct Args {
     /// How many seeds to play. RAYON_NUM_THREADS limits how many run at once.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Instead of faults, has n-t of this many members tell the same lies throughout a handover.
+    #[arg(long, value_name = "MEMBERS", value_parser = clap::value_parser!(u8).range(1..=128))]
+    siege: Option<u8>,
     /// Prints faults, events and the ledger's verdicts. Twice, it also prints every message.
     #[arg(long, action = ArgAction::Count, conflicts_with = "count")]
     trace: u8,
@@ -48,7 +51,9 @@ fn main() -> ExitCode {
     let (started, is_found) = (Instant::now(), AtomicBool::new(false));
     let play = |seed| {
         PLAYING.set(seed);
-        let outcome = simulator::run(seed, trace);
+        let scenario =
+            args.siege.map_or_else(|| Scenario::draw(seed), |size| Scenario::siege(seed, size.into()));
+        let outcome = simulator::run(scenario, trace);
         for failure in &outcome.failures {
             println!("seed {seed}: {failure}");
             is_found
@@ -82,10 +87,10 @@ fn summarise(outcomes: &BTreeMap<u64, Outcome>) {
         let row = Phase::ALL.map(|phase| format!("{:9}", strikes.get(&(fault, phase)).unwrap_or(&0)));
         println!("{:16}{}", format!("{fault:?}"), row.concat());
     }
-    print_totals("climates", outcomes.keys().map(|seed| (Scenario::draw(*seed).climate, 1)));
+    print_totals("climates", outcomes.values().map(|outcome| (outcome.climate, 1)));
     print_totals("lies", outcomes.values().flat_map(|outcome| outcome.lies.clone()));
     print_totals("reached", outcomes.values().flat_map(|outcome| outcome.counts.clone()));
-    let tolerable = outcomes.iter().filter(|(seed, _)| Scenario::draw(**seed).climate == Climate::Tolerable);
+    let tolerable = outcomes.iter().filter(|(_, outcome)| outcome.climate == Climate::Tolerable);
     print_worst(
         "longest waits with at most n-t faulty",
         tolerable.map(|(seed, it)| (it.longest_wait, *seed)),

@@ -6,10 +6,14 @@ use federation::{Params, committee::least_threshold};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
+use signer::misbehave::Lie;
+
 use crate::{Fault, Phase, world::ms};
 
 /// A signer's number. Its name is `s1` for 0.
 pub(crate) type Member = usize;
+
+const REPLACED: usize = 3;
 
 /// How bad the faults get, and so what is promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +40,8 @@ pub struct Scenario {
     pub(crate) corrupt: Vec<Member>,
     /// Whether they lie from the start.
     pub(crate) has_born_liars: bool,
+    /// The lies that they have agreed on. Without any, each chooses its own.
+    pub(crate) plot: Vec<Lie>,
     /// Each strikes when its phase is entered for the time given, from 0.
     pub(crate) faults: Vec<(Phase, usize, Fault)>,
     /// Whether signers are switched off as soon as the federation no longer needs them.
@@ -80,6 +86,7 @@ impl Scenario {
             params: draw_params(rng),
             corrupt: draw_corrupt(&committees, climate, rng),
             has_born_liars: rng.gen_bool(0.6),
+            plot: Vec::new(),
             committees,
             faults,
             // A retired key's sweep must be signed again if a deep reorganisation undoes it.
@@ -92,6 +99,27 @@ impl Scenario {
             blocks_at_random: rng.gen_bool(0.3),
         };
         if rng.gen_ratio(1, 40) { scenario.crowded() } else { scenario }
+    }
+
+    /// One handover between committees of `size`, in which three members are replaced and nothing fails, but n−t
+    /// members lie throughout. All tell the same lie in key generation, and the same in signing.
+    pub fn siege(seed: u64, size: usize) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let threshold = least_threshold(size);
+        let lineup = |first| Lineup {
+            members: (first..first + size).collect(),
+            threshold,
+            lenient: true,
+            hasty: false,
+        };
+        let committees = vec![lineup(0), lineup(REPLACED.min(threshold))];
+        // The first members of a committee lead its payouts, so these are the worst ones to lose.
+        let corrupt = committees[1].members[..size - threshold].to_vec();
+        let (in_ceremony, in_signing) =
+            Lie::ALL.split_at(Lie::ALL.partition_point(|lie| *lie < Lie::WithheldPartials));
+        let plot = vec![pick(rng, in_ceremony), pick(rng, in_signing)];
+        let (climate, faults) = (Climate::Tolerable, Vec::new());
+        Self { climate, committees, corrupt, has_born_liars: true, plot, faults, ..Self::draw(seed) }
     }
 
     /// Enough payouts and sweeps at once to fill the signers' queues.

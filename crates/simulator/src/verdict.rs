@@ -28,6 +28,8 @@ const FORK_LENGTH: Duration = Duration::from_secs(12);
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outcome {
+    /// How bad the faults were.
+    pub climate: Climate,
     /// Every broken promise, and all work that was left undone. A good run has none.
     pub failures: Vec<String>,
     /// Covers every entry, ledger verdict and nonce of the run, with their times.
@@ -152,6 +154,12 @@ impl World {
         if self.findings.signed_without_mandate {
             failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
         }
+        // A ceremony that does not abort has activated within its three deadlines.
+        if !self.scenario.plot.is_empty()
+            && self.log.state().ceremonies().count() > self.scenario.committees.len()
+        {
+            failures.push("n−t liars made a ceremony abort".into());
+        }
         if !self.replays_alike() {
             failures.push("a replay from genesis gives another state than going on from snapshots".into());
         }
@@ -159,7 +167,16 @@ impl World {
         let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
         counts.insert("partial signatures", nonce_uses.len() as u64);
-        Outcome { failures, fingerprint, length: self.now, longest_wait, strikes, lies, counts }
+        Outcome {
+            climate: self.scenario.climate,
+            failures,
+            fingerprint,
+            length: self.now,
+            longest_wait,
+            strikes,
+            lies,
+            counts,
+        }
     }
 
     fn check_all(&self) -> Vec<lab::Violation> {
