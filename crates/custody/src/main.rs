@@ -5,6 +5,7 @@ mod audit;
 mod bench;
 mod bulletin;
 mod card;
+mod chaos;
 mod completions;
 mod config;
 mod demo;
@@ -72,6 +73,8 @@ enum Command {
     Log(log::Command),
     /// Replay the log, with no secrets, and check every key, coin and balance.
     Audit(audit::Args),
+    /// Hand over under load while nodes, disks and links fail, and check every promise.
+    Chaos(chaos::Args),
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Command),
@@ -99,6 +102,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Account(args) => account::run(args),
         Command::Log(command) => log::run(command),
         Command::Audit(args) => audit::run(args),
+        Command::Chaos(args) => chaos::run(args),
         Command::Bench(command) => bench::run(command),
         Command::Completions(args) => completions::run(args),
     }

@@ -18,9 +18,11 @@
 //! ```
 
 pub mod bench;
+pub mod chaos;
 mod check;
 mod depositors;
 pub mod devnet;
+pub mod evidence;
 pub mod history;
 pub mod load;
 pub mod probes;

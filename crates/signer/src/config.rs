@@ -1,6 +1,6 @@
 //! A signer's configuration file.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ pub struct Config {
     pub metrics: SocketAddr,
     /// This member's own ledger node, as `http://user:password@host:port`.
     pub ledger: String,
+    /// Addresses to dial instead of the endpoints on other members' cards, by endpoint: for tunnels and proxies.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub endpoints: BTreeMap<String, String>,
     /// The genesis file, and how to reach the log.
     pub follower: follower::Config,
     /// How to lie. A normal build does not know this table, and refuses a file that has it.
@@ -45,6 +48,7 @@ impl Config {
             listen,
             metrics,
             ledger,
+            endpoints: BTreeMap::new(),
             follower,
             #[cfg(feature = "misbehave")]
             misbehave: None,

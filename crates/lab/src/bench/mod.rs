@@ -157,6 +157,11 @@ fn count_retries(history: &History) -> BTreeMap<String, usize> {
     counts
 }
 
+/// The wait of every request in a history.
+pub fn waits(history: &History) -> Vec<Wait> {
+    Run::of(history).waits
+}
+
 async fn hold_steady(load: &Load, plan: &Plan, time: Duration) {
     for rate in [plan.rate, plan.surge.unwrap_or(plan.rate), plan.rate] {
         load.set_rate(rate);

@@ -24,7 +24,7 @@ use super::{
     money::{Money, random_word, read_lines},
 };
 
-const CONFIG: &str = "config.toml";
+pub(super) const CONFIG: &str = "config.toml";
 const KEY_FILE: &str = "node.key";
 const DATA: &str = "data";
 

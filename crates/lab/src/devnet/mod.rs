@@ -170,6 +170,26 @@ impl Devnet {
         lines[lines.len().saturating_sub(8)..].join("\n")
     }
 
+    /// Changes a node's config, for its next start.
+    pub fn configure(&self, name: &str, change: impl FnOnce(&mut toml::Table) -> Result<()>) -> Result<()> {
+        let file = self.dir.join(name).join(init::CONFIG);
+        let mut config = fs::read_to_string(&file)?.parse()?;
+        change(&mut config)?;
+        Ok(fs::write(file, toml::to_string(&config)?)?)
+    }
+
+    /// If this file exists when the node starts, it sets the node's clock wrong: see [`service::CLOCK_ERROR_FILE`].
+    pub fn clock_file(&self, name: &str) -> PathBuf {
+        self.dir.join(name).join("clock")
+    }
+
+    /// Lists one more node, so that it is taken down with the rest. Its folder is left empty.
+    pub(crate) fn add_node(&mut self, node: Node) -> Result<()> {
+        fs::create_dir_all(self.dir.join(&node.name))?;
+        self.manifest.nodes.push(node);
+        self.manifest.save(&self.dir)
+    }
+
     /// The devnet's folder.
     pub fn dir(&self) -> &Path {
         &self.dir

@@ -54,6 +54,18 @@ impl Devnet {
         }
     }
 
+    /// Kills these nodes at the same moment, and blocks until they are gone.
+    pub fn kill_together(&self, names: &[String]) -> Result<()> {
+        let nodes = names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>>>()?;
+        end(&self.dir, &nodes, Signal::KILL)?;
+        self.record_pids(nodes.into_iter().map(|node| (node, None)))
+    }
+
+    /// Starts those of these nodes that are not running.
+    pub fn start_together(&self, names: &[String]) -> Result<()> {
+        self.start_all(&names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>>>()?).map(drop)
+    }
+
     /// Freezes a running node. Its sockets stay open.
     pub fn pause(&self, name: &str) -> Result<()> {
         Ok(kill_process(self.running_pid(name)?, Signal::STOP)?)
@@ -104,6 +116,9 @@ impl Devnet {
         let log = OpenOptions::new().create(true).append(true).open(self.dir.join(node.log_file()))?;
         let mut command = self.custody(&node.command);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        if self.clock_file(&node.name).exists() {
+            command.env(service::CLOCK_ERROR_FILE, self.clock_file(&node.name));
+        }
         let mut child = command.spawn()?;
         let pid = Pid::from_child(&child);
         // Until it is waited for, a killed child would look alive to outside programs.

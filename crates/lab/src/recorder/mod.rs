@@ -48,6 +48,11 @@ pub struct Recorder {
 impl Recorder {
     /// Returns once it has caught up with the log, and a key is active. It needs a multi-threaded runtime.
     pub async fn start(devnet: &Devnet) -> Result<Self> {
+        Self::through(devnet, &devnet.manifest().gateways).await
+    }
+
+    /// The same, with clients that reach the gateways at these URLs.
+    pub async fn through(devnet: &Devnet, gateways: &[String]) -> Result<Self> {
         let (federation, kept) = (devnet.federation().clone(), Arc::default());
         let state = federation.opening_state()?;
         let opening = state.accounts().clone();
@@ -57,7 +62,7 @@ impl Recorder {
             opening,
             depositors: devnet.depositors()?,
             depositor: Arc::new(Depositor {
-                clients: Clients::new(&devnet.manifest().gateways),
+                clients: Clients::new(gateways),
                 ledger: devnet.ledger().clone(),
                 state: states.clone(),
                 exchanges: Mutex::default(),
@@ -171,7 +176,7 @@ impl Recorder {
 
     /// Waits until all that has been accepted is settled, and gives the history. The ledger must be mining.
     /// If something stays unpaid, the history shows that.
-    pub async fn finish(self) -> Result<History> {
+    pub async fn finish(&self) -> Result<History> {
         let state = self.catch_up().await?;
         let due = state.next_sequence();
         let settled = |state: &State| {

@@ -10,6 +10,7 @@ mod workers;
 
 use std::{
     borrow::Borrow,
+    collections::BTreeMap,
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -110,6 +111,7 @@ async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error>
     let shell = Shell {
         signer,
         links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe()),
+        endpoints: config.endpoints.clone(),
         health,
         workers: Workers::start(&inputs)?,
         key_file: Arc::new((key_file, passphrase)),
@@ -143,6 +145,7 @@ struct Shell {
     keys_modified: Option<SystemTime>,
     writer: Writer,
     links: Links,
+    endpoints: BTreeMap<String, String>,
     health: watch::Sender<Health>,
     workers: Workers,
     relay_client: chain::Client,
@@ -210,12 +213,21 @@ impl Shell {
             Action::Run(lane, job) => self.workers.queue(lane, job),
             Action::Call(link, call) => self.links.send(link, &call),
             Action::Reply(link, reply) => self.links.send(link, &reply),
-            Action::Connect(peers) => self.links.connect(peers),
+            Action::Connect(peers) => self.connect(peers),
             Action::Post(statement) => self.post(statement),
             Action::Ledger(question) => self.ask(question),
             Action::ReadKeys => self.read_keys(),
         }
         None
+    }
+
+    fn connect(&self, mut peers: BTreeMap<Key, String>) {
+        for endpoint in peers.values_mut() {
+            if let Some(instead) = self.endpoints.get(endpoint) {
+                endpoint.clone_from(instead);
+            }
+        }
+        self.links.connect(peers);
     }
 
     /// The outcome does not matter: the duties look at the state, and post again if they must.

@@ -1,0 +1,66 @@
+//! `custody chaos`: handovers under load and faults, on real processes.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
+use lab::{
+    Options,
+    chaos::{Plan, Report},
+};
+
+use crate::devnet::block_on;
+
+#[derive(clap::Args)]
+#[command(
+    mut_arg("gateways", |arg| arg.default_value("2")),
+    mut_arg("hosts", |arg| arg.hide(true)),
+    mut_arg("spares", |arg| arg.help("Further signers, in no committee yet. There are at least as many as --replace needs")),
+)]
+pub struct Args {
+    #[command(flatten)]
+    plan: Plan,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Devnet options")]
+    devnet: Options,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    // For its file descriptors: every link between two nodes passes through this process.
+    service::harden();
+    let (start, plan) = (Instant::now(), Plan { lies: lies(), ..args.plan });
+    let say = move |what: String| eprintln!("{:6.1} s  {what}", start.elapsed().as_secs_f64());
+    let binary = std::env::current_exe()?;
+    let report = block_on(async {
+        tokio::select! {
+            () = service::shutdown() => bail!("interrupted"),
+            report = lab::chaos::run(&binary, &args.devnet, &plan, say) => report,
+        }
+    })?;
+    println!("{}", if args.json { serde_json::to_string_pretty(&report)? } else { summary(&report) });
+    report.violations.iter().for_each(|violation| eprintln!("{violation}"));
+    report.failures.iter().for_each(|failure| eprintln!("{failure}"));
+    ensure!(report.ok, "the run with seed {} has failed", report.seed);
+    Ok(())
+}
+
+fn summary(report: &Report) -> String {
+    let Report { seed, handovers, sent, accepted, wait_max_ms, faults, liars, .. } = report;
+    let (verdict, faults, liars) = (if report.ok { "ok" } else { "FAILED" }, faults.len(), liars.len());
+    format!(
+        "{verdict}: seed {seed}, {faults} faults, {liars} liars, {handovers} handovers, \
+         {accepted} of {sent} withdrawals accepted, longest wait {wait_max_ms:.0} ms"
+    )
+}
+
+#[cfg(feature = "misbehave")]
+fn lies() -> Vec<String> {
+    let names = serde_json::to_value(signer::misbehave::Lie::ALL).and_then(serde_json::from_value);
+    names.expect("a lie is written as its name")
+}
+
+#[cfg(not(feature = "misbehave"))]
+fn lies() -> Vec<String> {
+    Vec::new()
+}

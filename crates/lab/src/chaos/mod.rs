@@ -1,0 +1,208 @@
+//! Chaos: handovers under load, on real processes, while a seeded script of faults strikes in every phase.
+//!
+//! A run passes if the history keeps every promise, the audit passes, no node stops by itself, and once the faults
+//! have ended every handover completes, every request is decided and every node is ready again.
+//! A seed fixes the faults, the liars and the load. It cannot fix the system's timing.
+
+mod faults;
+mod handover;
+mod machines;
+mod network;
+mod script;
+mod wiring;
+
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use federation::{Epoch, Event, Position};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+pub use script::{Fault, Kind, Phase};
+use serde::Serialize;
+
+use self::{handover::Handover, machines::Machines, network::Network, script::Script};
+use crate::{Answer, Devnet, History, Options, Recorder, Role, Violation, evidence, load::Profile, lock};
+
+const LEDGER: &str = "ledger";
+/// The load's name on the network.
+const CLIENTS: &str = "clients";
+const WARM_UP: Duration = Duration::from_secs(2);
+
+/// What a run does.
+#[derive(clap::Args, Clone, Debug)]
+#[command(about = None, long_about = None)]
+pub struct Plan {
+    /// Fixes the faults, the liars and the load [default: a new one].
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// Withdrawals a second, on average.
+    #[arg(long, value_name = "N", default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Handovers, one after the other. Each meets two faults in each of its seven phases.
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
+    pub handovers: u16,
+    /// Members that each handover replaces.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(..=128))]
+    pub replace: u16,
+    /// Draw only from these faults [default: all].
+    #[arg(long, value_enum, value_delimiter = ',', value_name = "KINDS")]
+    pub faults: Vec<Kind>,
+    /// The lies that the signers' build can tell. If there are any, some signers lie and all trace their nonces.
+    #[arg(skip)]
+    pub lies: Vec<String>,
+}
+
+/// A fault that has struck.
+#[derive(Clone, Debug, Serialize)]
+pub struct Blow {
+    /// As the script had it.
+    #[serde(flatten)]
+    pub fault: Fault,
+    /// The phase that the log showed once the fault was in place.
+    pub hit: Phase,
+    /// The epoch that was handing over.
+    pub old_epoch: Epoch,
+    /// The log's position then.
+    pub position: Position,
+    /// The time then.
+    pub unix_ms: u64,
+}
+
+/// What a run found.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// Whether there are neither violations nor failures.
+    pub ok: bool,
+    /// The run's seed.
+    pub seed: u64,
+    /// How promises were broken.
+    pub violations: Vec<Violation>,
+    /// What else went wrong: a crash, a standstill, a failed audit.
+    pub failures: Vec<String>,
+    /// Handovers that completed.
+    pub handovers: usize,
+    /// Ceremonies that faults aborted. Each was tried again.
+    pub aborted_ceremonies: usize,
+    /// Requests.
+    pub sent: usize,
+    /// Those of them that were accepted.
+    pub accepted: usize,
+    /// The longest wait of those, from the scheduled send to the ledger.
+    pub wait_max_ms: f64,
+    /// Partial signatures whose nonces were traced.
+    pub nonces_traced: usize,
+    /// Who told which lies.
+    pub liars: BTreeMap<String, Vec<String>>,
+    /// Every fault, in the order in which they struck.
+    pub faults: Vec<Blow>,
+}
+
+struct World {
+    machines: Machines,
+    network: Network,
+    recorder: Recorder,
+    blows: Mutex<Vec<Blow>>,
+    say: Box<dyn Fn(String) + Send + Sync>,
+}
+
+/// Runs the plan on a temporary devnet of `binary`'s processes. It needs Linux and a multi-threaded runtime.
+/// `say` is told of its progress. An error means that the run could not begin.
+pub async fn run(
+    binary: &Path,
+    options: &Options,
+    plan: &Plan,
+    say: impl Fn(String) + Send + Sync + 'static,
+) -> Result<Report> {
+    let (devnet, mut network) = (Devnet::scratch(binary, &with_defaults(options, plan))?, Network::new()?);
+    let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
+    let gateways = wiring::wire(&devnet, &mut network, &script.exposed)?;
+    // They have a generator of their own, so that a seed's faults are the same in a build that cannot lie.
+    let liars = Script::new(&devnet, ChaCha8Rng::seed_from_u64(!plan.seed), &[]).liars(&plan.lies);
+    for name in devnet.names(Role::Signer).iter().filter(|_| !plan.lies.is_empty()) {
+        evidence::misbehave(&devnet, name, liars.get(name).map_or(&[], Vec::as_slice))?;
+    }
+    say(format!("seed {}: starting {} signers, with the liars {liars:?}", plan.seed, options.signers));
+    devnet.up().await?;
+    let recorder = Recorder::through(&devnet, &gateways).await?;
+    let machines = Machines::new(devnet)?;
+    let world = Arc::new(World { machines, network, recorder, blows: Mutex::default(), say: Box::new(say) });
+
+    let mut report = Report { seed: plan.seed, liars, ..Report::default() };
+    let endured = world.endure(plan, &mut script).await;
+    let crashes = world.machines.hands().await.check_for_crashes();
+    (world.say)("checking the promises".into());
+    let judged = world.judge(&mut report, endured.is_ok()).await;
+    let errors = [endured, crashes, judged].into_iter().filter_map(Result::err);
+    report.failures.extend(errors.map(|error| format!("{error:#}")));
+    report.faults = lock(&world.blows).clone();
+    report.ok = report.violations.is_empty() && report.failures.is_empty();
+    Ok(report)
+}
+
+fn with_defaults(options: &Options, plan: &Plan) -> Options {
+    // Often enough that restarts meet snapshots, and seldom enough that large states can be written.
+    let snapshots = format!("snapshot_interval={}", (options.depositors / 400).max(500));
+    Options {
+        spares: options.spares.max(plan.replace.min(options.signers)),
+        set: [&[snapshots], &options.set[..]].concat(),
+        ..options.clone()
+    }
+}
+
+impl World {
+    async fn endure(self: &Arc<Self>, plan: &Plan, script: &mut Script) -> Result<()> {
+        let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
+        let load = self.recorder.load(profile).await?;
+        tokio::time::sleep(WARM_UP).await;
+        for old in (0..plan.handovers.into()).map(Epoch) {
+            Handover::run(self, old, script.handover(), plan.replace.into()).await?;
+            self.await_health().await?;
+            (self.say)(format!("epoch {old} has retired, and every node is ready"));
+        }
+        load.stop().await;
+        Ok(())
+    }
+
+    async fn await_health(&self) -> Result<()> {
+        let devnet = &self.machines.devnet;
+        for node in devnet.nodes().iter().filter(|node| node.name != machines::TWIN) {
+            devnet.await_ready(&node.name).await?;
+        }
+        Ok(())
+    }
+
+    /// A run that did not come to its end is still judged, on what it did.
+    async fn judge(&self, report: &mut Report, is_complete: bool) -> Result<()> {
+        let devnet = &self.machines.devnet;
+        let history = if is_complete { self.recorder.finish().await } else { self.recorder.history().await };
+        let history = History { nonce_uses: evidence::nonce_uses(devnet)?, ..history? };
+        report.violations = crate::check(&history);
+        report.count(&history);
+        let undecided =
+            history.exchanges.iter().filter(|it| !it.answers.last().is_some_and(Answer::is_final));
+        if let count @ 1.. = undecided.count() {
+            report.failures.push(format!("{count} requests were never decided"));
+        }
+        let audit = follower::audit::live(devnet.federation()).await.context("the audit")?;
+        report.failures.extend(audit.failure.map(|failure| format!("the audit: {failure}")));
+        Ok(())
+    }
+}
+
+impl Report {
+    fn count(&mut self, history: &History) {
+        let count = |test: fn(&Event) -> bool| history.events().filter(|(_, event)| test(event)).count();
+        self.handovers = count(|event| matches!(event, Event::Retired { .. }));
+        self.aborted_ceremonies = count(|event| matches!(event, Event::CeremonyAborted { .. }));
+        self.accepted = count(|event| matches!(event, Event::Accepted { .. }));
+        self.sent = history.exchanges.len();
+        self.nonces_traced = history.nonce_uses.len();
+        let waits = crate::bench::waits(history).into_iter().filter(|wait| wait.sequence.is_some());
+        self.wait_max_ms = waits.map(|wait| wait.wait_ms).fold(0.0, f64::max);
+    }
+}

@@ -1,0 +1,238 @@
+//! What a seed means: which faults strike whom, in which phase and for how long, and who lies.
+//!
+//! Faults overlap, and may stop the whole federation for a while. They stay inside what the promises assume.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use federation::{Committee, Epoch, State, ceremony, epochs::EpochState};
+use rand::{Rng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+
+use crate::{Devnet, Role};
+
+const FAULTS_PER_PHASE: usize = 2;
+/// Each relayed pair of signers costs us ten file descriptors, and 20,000 is a common limit.
+const MAX_EXPOSED_SIGNERS: usize = 16;
+const CLOCK_ERRORS_MS: [i64; 4] = [700, 5_000, 3_600_000, 172_800_000];
+
+/// How far a handover has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// No ceremony is running yet.
+    Voting,
+    /// Members post their dealings.
+    Dealing,
+    /// Members check their shares.
+    Verdicts,
+    /// Members prove that they can sign.
+    Proving,
+    /// The new key is active, and the old one is being swept.
+    Grace,
+    /// The grace window has settled, and the last coins are on their way.
+    Sweeping,
+    /// The old key has retired.
+    Retired,
+}
+
+impl Phase {
+    const ALL: [Self; 7] = [
+        Self::Voting,
+        Self::Dealing,
+        Self::Verdicts,
+        Self::Proving,
+        Self::Grace,
+        Self::Sweeping,
+        Self::Retired,
+    ];
+
+    /// Where the handover from `old` stands.
+    pub(super) fn of(state: &State, old: Epoch) -> Self {
+        match state.epoch(old).map(|record| state.epoch_state(record)) {
+            Some(EpochState::Grace) => Self::Grace,
+            Some(EpochState::Sweeping) => Self::Sweeping,
+            Some(EpochState::Retired) => Self::Retired,
+            Some(EpochState::Active) | None => match state.newest_ceremony().phase {
+                ceremony::Phase::Dealing { .. } => Self::Dealing,
+                ceremony::Phase::Verdicts { .. } => Self::Verdicts,
+                ceremony::Phase::Proving { .. } => Self::Proving,
+                ceremony::Phase::Activated { .. } | ceremony::Phase::Aborted { .. } => Self::Voting,
+            },
+        }
+    }
+}
+
+/// What can go wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Nodes are killed, and stay down.
+    Kill,
+    /// Nodes are killed and started again at once, over and over.
+    Restart,
+    /// Nodes are frozen, with their sockets open.
+    Pause,
+    /// Nodes are killed, and come back with empty disks.
+    Wipe,
+    /// Nodes are killed, and come back with the disks that they had before the handover.
+    RollBack,
+    /// A second copy of a signer runs, from a copy of its disk, and gets half of its calls.
+    Twin,
+    /// Nodes and all the others hear nothing of each other.
+    Partition,
+    /// Nodes hear the others, but are not heard.
+    Mute,
+    /// Nodes are heard, but hear nothing.
+    Deaf,
+    /// Nodes run a tenth of the time.
+    Slow,
+    /// All that nodes send arrives late.
+    Lag,
+    /// Nodes' clocks jump ahead or back.
+    ClockSkew,
+    /// Every node is killed at once, the ledger too.
+    KillAll,
+    /// The ledger replaces blocks that are not yet deep enough to settle.
+    Reorganisation,
+    /// The ledger forgets its mempool, over and over.
+    LostMempool,
+    /// Nodes get their calls, but many of their replies are lost.
+    LostReplies,
+}
+
+/// One fault of a script.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Fault {
+    /// What happens.
+    pub kind: Kind,
+    /// To whom.
+    pub nodes: Vec<String>,
+    /// It strikes when the log shows this phase.
+    pub aimed_at: Phase,
+    /// Or this much later, in the phases that last.
+    pub delay_ms: u64,
+    /// How long it lasts.
+    pub duration_ms: u64,
+    /// A clock's error or a lag, in milliseconds, or a reorganisation's depth.
+    pub size: i64,
+    /// Whether what was in flight is lost: across a cut, or in the replaced blocks.
+    pub lossy: bool,
+}
+
+impl Fault {
+    pub(super) fn duration(&self) -> Duration {
+        Duration::from_millis(self.duration_ms)
+    }
+}
+
+/// Draws a run's faults.
+pub(super) struct Script {
+    rng: ChaCha8Rng,
+    kinds: Vec<Kind>,
+    signers: Vec<String>,
+    /// The signers that faults of the network may strike.
+    pub(super) exposed: Vec<String>,
+    replicas: Vec<String>,
+    gateways: Vec<String>,
+    /// The f replicas whose disks and clocks may be wrong. More would be outside the bulletin's assumptions.
+    unreliable: Vec<String>,
+    committee: Committee,
+    params: federation::Params,
+}
+
+impl Script {
+    pub(super) fn new(devnet: &Devnet, mut rng: ChaCha8Rng, kinds: &[Kind]) -> Self {
+        let (replicas, charter) = (devnet.names(Role::Bulletin), &devnet.federation().genesis.charter);
+        let signers = devnet.names(Role::Signer);
+        Self {
+            exposed: signers.choose_multiple(&mut rng, MAX_EXPOSED_SIGNERS).cloned().collect(),
+            unreliable: replicas.choose_multiple(&mut rng, (replicas.len() - 1) / 3).cloned().collect(),
+            kinds: if kinds.is_empty() { <Kind as clap::ValueEnum>::value_variants() } else { kinds }
+                .to_vec(),
+            signers,
+            gateways: devnet.names(Role::Gateway),
+            committee: charter.committee.clone(),
+            params: charter.params.clone(),
+            replicas,
+            rng,
+        }
+    }
+
+    /// Who tells which of `lies`. They are few enough that a ceremony can do without them.
+    pub(super) fn liars(&mut self, lies: &[String]) -> BTreeMap<String, Vec<String>> {
+        let (size, min_ready) = (self.committee.members.len(), usize::from(self.committee.min_ready));
+        if lies.is_empty() || size == min_ready {
+            return BTreeMap::new();
+        }
+        let count = self.rng.gen_range(1..=size - min_ready);
+        // A member that faults keep from complaining in time is left with its bad share. A threshold of honest
+        // members then has good ones only if it fits into `min_ready` beside the liars.
+        let may_deal_badly = count + self.committee.quorum() <= min_ready;
+        let lies: Vec<&String> = lies.iter().filter(|lie| may_deal_badly || *lie != "bad_shares").collect();
+        let names: Vec<String> = self.signers.choose_multiple(&mut self.rng, count).cloned().collect();
+        let mut some_lies = || lies.choose_multiple(&mut self.rng, 3).map(|lie| lie.to_string()).collect();
+        names.into_iter().map(|name| (name, some_lies())).collect()
+    }
+
+    /// The faults of one handover, in the order of their phases.
+    pub(super) fn handover(&mut self) -> Vec<Fault> {
+        Phase::ALL
+            .iter()
+            .flat_map(|phase| [*phase; FAULTS_PER_PHASE])
+            .map(|phase| self.fault(phase))
+            .collect()
+    }
+
+    fn fault(&mut self, aimed_at: Phase) -> Fault {
+        let kind = *self.kinds.choose(&mut self.rng).expect("there is a kind of fault");
+        let nodes = self.victims(kind);
+        let rng = &mut self.rng;
+        let lasts = matches!(aimed_at, Phase::Grace | Phase::Sweeping);
+        let delay_ms =
+            if lasts { rng.gen_range(0..=self.params.block_interval_ms.min(1_000) * 3) } else { 0 };
+        // One in six outlasts a phase's usual deadline, and the time for which a member counts as present.
+        let duration_ms =
+            if rng.gen_ratio(1, 6) { rng.gen_range(10_000..18_000) } else { rng.gen_range(500..6_000) };
+        let size = match kind {
+            Kind::ClockSkew => CLOCK_ERRORS_MS[rng.gen_range(0..4)] * if rng.r#gen() { 1 } else { -1 },
+            Kind::Lag => rng.gen_range(50..1_500),
+            Kind::Reorganisation if self.params.confirmation_depth > 1 => {
+                rng.gen_range(1..self.params.confirmation_depth as i64)
+            }
+            _ => 0,
+        };
+        Fault { kind, nodes, aimed_at, delay_ms, duration_ms, size, lossy: rng.r#gen() }
+    }
+
+    fn victims(&mut self, kind: Kind) -> Vec<String> {
+        let (rng, ledger) = (&mut self.rng, vec![super::LEDGER.to_string()]);
+        let replicas = match kind {
+            Kind::KillAll => return [&ledger[..], &self.gateways, &self.replicas, &self.signers].concat(),
+            Kind::Reorganisation | Kind::LostMempool => return ledger,
+            Kind::LostReplies if rng.gen_ratio(1, 3) => return ledger,
+            Kind::Twin => return self.exposed.choose(rng).into_iter().cloned().collect(),
+            Kind::Wipe | Kind::RollBack | Kind::ClockSkew => &self.unreliable,
+            _ => &self.replicas,
+        };
+        let signers = match kind {
+            Kind::Partition | Kind::Mute | Kind::Deaf | Kind::Lag | Kind::LostReplies => &self.exposed,
+            _ => &self.signers,
+        };
+        let spare = [self.committee.slack(), (self.replicas.len() - 1) / 3, self.gateways.len() - 1];
+        let mut nodes = Vec::new();
+        while nodes.is_empty() {
+            for (role, spare) in [signers, replicas, &self.gateways].into_iter().zip(spare) {
+                // Often as many as the role can spare, and now and then more.
+                let count = match rng.gen_range(0..8) {
+                    0..3 => 0,
+                    3..5 => rng.gen_range(1..=spare.max(1)),
+                    5..7 => spare,
+                    _ => rng.gen_range(0..=role.len()),
+                };
+                nodes.extend(role.choose_multiple(rng, count).cloned());
+            }
+        }
+        nodes
+    }
+}
