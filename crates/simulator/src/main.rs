@@ -44,7 +44,7 @@ fn main() -> ExitCode {
     // A release build stops at a panic, so the seed is named first.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        println!("seed {} panicked", PLAYING.get());
+        eprintln!("seed {} panicked", PLAYING.get());
         report_panic(panic);
     }));
 
