@@ -62,6 +62,11 @@ double in size, so 21 such members cost five waves and not 21.
 On real processes (`custody bench handover --fault kill-lead` at `a984d49`, 32 vCPUs, Xeon at 2.3 GHz, with a load average of
 120 to 145 from other work) the whole run had 13 extra sessions in 571, and the worst wait from request to ledger was 859 ms.
 
+With `CUSTODY_LOG=signer=trace`, in a run without faults at a load average of 150, the lead's median through the sweep was 14 to
+24 ms to sign a payout and 5 to 12 ms to submit it. At load averages of 400 and more, two runs with a paused lead had waits of 3.9
+and 19 s. In the first, seconds passed between planning and the ledger, before the pause as well as after. We suspect the
+one-by-one submission, which falls behind once a call takes over 100 ms, but we did not trace those runs.
+
 ## A frozen committee held up a live one
 
 Reading the code, we saw that only one attempt in a lane could order nonces at a time, and that paused members keep their links

@@ -75,6 +75,7 @@ impl Relayer {
 
     /// Takes the signatures from a session of our own.
     pub fn made(&mut self, number: PlanNumber, signatures: Vec<Signature>) {
+        tracing::trace!(%number, "signed");
         self.signed.insert(number, Signed::new(signatures, true, true));
     }
 
@@ -150,6 +151,7 @@ impl Relayer {
     pub fn submitted(&mut self, now: Time, number: PlanNumber, verdict: Result<(), chain::Error>) {
         let began = self.submitting.remove(&number);
         if let Some(began) = began.filter(|_| verdict.is_ok()) {
+            tracing::trace!(%number, took_ms = (now - began).as_millis(), "submitted");
             self.round_trips.truncate(7);
             self.round_trips.push_front(now - began);
         }

@@ -109,6 +109,7 @@ impl Tracker {
         let tracked = Tracked { planned: planned.clone(), standing, since: step.now, checked_at: step.now };
         self.flights.insert(planned.number, tracked);
         self.open.insert(planned.number);
+        tracing::trace!(number = %planned.number, payout = planned.is_payout(), log_ms = step.state.now().0, ?standing, "planned");
         standing
     }
 
