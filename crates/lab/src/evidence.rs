@@ -32,11 +32,15 @@ pub fn shares_file(devnet: &Devnet, name: &str) -> PathBuf {
     devnet.dir().join(FOLDER).join(format!("{name}.shares"))
 }
 
+pub(crate) fn nonces_file(devnet: &Devnet, name: &str) -> PathBuf {
+    shares_file(devnet, name).with_extension("nonces")
+}
+
 /// Every answer of every signer that traces its nonces, over all its lives and copies.
 pub fn nonce_uses(devnet: &Devnet) -> Result<Vec<NonceUse>> {
     let mut uses = Vec::new();
     for node in devnet.nodes() {
-        let file = shares_file(devnet, &node.name).with_extension("nonces");
+        let file = nonces_file(devnet, &node.name);
         if !file.exists() {
             continue;
         }

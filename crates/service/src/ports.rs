@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 
 use crate::explain;
 
-/// Above the ports that people pick by hand, and below those that the kernel gives to outgoing connections.
+/// Above the ports that people pick by hand, and below those that a kernel usually gives to outgoing connections.
 const RESERVABLE: Range<u16> = 10_240..32_768;
 /// One lock file guards this many ports.
 const SLOT: u16 = 16;
@@ -64,15 +64,25 @@ impl Ports {
     }
 }
 
+/// Where this kernel starts its outgoing ports lower, one of them could take a node's port while the node is down.
+fn reservable() -> Range<u16> {
+    let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    match outgoing.split_whitespace().next().and_then(|first| first.parse::<u16>().ok()) {
+        Some(first) if (RESERVABLE.start + 2_048..RESERVABLE.end).contains(&first) => RESERVABLE.start..first,
+        _ => RESERVABLE,
+    }
+}
+
 /// Reserves `count` consecutive ports, for a test or a devnet. Keep the value for as long as nodes may be
 /// started or restarted on them: it is what keeps other processes' reservations away.
 pub fn free_ports(count: usize) -> io::Result<Ports> {
-    let exhausted = || io::Error::other(format!("found no {count} consecutive free ports in {RESERVABLE:?}"));
-    let count = u16::try_from(count).ok().filter(|_| count <= RESERVABLE.len()).ok_or_else(exhausted)?;
+    let reservable = reservable();
+    let exhausted = || io::Error::other(format!("found no {count} consecutive free ports in {reservable:?}"));
+    let count = u16::try_from(count).ok().filter(|_| count <= reservable.len()).ok_or_else(exhausted)?;
     let folder = std::env::temp_dir().join(format!("custody-ports-{}", rustix::process::getuid().as_raw()));
     fs::create_dir_all(&folder)?;
     for _ in 0..ATTEMPTS {
-        let base = rand::thread_rng().gen_range(RESERVABLE.start..=RESERVABLE.end - count) / SLOT * SLOT;
+        let base = rand::thread_rng().gen_range(reservable.start..=reservable.end - count) / SLOT * SLOT;
         let range = base..base + count;
         let lock = |slot: u16| {
             let file = File::create(folder.join(slot.to_string())).ok()?;

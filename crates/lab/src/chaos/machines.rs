@@ -6,6 +6,7 @@ use std::{
     io::{self, ErrorKind, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Result, bail};
@@ -15,10 +16,11 @@ use tokio::{
     task::block_in_place,
 };
 
-use crate::{Devnet, Role, devnet::Node};
+use crate::{Devnet, Role, devnet::Node, evidence};
 
 /// The node that runs the second copy of a signer.
 pub(super) const TWIN: &str = "twin";
+const CRASH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Machines {
     pub(super) devnet: Devnet,
@@ -52,6 +54,16 @@ impl Machines {
 
     pub(super) async fn hands(&self) -> Hands<'_> {
         Hands { machines: self, killed: self.killed.lock().await }
+    }
+
+    /// Completes only if a node stops by itself.
+    pub(super) async fn first_crash(&self) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(CRASH_CHECK_INTERVAL).await;
+            if let Err(crash) = self.hands().await.check_for_crashes() {
+                return crash;
+            }
+        }
     }
 
     /// Those of these nodes' processes that exist.
@@ -136,6 +148,9 @@ impl Hands<'_> {
         devnet.configure(TWIN, |config| {
             config["listen"] = twin_ports.address(0).to_string().into();
             config["metrics"] = twin_ports.address(1).to_string().into();
+            if let Some(misbehave) = config.get_mut("misbehave") {
+                misbehave["trace_nonces"] = evidence::nonces_file(devnet, TWIN).display().to_string().into();
+            }
             Ok(())
         })?;
         self.start(&[TWIN.into()])?;

@@ -24,6 +24,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use script::{Fault, Kind, Phase};
 use serde::Serialize;
+pub use wiring::Wiretap;
 
 use self::{handover::Handover, machines::Machines, network::Network, script::Script};
 use crate::{Answer, Devnet, History, Options, Recorder, Role, Violation, evidence, load::Profile, lock};
@@ -96,6 +97,8 @@ pub struct Report {
     pub wait_max_ms: f64,
     /// Partial signatures whose nonces were traced.
     pub nonces_traced: usize,
+    /// Those of them that a signer's second copy made.
+    pub nonces_of_twins: usize,
     /// Who told which lies.
     pub liars: BTreeMap<String, Vec<String>>,
     /// Every fault, in the order in which they struck.
@@ -118,7 +121,8 @@ pub async fn run(
     plan: &Plan,
     say: impl Fn(String) + Send + Sync + 'static,
 ) -> Result<Report> {
-    let (devnet, mut network) = (Devnet::scratch(binary, &with_defaults(options, plan))?, Network::new()?);
+    let (devnet, mut network) =
+        (Devnet::scratch(binary, &with_defaults(options, plan))?, Network::new(None)?);
     let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
     let gateways = wiring::wire(&devnet, &mut network, &script.exposed)?;
     // They have a generator of their own, so that a seed's faults are the same in a build that cannot lie.
@@ -133,11 +137,13 @@ pub async fn run(
     let world = Arc::new(World { machines, network, recorder, blows: Mutex::default(), say: Box::new(say) });
 
     let mut report = Report { seed: plan.seed, liars, ..Report::default() };
-    let endured = world.endure(plan, &mut script).await;
-    let crashes = world.machines.hands().await.check_for_crashes();
+    let endured = tokio::select! {
+        endured = world.endure(plan, &mut script) => endured,
+        crash = world.machines.first_crash() => Err(crash),
+    };
     (world.say)("checking the promises".into());
     let judged = world.judge(&mut report, endured.is_ok()).await;
-    let errors = [endured, crashes, judged].into_iter().filter_map(Result::err);
+    let errors = [endured, judged].into_iter().filter_map(Result::err);
     report.failures.extend(errors.map(|error| format!("{error:#}")));
     report.faults = lock(&world.blows).clone();
     report.ok = report.violations.is_empty() && report.failures.is_empty();
@@ -165,7 +171,7 @@ impl World {
             (self.say)(format!("epoch {old} has retired, and every node is ready"));
         }
         load.stop().await;
-        Ok(())
+        self.machines.hands().await.check_for_crashes()
     }
 
     async fn await_health(&self) -> Result<()> {
@@ -202,6 +208,7 @@ impl Report {
         self.accepted = count(|event| matches!(event, Event::Accepted { .. }));
         self.sent = history.exchanges.len();
         self.nonces_traced = history.nonce_uses.len();
+        self.nonces_of_twins = history.nonce_uses.iter().filter(|it| it.signer == machines::TWIN).count();
         let waits = crate::bench::waits(history).into_iter().filter(|wait| wait.sequence.is_some());
         self.wait_max_ms = waits.map(|wait| wait.wait_ms).fold(0.0, f64::max);
     }

@@ -4,10 +4,10 @@
 //! like a peer that has gone silent. What it sent meanwhile arrives late, or its connection breaks.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     net::{Ipv4Addr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -21,6 +21,8 @@ use tokio::{
     task::JoinSet,
     time::sleep,
 };
+
+use crate::lock;
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const CHUNK_BYTES: usize = 64 << 10;
@@ -46,9 +48,13 @@ struct Rule {
 
 type Rules = watch::Sender<Vec<Arc<Rule>>>;
 
+/// All that has passed, by the two ends of the socket on which it came in.
+pub(super) type Tape = Arc<Mutex<BTreeMap<[SocketAddr; 2], Vec<u8>>>>;
+
 /// The relays. They end when it is dropped.
 pub(super) struct Network {
     rules: Rules,
+    tape: Option<Tape>,
     port: service::Ports,
     relays: JoinSet<()>,
 }
@@ -63,15 +69,21 @@ impl Drop for InForce {
 }
 
 impl Network {
-    pub(super) fn new() -> io::Result<Self> {
-        Ok(Self { rules: Rules::default(), port: service::free_ports(1)?, relays: JoinSet::new() })
+    pub(super) fn new(tape: Option<Tape>) -> io::Result<Self> {
+        Ok(Self { rules: Rules::default(), tape, port: service::free_ports(1)?, relays: JoinSet::new() })
     }
 
     /// The address at which `caller` reaches `callee`, which listens on `target`.
     pub(super) fn route(&mut self, caller: &str, callee: &str, target: SocketAddr) -> io::Result<SocketAddr> {
         let host = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.relays.len() as u32);
         let address = SocketAddr::from((host, self.port.base()));
-        let route = Route { rules: self.rules.clone(), caller: caller.into(), callee: callee.into(), target };
+        let route = Route {
+            rules: self.rules.clone(),
+            tape: self.tape.clone(),
+            caller: caller.into(),
+            callee: callee.into(),
+            target,
+        };
         self.relays.spawn(Arc::new(route).serve(service::bind(address)?));
         Ok(address)
     }
@@ -87,6 +99,7 @@ impl Network {
 
 struct Route {
     rules: Rules,
+    tape: Option<Tape>,
     caller: String,
     callee: String,
     target: SocketAddr,
@@ -133,6 +146,9 @@ impl Route {
                 0 => return sink.shutdown().await,
                 _ => sink.write_all(&chunk).await?,
             }
+            if let Some(tape) = &self.tape {
+                lock(tape).entry([source.peer_addr()?, source.local_addr()?]).or_default().extend(chunk);
+            }
         }
     }
 
@@ -175,7 +191,7 @@ mod tests {
     #[tokio::test]
     async fn a_cut_holds_one_direction_until_it_ends_and_a_loss_breaks_the_connection() {
         let (mut network, server) =
-            (Network::new().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+            (Network::new(None).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let address = network.route("a", "b", server.local_addr().unwrap()).unwrap();
         let mut a = TcpStream::connect(address).await.unwrap();
         let mut b = server.accept().await.unwrap().0;

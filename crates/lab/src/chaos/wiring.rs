@@ -5,8 +5,34 @@ use std::{fs, net::SocketAddr};
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
-use super::{CLIENTS, LEDGER, network::Network};
-use crate::{Devnet, Role, devnet::Node};
+use super::{
+    CLIENTS, LEDGER,
+    network::{Network, Tape},
+};
+use crate::{Devnet, Role, devnet::Node, lock};
+
+/// Records every byte that passes between a devnet's nodes, and between its gateways and their clients.
+pub struct Wiretap {
+    /// The URLs at which clients are recorded.
+    pub gateways: Vec<String>,
+    tape: Tape,
+    _network: Network,
+}
+
+impl Wiretap {
+    /// The devnet must not have started, and cannot run once this is dropped.
+    pub fn install(devnet: &Devnet) -> Result<Self> {
+        let tape = Tape::default();
+        let mut network = Network::new(Some(tape.clone()))?;
+        let gateways = wire(devnet, &mut network, &devnet.names(Role::Signer))?;
+        Ok(Self { gateways, tape, _network: network })
+    }
+
+    /// Each direction of each connection so far.
+    pub fn streams(&self) -> Vec<Vec<u8>> {
+        lock(&self.tape).values().cloned().collect()
+    }
+}
 
 /// Returns the URLs at which clients reach the gateways. Two signers are linked directly unless one is `exposed`.
 pub(super) fn wire(devnet: &Devnet, network: &mut Network, exposed: &[String]) -> Result<Vec<String>> {

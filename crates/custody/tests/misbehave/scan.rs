@@ -1,0 +1,79 @@
+//! Looks for 32-byte secrets in memory, files and streams: negated or not, in either byte order, raw or in hex.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use aho_corasick::AhoCorasick;
+use bitcoin::hex::DisplayHex;
+use k256::Scalar;
+use rustix::process::Pid;
+
+const FORMS_PER_SECRET: usize = 8;
+
+/// The indices of the secrets that were found, each with whether it was raw.
+pub type Found = BTreeSet<(usize, bool)>;
+
+pub struct Scanner(AhoCorasick);
+
+impl Scanner {
+    pub fn new(secrets: impl Iterator<Item = Scalar>) -> Self {
+        let signs = secrets.flat_map(|secret| [secret, -secret]).map(|scalar| scalar.to_bytes().to_vec());
+        let orders = signs.flat_map(|bytes| [bytes.iter().rev().copied().collect(), bytes]);
+        let forms = orders.flat_map(|bytes: Vec<u8>| [bytes.to_lower_hex_string().into_bytes(), bytes]);
+        Self(AhoCorasick::new(forms).unwrap())
+    }
+
+    pub fn bytes(&self, bytes: &[u8]) -> Found {
+        let hits = self.0.find_overlapping_iter(bytes);
+        hits.map(|hit| (hit.pattern().as_usize() / FORMS_PER_SECRET, hit.len() == 32)).collect()
+    }
+
+    /// Every readable mapping of a paused process: stacks, and heap that has been freed, too.
+    pub fn memory(&self, pid: Pid) -> io::Result<Found> {
+        let folder = Path::new("/proc").join(pid.as_raw_nonzero().to_string());
+        let (memory, mut found) = (File::open(folder.join("mem"))?, Found::new());
+        for line in fs::read_to_string(folder.join("maps"))?.lines() {
+            let (range, rest) = line.split_once(' ').unwrap();
+            // The kernel's own page of clock data cannot be read this way.
+            if !rest.starts_with('r') || rest.contains("[vvar") {
+                continue;
+            }
+            let (start, end) = range.split_once('-').unwrap();
+            let [start, end] = [start, end].map(|hex| u64::from_str_radix(hex, 16).unwrap());
+            let mut bytes = vec![0; (end - start) as usize];
+            memory.read_exact_at(&mut bytes, start)?;
+            found.extend(self.bytes(&bytes));
+        }
+        Ok(found)
+    }
+
+    /// A file, or all the files under a folder.
+    pub fn disk(&self, path: &Path) -> io::Result<Found> {
+        if !path.is_dir() {
+            return Ok(self.bytes(&fs::read(path)?));
+        }
+        let mut found = Found::new();
+        for entry in fs::read_dir(path)? {
+            found.extend(self.disk(&entry?.path())?);
+        }
+        Ok(found)
+    }
+}
+
+#[test]
+fn every_form_of_a_secret_is_found() {
+    let secret = Scalar::from(7_u64).invert().unwrap();
+    let scanner = Scanner::new([secret + Scalar::ONE, secret].into_iter());
+    for mut bytes in [secret.to_bytes().to_vec(), (-secret).to_bytes().to_vec()] {
+        for _each_order in 0..2 {
+            assert_eq!(scanner.bytes(&[b"x", &bytes[..], b"y"].concat()), [(1, true)].into());
+            assert_eq!(scanner.bytes(bytes.to_lower_hex_string().as_bytes()), [(1, false)].into());
+            bytes.reverse();
+        }
+    }
+}
