@@ -121,9 +121,10 @@ impl World {
         let (time_us, skew_ms) = (self.unix_us(), self.faults.log_skew_ms(self.now));
         let branch = &mut self.log.branches[index];
         let parent = branch.head();
+        let before = Arc::clone(&parent.state);
         let timestamp = parent.timestamp.max(Timestamp((time_us / 1_000).saturating_add_signed(skew_ms)));
         // Going on from each snapshot shows that it holds the whole state.
-        let mut state = match &*parent.state {
+        let mut state = match &*before {
             state if state.is_snapshot_due() => state.restore(&state.snapshot()).expect("its own snapshot"),
             state => state.clone(),
         };
@@ -145,7 +146,7 @@ impl World {
             }
         }
         if index == 0 {
-            self.inspect(&block);
+            self.inspect(&before, &block);
             self.follow_phase(&block.state);
         }
     }

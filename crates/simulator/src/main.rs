@@ -83,7 +83,7 @@ fn main() -> ExitCode {
 fn summarise(outcomes: &BTreeMap<u64, Outcome>) {
     let strikes = total(outcomes.values().flat_map(|outcome| outcome.strikes.clone()));
     println!("\n{:16}{}", "strikes", Phase::ALL.map(|phase| format!("{:>9}", format!("{phase:?}"))).concat());
-    for fault in Fault::ALL {
+    for fault in Fault::ALL.into_iter().filter(|fault| strikes.keys().any(|(struck, _)| struck == fault)) {
         let row = Phase::ALL.map(|phase| format!("{:9}", strikes.get(&(fault, phase)).unwrap_or(&0)));
         println!("{:16}{}", format!("{fault:?}"), row.concat());
     }

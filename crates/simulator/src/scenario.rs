@@ -98,7 +98,16 @@ impl Scenario {
             log_pace: ms(pick(rng, &[25, 50, 80])),
             blocks_at_random: rng.gen_bool(0.3),
         };
-        if rng.gen_ratio(1, 40) { scenario.crowded() } else { scenario }
+        let scenario = if rng.gen_ratio(1, 40) { scenario.crowded() } else { scenario };
+        if climate == Climate::Severe && rng.gen_ratio(1, 8) { scenario.ambushed() } else { scenario }
+    }
+
+    /// Bad shares, for members that may well sleep through the verdicts. By chance, that is one seed in 2,000.
+    fn ambushed(mut self) -> Self {
+        for phase in [Phase::Dealing, Phase::Verdicts] {
+            self.faults.extend([(phase, 0, Fault::Pause), (phase, 0, Fault::Kill)]);
+        }
+        Self { has_born_liars: true, plot: vec![Lie::BadShares], ..self }
     }
 
     /// One handover between committees of `size`, in which three members are replaced and nothing fails, but n−t

@@ -67,7 +67,11 @@ impl Findings {
 
 impl World {
     /// Looks at each block of the log as it is made.
-    pub fn inspect(&mut self, block: &Block) {
+    pub fn inspect(&mut self, before: &State, block: &Block) {
+        let was_proving = before.running_ceremony().is_some_and(|ceremony| ceremony.key().is_some());
+        if was_proving && block.state.watched_keys().len() > before.watched_keys().len() {
+            self.findings.count("keys changed by a late complaint");
+        }
         for event in &block.record.events {
             if let Event::BlockSettled { height, .. } = event {
                 self.findings
@@ -154,8 +158,8 @@ impl World {
         if self.findings.signed_without_mandate {
             failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
         }
-        // A ceremony that does not abort has activated within its three deadlines.
-        if !self.scenario.plot.is_empty()
+        // Liars alone must not stop a ceremony. One that does not abort has activated within its three deadlines.
+        if self.scenario.faults.is_empty()
             && self.log.state().ceremonies().count() > self.scenario.committees.len()
         {
             failures.push("n−t liars made a ceremony abort".into());

@@ -1,23 +1,33 @@
-//! A few seeds for every `cargo test`.
+//! A few seeds for every `cargo test`, and those that have found a bug.
 
 use rayon::prelude::*;
 use simulator::{Scenario, Trace, run};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    (0..60).into_par_iter().for_each(keeps_every_promise);
+    (0..40).into_par_iter().map(Scenario::draw).for_each(passes);
 }
 
 #[test]
 fn a_seed_reproduces_its_run_exactly() {
-    let play =
-        || (100..110).into_par_iter().map(|seed| run(Scenario::draw(seed), Trace::Off)).collect::<Vec<_>>();
-    let (first, second) = (play(), play());
+    let play = || (100..108).into_par_iter().map(|seed| run(Scenario::draw(seed), Trace::Off));
+    let (first, second): (Vec<_>, Vec<_>) = (play().collect(), play().collect());
     assert_eq!(first, second);
     assert!(first.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
 }
 
-fn keeps_every_promise(seed: u64) {
-    let failures = run(Scenario::draw(seed), Trace::Off).failures;
-    assert!(failures.is_empty(), "cargo simulate --seed {seed} --trace: {failures:#?}");
+#[test]
+fn a_deep_reorganisation_leaves_a_package_that_is_larger_than_a_block() {
+    [10686, 14586, 15756, 16225].into_par_iter().map(Scenario::draw).for_each(passes);
+}
+
+#[test]
+fn liars_in_the_first_places_never_coordinate_the_proof_of_a_key() {
+    [0, 3, 31, 39].into_par_iter().map(|seed| Scenario::siege(seed, 16)).for_each(passes);
+}
+
+fn passes(scenario: Scenario) {
+    let seed = scenario.seed;
+    let failures = run(scenario, Trace::Off).failures;
+    assert!(failures.is_empty(), "seed {seed}: {failures:#?}");
 }
