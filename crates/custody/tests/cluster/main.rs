@@ -7,6 +7,7 @@ mod checker;
 mod demo;
 mod devnet;
 mod recovery;
+mod scenarios;
 
 use std::process::{Command, Output};
 
