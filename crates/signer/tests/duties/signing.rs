@@ -1,5 +1,7 @@
 //! One signer, against a coordinator that is played by hand.
 
+use std::collections::BTreeSet;
+
 use bitcoin::hashes::Hash;
 use federation::{KeyId, MemberIndex, PlanNumber, Planned};
 use signer::{Action, Call, Input, Lane, LinkId, Refusal, Reply, SessionId, Subject};
@@ -74,7 +76,22 @@ fn outcome(reply: Reply) -> Result<(), Refusal> {
     answer.map(drop)
 }
 
-/// Hashi #890.
+/// In Hashi, a stale refill handed out a batch of nonces again, and their second use leaked shares.
+#[test]
+fn hashi_890_a_repeated_refill_brings_new_nonces_and_revives_no_old_one() {
+    let (mut node, mut seen) = (Cornered::new(), BTreeSet::new());
+    for _connection in 0..2 {
+        for first_nonce in [0, 2] {
+            let Some(Reply::Nonces(nonces)) = node.give(Input::Call(LINK, Call::Order(2))) else { panic!() };
+            assert!(nonces.iter().all(|nonce| seen.insert(postcard::to_stdvec(nonce).unwrap())));
+            assert_eq!(node.ask(node.planned(), first_nonce), Some(Ok(())));
+            assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::NoNonce)));
+        }
+        node.reconnect();
+    }
+    assert_eq!(seen.len(), 8);
+}
+
 #[test]
 fn a_nonce_answers_once_and_dies_with_its_link() {
     let mut node = Cornered::new();

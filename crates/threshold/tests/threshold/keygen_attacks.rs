@@ -45,7 +45,7 @@ fn a_rogue_key() {
 
 /// From Serai's specification: the victim's complaint would open its share of the honest dealing.
 #[test]
-fn a_copied_ephemeral_key() {
+fn serai_a_copied_ephemeral_key_is_refused_before_anyone_complains() {
     let (mut ceremony, honest) = under_way();
     let mut bytes = misbehave::copied_ephemeral_key(&ceremony.context, LIAR, &honest[0], &mut ceremony.rng);
     assert_eq!(ceremony.check(&bytes, LIAR), caught(Flaw::EphemeralKeyProof));
