@@ -14,6 +14,8 @@ mod certificate;
 mod chain;
 mod cluster;
 pub mod export;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod reader;
 mod replica;
 mod survey;

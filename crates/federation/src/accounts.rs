@@ -20,6 +20,7 @@ pub struct Accounts {
     opening: Arc<Vec<Key>>,
     /// The current balances of `opening`, in the same order.
     opening_balances: Vector<Amount>,
+    #[serde(deserialize_with = "crate::decode_map")]
     later: OrdMap<Key, Amount>,
     total: Amount,
 }

@@ -50,6 +50,7 @@ pub(crate) struct Checkpoints {
     /// Blocks and entries since the last snapshot: what a restart would replay.
     work: u64,
     /// Each member's newest vote.
+    #[serde(deserialize_with = "crate::decode_map")]
     votes: OrdMap<Key, Checkpoint>,
     signed: Option<Checkpoint>,
 }

@@ -76,6 +76,7 @@ impl Held {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct HeldDeposits {
+    #[serde(deserialize_with = "crate::decode_map")]
     pub(crate) all: OrdMap<OutPoint, Held>,
     /// Those that the planner should look at, since their coin may not be under the active key.
     pub(crate) stranded: OrdSet<OutPoint>,

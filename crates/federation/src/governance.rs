@@ -102,8 +102,10 @@ pub enum Objection {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Motions {
+    #[serde(deserialize_with = "crate::decode_map")]
     open: OrdMap<Digest, Arc<OpenMotion>>,
     /// Closed motions with their expiry, until which their approvals could be replayed from the log.
+    #[serde(deserialize_with = "crate::decode_map")]
     closed: OrdMap<Digest, Timestamp>,
 }
 

@@ -56,3 +56,14 @@ pub use units::{
 pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types always encode")
 }
+
+/// `imbl`'s own decoder allocates for as many entries as the bytes claim, so a damaged length would end the process.
+pub(crate) fn decode_map<'de, D, K, V>(from: D) -> Result<imbl::OrdMap<K, V>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    K: serde::Deserialize<'de> + Ord + Clone,
+    V: serde::Deserialize<'de> + Clone,
+{
+    let entries: std::collections::BTreeMap<K, V> = serde::Deserialize::deserialize(from)?;
+    Ok(entries.into_iter().collect())
+}

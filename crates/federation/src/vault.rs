@@ -92,10 +92,13 @@ impl Flight {
 pub struct Vault {
     /// No pool here is empty.
     pools: BTreeMap<Epoch, Pool>,
+    #[serde(deserialize_with = "crate::decode_map")]
     flights: OrdMap<PlanNumber, Flight>,
+    #[serde(deserialize_with = "crate::decode_map")]
     numbers: OrdMap<Txid, PlanNumber>,
     next_number: PlanNumber,
     /// Transactions from lost blocks, with those of their coins that were still free. Kept until they return.
+    #[serde(deserialize_with = "crate::decode_map")]
     orphans: OrdMap<Txid, Vec<(Epoch, Coin)>>,
 }
 

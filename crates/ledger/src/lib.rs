@@ -13,3 +13,5 @@ mod store;
 pub use config::{BlockTiming, Config};
 pub use model::{Ledger, Wallet};
 pub use server::Server;
+#[cfg(feature = "fuzzing")]
+pub use server::fuzzing;

@@ -23,6 +23,7 @@ const MAX_AGREED: usize = 2 * MAX_REPORT_BLOCKS;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Settlement {
+    #[serde(deserialize_with = "crate::decode_map")]
     reports: OrdMap<Key, Heard>,
     /// Whether this block of the log brought anything for `settle` to look at.
     has_news: bool,
@@ -32,6 +33,7 @@ pub(crate) struct Settlement {
     /// The last settled blocks, oldest first: as far as a vote can rewind.
     recent: Vector<Arc<SettledBlock>>,
     agreed: Vector<Arc<Summary>>,
+    #[serde(deserialize_with = "crate::decode_map")]
     chunks: OrdMap<Digest, Arc<Chunk>>,
     halted: bool,
     resumed_at: Position,

@@ -104,3 +104,14 @@ fn no_withdrawal_joins_the_batch_of_an_old_key_that_has_gone_silent() {
     world.wait(16_000);
     assert!(matches!(world.withdraw(1_000), Event::Deferred { reason: Deferral::CoinsInFlight, .. }));
 }
+
+/// Found by fuzzing: a map's decoder asked for a terabyte.
+#[test]
+fn a_huge_length_anywhere_in_a_snapshot_allocates_nothing() {
+    let state = World::small().state;
+    let snapshot = state.snapshot();
+    for cut in 0..snapshot.len() - 16 {
+        let two_to_the_49 = [0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x01];
+        assert!(state.restore(&[&snapshot[..cut], &two_to_the_49].concat()).is_err());
+    }
+}

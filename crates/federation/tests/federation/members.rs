@@ -18,18 +18,19 @@ use threshold::{
 
 use crate::world::World;
 
+#[derive(Clone)]
 pub struct Member {
     pub card: Card,
-    pub identity: Secret,
-    pub encryption: Secret,
-    pub custodian: Secret,
+    pub identity: Arc<Secret>,
+    pub encryption: Arc<Secret>,
+    pub custodian: Arc<Secret>,
     /// A member that is down says nothing.
     pub up: bool,
 }
 
 impl Member {
     pub fn new(index: usize, rng: &mut ChaCha20Rng) -> Self {
-        let [identity, encryption, custodian] = [(); 3].map(|()| Secret::generate(rng));
+        let [identity, encryption, custodian] = [(); 3].map(|()| Arc::new(Secret::generate(rng)));
         let card = Card::new(&format!("s{index}"), "host:1", &identity, &encryption, &custodian);
         Self { card, identity, encryption, custodian, up: true }
     }

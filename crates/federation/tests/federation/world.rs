@@ -1,6 +1,9 @@
 //! A log, a ledger and some depositors around one state machine.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bitcoin::{
     Amount, Block, BlockHash, CompactTarget, Network, OutPoint, ScriptBuf, Transaction, TxIn, TxMerkleNode,
@@ -31,6 +34,7 @@ pub fn recipient() -> ScriptBuf {
     ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array([7; 20]))
 }
 
+#[derive(Clone)]
 pub struct World {
     pub state: State,
     /// A second copy, fed the same blocks.
@@ -40,7 +44,7 @@ pub struct World {
     /// Everyone who is or may become a member. The first four found the federation.
     pub members: Vec<Member>,
     /// Holds the whole opening balance.
-    pub depositor: Secret,
+    pub depositor: Arc<Secret>,
     /// Entries for the next block of the log.
     pub outbox: Vec<Vec<u8>>,
     pub events: Vec<Event>,
@@ -61,7 +65,7 @@ impl World {
     pub fn unfounded(params: Params, opening: u64) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let members: Vec<Member> = (0..12).map(|index| Member::new(index, &mut rng)).collect();
-        let depositor = Secret::generate(&mut rng);
+        let depositor = Arc::new(Secret::generate(&mut rng));
         let (balances, file) =
             BalancesFile::encode("b", vec![(depositor.public().into(), sats(opening))]).unwrap();
         let accounts = Accounts::opening(&balances, &file[..]).unwrap();
@@ -175,7 +179,7 @@ impl World {
         self.broadcast(signed, planned.fee.to_sat() / planned.vbytes, Some(planned.signer));
     }
 
-    fn broadcast(&mut self, transaction: Transaction, rate: u64, signer: Option<Epoch>) {
+    pub fn broadcast(&mut self, transaction: Transaction, rate: u64, signer: Option<Epoch>) {
         let txid = transaction.compute_txid();
         self.made.extend((0..).map(|vout| OutPoint::new(txid, vout)).zip(transaction.output.iter().cloned()));
         self.mempool.push((transaction, rate, signer));

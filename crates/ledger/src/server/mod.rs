@@ -6,6 +6,8 @@
 mod block_cache;
 mod body;
 mod budget;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod http;
 mod methods;
 mod node;

@@ -1,0 +1,52 @@
+//! The wire's decoders, for `fuzz/`. A normal build has none of this.
+
+use bytes::Bytes;
+
+use crate::{
+    Cluster, Refusal,
+    block::Tagged,
+    certificate::Verifier,
+    export::read_record,
+    wire::{Head, Request, Response},
+};
+
+/// A frame of every kind, without its length. `records` is an export's body.
+pub fn frames(mut records: &[u8]) -> Vec<Bytes> {
+    let append = Request::Append(Tagged { tag: 1, entry: "entry".into() });
+    let requests =
+        [Request::Hello { namespace: [7; 32] }, append, Request::Head, Request::Follow { from: 1 }];
+    let mut responses = vec![
+        Response::Final { tag: 1, height: 2 },
+        Response::Refused { tag: 1, refusal: Refusal::permanent("no") },
+        Response::Error("no".into()),
+    ];
+    while let Ok(record) = read_record(&mut records) {
+        let certified = record.certificate.clone().map(|certificate| (record.header, certificate));
+        responses.extend([
+            Response::Head(Box::new(Head { live: true, certified })),
+            Response::Record(record.into()),
+        ]);
+    }
+    let frames = requests.iter().map(Request::frame).chain(responses.iter().map(Response::frame));
+    frames.map(|frame| frame.slice(4..)).collect()
+}
+
+/// Reads a frame as a replica would, and as a client would. Panics if it does not survive being sent on.
+pub fn parse(cluster: &Cluster, frame: &[u8]) {
+    let frame = Bytes::copy_from_slice(frame);
+    if let Ok(request) = Request::parse(frame.clone()) {
+        assert_eq!(request.frame()[4..], frame);
+    }
+    let certified = match Response::parse(frame.clone()) {
+        Ok(Response::Record(record)) => {
+            assert_eq!(record.frame()[4..], frame);
+            record.to_block();
+            record.certificate.map(|certificate| (record.header, certificate))
+        }
+        Ok(Response::Head(head)) => head.certified,
+        _ => None,
+    };
+    if let (Some((header, certificate)), Ok(verifier)) = (certified, Verifier::new(cluster)) {
+        verifier.certifies(&certificate, &header.hash());
+    }
+}

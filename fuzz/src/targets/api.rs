@@ -1,0 +1,58 @@
+//! What a gateway parses: a withdrawal's body and address, path segments, queries and cursors.
+
+use bitcoin::{Address, Network, address::NetworkUnchecked};
+use federation::{Entry, Key, Request, RequestId};
+use gateway::api::{DepositQuery, SignedRequest, WithdrawalQuery};
+
+use crate::{
+    fixtures::{STAGES, tagged},
+    world::{recipient, sats},
+};
+
+pub fn request() -> SignedRequest {
+    let (world, address) = (&STAGES[0], Address::from_script(&recipient(), Network::Regtest).unwrap());
+    let id = RequestId::new(world.now, [3; 10]);
+    SignedRequest::with_id(world.state.id(), &world.depositor, id, &address, sats(50_000))
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let SignedRequest { account, id, .. } = request();
+    let others = [STAGES[0].address(0), bitcoin::ScriptBuf::new().to_p2sh()];
+    let others = others.map(|script| Address::from_script(&script, Network::Regtest).unwrap().to_string());
+    let requests =
+        others.map(|address| SignedRequest { address, ..request() }).into_iter().chain([request()]);
+    let texts = [
+        account.to_string(),
+        id.to_string(),
+        format!("account={account}&after={id}&newest_first=true&limit=5"),
+        "after=7&status=held".into(),
+    ];
+    let bodies = requests.map(|request| tagged(0, serde_json::to_vec(&request).unwrap()));
+    bodies.chain(texts.map(|text| tagged(1, text))).collect()
+}
+
+pub fn run(input: &[u8]) {
+    match input {
+        [0, body @ ..] => drop(withdraw(body)),
+        [1, text @ ..] => {
+            let text = String::from_utf8_lossy(text);
+            let _ = (text.parse::<Key>(), text.parse::<RequestId>());
+            let _ = serde_urlencoded::from_str::<WithdrawalQuery>(&text);
+            let _ = serde_urlencoded::from_str::<DepositQuery>(&text);
+        }
+        _ => {}
+    }
+}
+
+/// Whatever a gateway would pass on must come out of the log unchanged, and only the one that was signed may.
+fn withdraw(body: &[u8]) -> Option<()> {
+    let SignedRequest { account, id, address, amount, signature } = serde_json::from_slice(body).ok()?;
+    let address =
+        address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(Network::Regtest).ok()?;
+    let asked = Request { account, id, amount, script: address.script_pubkey() };
+    let entry = Entry::open(&asked.seal(&signature), STAGES[0].state.id()).ok()?;
+    assert_eq!(*entry.body(), federation::Body::Request(asked.clone()));
+    let signed = request();
+    assert_eq!((account, id, amount, asked.script), (signed.account, signed.id, signed.amount, recipient()));
+    None
+}
