@@ -47,7 +47,7 @@ async fn a_handover_gets_through_slow_and_full_blocks() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payout_that_a_fee_spike_leaves_behind_is_mined_with_a_child() -> Result<()> {
+async fn ckbtc_a_payout_that_a_fee_spike_leaves_behind_is_mined_with_a_child() -> Result<()> {
     let scenario = Scenario::start(&Options::quick()).await?;
     scenario.ledger().mining(0).await?;
     let stuck = scenario.withdraw(&nobody(), Broadcast).await?;
