@@ -1,0 +1,119 @@
+"""An exported log, read and verified from docs/bulletin.md and docs/protocol.md alone."""
+
+from functools import cache
+from types import SimpleNamespace
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+from bitcoin import Reader, sha256, tagged, verifies
+
+
+def block_hash(height, time, parent, body):
+    return sha256(b"bulletin/block/v1" + height.to_bytes(8) + time.to_bytes(8) + parent + sha256(body))
+
+
+def certifies(reader, digest, namespace, replicas):
+    start = reader.at
+    for _ in ("epoch", "view", "parent view"):
+        reader.leb128()
+    named = reader.take(32)
+    message = b"\x35bulletin/v1/" + namespace + b"_FINALIZE" + reader.data[start : reader.at]
+    bitmap = int.from_bytes(reader.take((reader.number(8) + 7) // 8), "little")
+    signers = [key for index, key in enumerate(sorted(replicas)) if bitmap >> index & 1]
+    if named != digest or reader.leb128() != len(signers):
+        return False
+    try:
+        for key in signers:
+            VerifyKey(key).verify(message, reader.take(64))
+    except BadSignatureError:
+        return False
+    return len(signers) >= len(replicas) - (len(replicas) - 1) // 3
+
+
+@cache
+def read_export(text, federation, replicas):
+    """The blocks by position, each with its time, its well-signed entries, and whether it is `sound`."""
+    reader, blocks = Reader(bytes.fromhex(text)), {}
+    if reader.take(56) != b"bulletin-log-v1\n" + federation + (1).to_bytes(8):
+        raise ValueError("not this federation's log from its start")
+    reader.number(8)
+    previous = block_hash(0, 0, federation, b"")
+    while not reader.done():
+        frame = Reader(reader.take(reader.number(4))[1:])
+        height, time, parent = frame.number(8), frame.number(8), frame.take(32)
+        body = frame.take(frame.number(4))
+        sound = height == len(blocks) + 1 and parent == previous
+        previous = block_hash(height, time, parent, body)
+        # Only the last block needs a certificate of its own.
+        if not frame.done() or reader.done():
+            sound = sound and not frame.done() and certifies(frame, previous, federation, replicas)
+        blocks[height] = SimpleNamespace(time=time, sound=sound, entries=list(entries(body, height, federation)))
+    return blocks
+
+
+def entries(body, position, federation):
+    reader = Reader(body)
+    while not reader.done():
+        reader.take(8)
+        entry = reader.take(reader.number(4))
+        if not entry:
+            continue
+        author, signature, body = entry[1:33], entry[33:97], entry[97:]
+        tag = "custody/statement/v1" if entry[0] else "ledgerline/withdrawal/v1"
+        if verifies(author, tagged(tag, federation + author + body), signature):
+            fields = statement(Reader(body)) if entry[0] else {"kind": "request"}
+        else:
+            fields = {"kind": "forged"}
+        yield SimpleNamespace(position=position, author=author.hex(), entry_signature=signature.hex(), **fields)
+
+
+def counted(reader):
+    return reader.take(reader.leb128())
+
+
+def statement(reader):
+    match reader.leb128():
+        case 0:
+            return motion(reader)
+        case 1:
+            return {"kind": "approve", "motion": reader.take(32)}
+        case 2:
+            return {"kind": "dealing", "ceremony": reader.leb128(), "dealing": counted(reader)}
+        case 4:
+            ceremony, start = reader.leb128(), reader.at
+            tip, _fee_rate = reader.leb128(), reader.leb128()
+            observed = {"tip": tip, "observation": reader.data[start : reader.at]}
+            return {"kind": "share_proof", "ceremony": ceremony, **observed, "signature": counted(reader)}
+        case 5:
+            return {"kind": "key_proof", "ceremony": reader.leb128(), "signature": counted(reader)}
+        case 6:
+            for _ in ("position", "tip", "fee rate", "relayed", "watched keys"):
+                reader.leb128()
+            return {"kind": "report", "blocks": [summary(reader) for _ in range(reader.leb128())]}
+    return {"kind": "other"}
+
+
+def summary(reader):
+    height, digest, _parent = reader.leb128(), counted(reader), counted(reader)
+    reader.take(32 * reader.leb128())
+    return height, digest[::-1].hex()
+
+
+def motion(reader):
+    fields = {"motion": tagged("custody/motion/v1", reader.data[reader.at :]), "ceremony": reader.leb128()}
+    _expiry, action = reader.leb128(), reader.leb128()
+    if action != 0:
+        return {"kind": "other"}
+    _parent, threshold, min_ready = reader.leb128(), reader.leb128(), reader.leb128()
+    members = [card(reader) for _ in range(reader.leb128())]
+    committee = {"threshold": threshold, "min_ready": min_ready, "members": members}
+    return {"kind": "rotate", **fields, "committee": committee}
+
+
+def card(reader):
+    name, _endpoint = counted(reader).decode(), counted(reader)
+    keys = {key: reader.take(32).hex() for key in ("identity", "encryption", "custodian")}
+    for _proof in keys:
+        counted(reader)
+    return {"name": name, **keys}

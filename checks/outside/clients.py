@@ -1,0 +1,128 @@
+"""Depositors who withdraw and read, honestly and otherwise. Every exchange goes into the record."""
+
+import asyncio
+import random
+import uuid
+
+from coincurve import PrivateKey
+
+from bitcoin import random_destination, segwit_address, tagged, taproot_script
+from devnet import now_ms
+
+# How often each kind of request is sent. `Clients.requests` says what they are.
+KINDS = {"plain": 50, "duplicate": 12, "conflict": 6, "twins": 3, "racing": 4, "newcomer": 6, "least": 2}
+KINDS |= {"expiring": 4, "expired": 2, "future": 1, "dust": 1, "overdraft": 1, "to_federation": 1}
+KINDS |= {"forged": 1, "altered": 1, "other_federation": 1, "other_network": 1, "stranger": 1}
+
+
+class Account:
+    def __init__(self, rng):
+        self.secret = PrivateKey(rng.randbytes(32))
+        self.key = self.secret.public_key.format()[1:].hex()
+
+    def sign(self, federation, id, address, script, amount):
+        signed = bytes.fromhex(federation + self.key) + id.bytes + amount.to_bytes(8) + script
+        signature = self.secret.sign_schnorr(tagged("ledgerline/withdrawal/v1", signed)).hex()
+        return {"account": self.key, "id": str(id), "address": address, "amount": amount, "signature": signature}
+
+
+def uuid7(rng, time_ms):
+    return uuid.UUID(int=int(time_ms) << 80 | 7 << 76 | rng.getrandbits(12) << 64 | 2 << 62 | rng.getrandbits(62))
+
+
+class Clients:
+    def __init__(self, net, seed, lifetime_s):
+        self.net, self.lifetime_ms = net, lifetime_s * 1000
+        self.rng, self.routes = random.Random(f"{seed} load"), random.Random(f"{seed} routes")
+        self.rich, self.poor, self.newcomers = ([Account(self.rng) for _ in range(n)] for n in (40, 5, 10))
+        self.accounts = self.rich + self.poor + self.newcomers
+        self.funded = set()  # Accounts that some gateway has shown with money.
+        self.epochs = []  # The longest list that any gateway has shown.
+        self.sent, self.pending = [], []
+
+    def requests(self, kind, rng):
+        """The `(request, script)` pairs of one turn."""
+        account, age_ms, federation = rng.choice(self.rich), 0, self.net.manifest["federation_id"]
+        address, script, least = random_destination(rng)
+        amount = 600 + min(int(rng.lognormvariate(11, 1.8)), 20_000_000)
+        match kind:
+            case "racing":  # Three at once, of which the account can soon pay fewer.
+                account, amount = rng.choice(self.poor), rng.randrange(20_000, 90_000)
+            case "newcomer":  # No opening balance: it lives on its deposits.
+                account = rng.choice([each for each in self.newcomers if each.key in self.funded] or self.rich)
+            case "least" | "dust":
+                amount = least - (kind == "dust")
+            case "overdraft":
+                amount = 10**15
+            case "expiring":
+                age_ms = self.lifetime_ms - rng.randrange(300)
+            case "expired":
+                age_ms = self.lifetime_ms + 15_000
+            case "future":
+                age_ms = -5_000
+            case "to_federation":
+                epoch = rng.choice(self.epochs)
+                address, script = epoch["address"], taproot_script(bytes.fromhex(epoch["group_key"]))
+            case "other_federation":
+                federation = rng.randbytes(32).hex()
+            case "other_network":
+                address, script = segwit_address(1, bytes(32), "bc"), taproot_script(bytes(32))
+            case "stranger":
+                account = Account(rng)
+        ids = [uuid7(rng, now_ms() - age_ms) for _ in range({"twins": 2, "racing": 3}.get(kind, 1))]
+        requests = [account.sign(federation, id, address, script, amount) for id in ids]
+        match kind:
+            case "conflict":
+                requests.append(account.sign(federation, ids[0], address, script, amount + 1))
+            case "forged":
+                requests[0]["account"] = rng.choice([each for each in self.rich if each is not account]).key
+            case "altered":
+                requests[0]["amount"] += 1
+        return [(request, script) for request in requests]
+
+    async def post(self, number, gateway, final=False):
+        answer = await self.net.fetch(self.net.gateways[gateway] + "/v1/withdrawals", self.sent[number])
+        return self.net.record("answer", request=number, gateway=gateway, final=final, **answer)
+
+    async def get(self, path, gateway, final=False):
+        answer = await self.net.fetch(self.net.gateways[gateway] + path)
+        return self.net.record("read", path=path, gateway=gateway, final=final, **answer)
+
+    async def insist(self, number, gateway):
+        """Sends the same request, to one gateway after another, until it is decided."""
+        while (await self.post(number, gateway))["status"] in (0, 503):
+            gateway = (gateway + 1) % len(self.net.gateways)
+            await asyncio.sleep(self.routes.uniform(0.2, 1))
+
+    async def withdraw(self, rate):
+        """Open loop: no request waits for another's answer."""
+        due, gateways = now_ms(), len(self.net.gateways)
+        while True:
+            due += self.rng.expovariate(rate) * 1000
+            await asyncio.sleep((due - now_ms()) / 1000)
+            rng = random.Random(self.rng.random())
+            (kind,) = rng.choices(list(KINDS), KINDS.values())
+            for request, script in self.requests(kind, rng):
+                number = len(self.sent)
+                self.sent.append(request)
+                self.net.record("request", intent=kind, script=script.hex(), **request)
+                for gateway in range(gateways) if kind == "duplicate" else [number % gateways]:
+                    self.pending.append(asyncio.create_task(self.insist(number, gateway)))
+
+    async def read(self, gateway):
+        while True:
+            await self.learn_epochs(gateway)
+            account = self.routes.choice(self.routes.choice([self.accounts, self.newcomers])).key
+            answer = await self.get(f"/v1/accounts/{account}", gateway)
+            if answer["status"] == 200 and answer["body"]["balance"]:
+                self.funded.add(account)
+            await self.get(self.routes.choice(["/v1/status", "/v1/reserves"]), gateway)
+            for request in self.routes.choices(self.sent[-150:], k=3) if self.sent else []:
+                await self.get("/v1/withdrawals/{account}/{id}".format(**request), gateway)
+            await asyncio.sleep(0.15)
+
+    async def learn_epochs(self, gateway):
+        answer = await self.get("/v1/epochs", gateway)
+        if answer["status"] == 200 and len(answer["body"]["items"]) >= len(self.epochs):
+            self.epochs = answer["body"]["items"]
+        return self.epochs

@@ -1,0 +1,211 @@
+"""A record, indexed. What comes from the ledger or the log is read by our own code; the rest are claims."""
+
+import tomllib
+from bisect import bisect_right
+from collections import defaultdict
+from functools import cached_property
+from types import SimpleNamespace
+
+import bitcoin
+import bulletin
+
+
+def memo_after(transaction, vout):
+    """An account's key, "reserve", or None."""
+    for _, script in transaction.outputs[vout + 1 :]:
+        if script == b"\x6a\x03LL\x00":
+            return "reserve"
+        if len(script) == 37 and script.startswith(b"\x6a\x23LL\x01"):
+            return script[5:].hex()
+    return None
+
+
+class Facts:
+    def __init__(self, rows):
+        self.rows = defaultdict(list)
+        for row in rows:
+            self.rows[row["kind"]].append(row)
+        (setup,) = self.rows["setup"]
+        self.opening, self.genesis = setup["opening"], tomllib.loads(setup["genesis"])
+        self.federation = bitcoin.sha256(setup["genesis"].encode())
+        self.params = SimpleNamespace(**self.genesis["params"])
+        self.requests = self.rows["request"]
+        self.events = self.rows["events"][0]["items"]
+        self.epochs, self.ceremonies = (self.last(f"/v1/{name}")["items"] for name in ("epochs", "ceremonies"))
+        self.epoch_of = {bitcoin.taproot_script(bytes.fromhex(epoch["group_key"])): epoch for epoch in self.epochs}
+
+    def reads(self, prefix, statuses=(200,)):
+        return [row for row in self.rows["read"] if row["path"].startswith(prefix) and row["status"] in statuses]
+
+    def last(self, path):
+        return self.reads(path)[-1]["body"]
+
+    def happened(self, kind):
+        return [event for event in self.events if event["type"] == kind]
+
+    def epoch_at(self, position):
+        return [epoch for epoch in self.epochs if epoch["activated_at"] <= position][-1]
+
+    @cached_property
+    def log(self):
+        replicas = tuple(bytes.fromhex(replica["key"]) for replica in self.genesis["replicas"])
+        return dict(bulletin.read_export(self.rows["log"][0]["hex"], self.federation, replicas))
+
+    @cached_property
+    def entries(self):
+        """The log's entries by kind, in order."""
+        entries = defaultdict(list)
+        for block in self.log.values():
+            for entry in block.entries:
+                entries[entry.kind].append(entry)
+        return entries
+
+    def committee(self, ceremony):
+        """Its cards, from the genesis file or from its proposal on the log."""
+        return self.genesis["committee"] if ceremony["epoch"] == 0 else self.proposal(ceremony).committee
+
+    def proposal(self, ceremony):
+        motion = next(each for each in self.happened("motion_carried") if each["position"] == ceremony["started_at"])
+        return next(entry for entry in self.entries["rotate"] if entry.motion.hex() == motion["motion"])
+
+    def ceremony_of(self, epoch):
+        return next(each for each in self.ceremonies if (each["epoch"], each["phase"]) == (epoch, "activated"))
+
+    @cached_property
+    def chain(self):
+        """Each height's hash and transactions, on the branch that won."""
+        return [bitcoin.block(row["hex"]) for row in self.rows["block"]]
+
+    @cached_property
+    def mined(self):
+        return [(height, each) for height, (_, transactions) in enumerate(self.chain) for each in transactions]
+
+    @cached_property
+    def submitted(self):
+        return [(row, bitcoin.transaction(row["hex"])) for row in self.rows["submission"]]
+
+    @cached_property
+    def coins(self):
+        """Every output to a federation address that the ledger ever saw."""
+        return {
+            (transaction.txid, vout): output
+            for transaction in {each.txid: each for _, each in self.submitted + self.mined}.values()
+            for vout, output in enumerate(transaction.outputs)
+            if output[1] in self.epoch_of
+        }
+
+    def is_ours(self, transaction):
+        return any(coin in self.coins for coin in transaction.inputs)
+
+    @cached_property
+    def signed(self):
+        """Each distinct signed form of a transaction that spends our coins or that a signer sent, taken or not."""
+        forms = {id(each): each for row, each in self.submitted if row["user"] not in ("faucet", "user")}
+        return list((forms | {id(each): each for _, each in self.submitted + self.mined if self.is_ours(each)}).values())
+
+    @cached_property
+    def taken(self):
+        """Our transactions, each with the time at which the ledger first took it, in that order."""
+        taken = {}
+        for row, transaction in self.submitted:
+            if row["accepted"] and self.is_ours(transaction):
+                taken.setdefault(transaction.txid, (transaction, row["unix_us"] / 1000))
+        return taken
+
+    @cached_property
+    def payments(self):
+        """All that ever left the federation, in order."""
+        return [
+            SimpleNamespace(txid=txid, vout=vout, amount=amount, script=script.hex(), time=time)
+            for txid, (transaction, time) in self.taken.items()
+            for vout, (amount, script) in enumerate(transaction.outputs)
+            if script not in self.epoch_of
+        ]
+
+    @cached_property
+    def settled_at(self):
+        return {event["height"]: event["position"] for event in self.happened("block_settled")}
+
+    @cached_property
+    def highest_tips(self):
+        rows, tips = self.rows["mined"], []
+        for row in rows:
+            tips.append(max([row["height"], *tips[-1:]]))
+        return [row["sent"] for row in rows], tips
+
+    def highest_tip(self, time):
+        """No block above this had been asked for by then."""
+        times, tips = self.highest_tips
+        return tips[bisect_right(times, time) - 1]
+
+    @cached_property
+    def deposits(self):
+        """What each settled deposit's fate must be, from the chain alone."""
+        deposits = []
+        for height, transaction in self.mined:
+            if height not in self.settled_at or self.is_ours(transaction):
+                continue
+            for vout, (amount, script) in enumerate(transaction.outputs):
+                if not (epoch := self.epoch_of.get(script)):
+                    continue
+                memo, last = memo_after(transaction, vout), epoch["last_grace_height"]
+                reasons = {
+                    "coinbase": transaction.is_coinbase(),
+                    "late": last is not None and height > last,
+                    "no_memo": memo is None,
+                    "dust": memo != "reserve" and amount < self.params.min_deposit,
+                }
+                reason = next((reason for reason, applies in reasons.items() if applies), None)
+                if reason or memo != "reserve":
+                    place = {"txid": transaction.txid, "vout": vout, "epoch": epoch["epoch"], "height": height}
+                    fate = {"status": "held" if reason else "credited", "reason": reason}
+                    deposits.append({**place, **fate, "amount": amount, "account": None if memo == "reserve" else memo})
+        return deposits
+
+    @cached_property
+    def decisions(self):
+        """For each request, the answers that claim to be for good."""
+        decisions = [[] for _ in self.requests]
+        for answer in self.rows["answer"]:
+            if answer["status"] not in (0, 503):
+                decisions[answer["request"]].append(answer)
+        return decisions
+
+    @cached_property
+    def accepted(self):
+        """Every request that got a 200, by its sequence number."""
+        accepted = []
+        for number, answers in enumerate(self.decisions):
+            if answer := next((answer for answer in answers if answer["status"] == 200), None):
+                told = {key: answer["body"][key] for key in ("sequence", "position")}
+                accepted.append({**self.requests[number], **told, "number": number, "told": answer["received"]})
+        return sorted(accepted, key=lambda request: request["sequence"])
+
+    @cached_property
+    def places(self):
+        """Each request's places on the log, as `(position, rank among all requests)`, by its signature."""
+        places = defaultdict(list)
+        for rank, entry in enumerate(self.entries["request"]):
+            places[entry.entry_signature].append((entry.position, rank))
+        return places
+
+    def place(self, request, position):
+        return next((place for place in self.places[request["signature"]] if place[0] == position), None)
+
+    @cached_property
+    def movements(self):
+        """Each account's `(place, change)`. A block's deposits are credited after its requests are decided."""
+        movements = defaultdict(list, {key: [((0, 0), amount)] for key, amount in self.opening.items()})
+        for deposit in self.deposits:
+            if deposit["status"] == "credited":
+                movements[deposit["account"]].append(((self.settled_at[deposit["height"]], 2**62), deposit["amount"]))
+        for request in self.accepted:
+            place = self.place(request, request["position"]) or (request["position"], 0)
+            movements[request["account"]].append((place, -request["amount"] - self.params.withdrawal_fee))
+        return movements
+
+    def balance_before(self, account, place):
+        return sum(change for at, change in self.movements[account] if at < place)
+
+    def balance_after(self, account, position):
+        return self.balance_before(account, (position + 1, -1))

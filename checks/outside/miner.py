@@ -1,0 +1,67 @@
+"""Mines every block by hand, so that the record knows when each height was first reached, and deposits at each."""
+
+import asyncio
+import random
+
+from bitcoin import push, segwit_address, taproot_script
+from devnet import now_ms
+
+NOBODY = segwit_address(0, bytes(20))
+
+
+class Miner:
+    def __init__(self, net, clients, seed, depth):
+        self.net, self.clients, self.depth = net, clients, depth
+        self.rng, self.lock = random.Random(f"{seed} miner"), asyncio.Lock()
+        self.depositing = True
+
+    async def take_over(self):
+        await self.net.rpc("sim_mining", 0)
+        self.tip = (await self.net.rpc("getblockchaininfo"))["blocks"]
+        self.net.record("mined", height=self.tip, sent=0)
+
+    def memo(self, data=None):
+        data = data or b"\x01" + bytes.fromhex(self.rng.choice(self.clients.newcomers + self.clients.poor).key)
+        return {"script": (b"\x6a" + push(b"LL" + data)).hex(), "amount": 0}
+
+    def deposit(self, epoch):
+        """A plain deposit, and then one odd case."""
+
+        def coin(low=1_000, high=200_000):
+            script = taproot_script(bytes.fromhex(epoch["group_key"]))
+            return {"script": script.hex(), "amount": self.rng.randint(low, high)}
+
+        odd = [[], [coin()], [coin(), coin(), self.memo()], [coin(), self.memo(b"\0")]]
+        odd += [[coin(999, 1_000), self.memo()], [coin(330, 999), self.memo()]]
+        return [coin(), self.memo(), *self.rng.choice(odd)]
+
+    async def pay(self, broadcast):
+        epochs = self.clients.epochs if self.depositing else []
+        return [(await self.net.rpc("sim_pay", self.deposit(epoch), broadcast))["hex"] for epoch in epochs]
+
+    async def mine(self, method, *params):
+        self.tip += 1
+        self.net.record("mined", height=self.tip, sent=now_ms())
+        await self.net.rpc(method, *params)
+
+    async def run(self, interval_ms):
+        while True:
+            await asyncio.sleep(interval_ms / 1000)
+            async with self.lock:
+                await self.pay(broadcast=True)
+                to_federation = self.depositing and self.rng.random() < 0.05
+                await self.mine("generatetoaddress", 1, self.clients.epochs[-1]["address"] if to_federation else NOBODY)
+            # This one carries deposits that were inside a grace window to beyond it.
+            if self.depositing and any(epoch["last_grace_height"] == self.tip for epoch in self.clients.epochs):
+                await self.reorganise(self.depth - 1, evict=False)
+
+    async def reorganise(self, count, evict):
+        """Replaces the last `count` blocks, fewer than the depth, with blocks of new deposits alone."""
+        async with self.lock:
+            self.net.record("fault", action="reorganise", nodes=[], sent=now_ms(), tip=self.tip, count=count)
+            self.tip -= count
+            await self.net.rpc("invalidateblock", await self.net.rpc("getblockhash", self.tip + 1))
+            if evict:
+                await self.net.rpc("sim_evict", None)
+            for _ in range(count):
+                await self.mine("generateblock", NOBODY, await self.pay(broadcast=False))

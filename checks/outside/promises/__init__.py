@@ -1,0 +1,60 @@
+"""The second step: a record against each promise.
+
+Each module names its `CLAUSES`, and its `check` yields `(clause, holds, about what)` once for each piece of evidence.
+"""
+
+import json
+from collections import Counter, defaultdict
+
+from facts import Facts
+
+from . import coins, deposits, keys, reads, secrets, withdrawals
+
+PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets, "Reads and recovery": reads}
+
+
+def load(path):
+    with open(path) as file:
+        return [json.loads(line) for line in file]
+
+
+def weigh(promise, facts):
+    evidence, violations = Counter(), defaultdict(list)
+    for clause, holds, subject in promise.check(facts):
+        evidence[clause] += 1
+        if not holds:
+            violations[clause].append(subject)
+    return evidence, violations
+
+
+def report(rows):
+    """Prints the verdicts. A clause with no evidence has not passed."""
+    facts, failed = Facts(rows), 0
+    describe(facts)
+    for name, promise in PROMISES.items():
+        evidence, violations = weigh(promise, facts)
+        bad = [clause for clause in promise.CLAUSES if violations[clause] or not evidence[clause]]
+        failed += len(bad)
+        print(f"{name}: {'BROKEN' if any(violations.values()) else 'UNPROVEN' if bad else 'kept'}")
+        for clause, text in promise.CLAUSES.items():
+            print(f"  {'FAIL' if clause in bad else 'ok':4} {evidence[clause]:7}  {text}")
+            for subject in violations[clause][:3]:
+                print(f"{'':16}one of {len(violations[clause])}: {str(subject)[:900]}")
+    print(f"{sum(len(promise.CLAUSES) for promise in PROMISES.values()) - failed} passed, {failed} failed")
+    return not failed
+
+
+def describe(facts):
+    def tally(values):
+        return ", ".join(f"{count} {value}" for value, count in Counter(values).most_common())
+
+    graces = {(epoch["epoch"], epoch["last_grace_height"]) for epoch in facts.epochs}
+    edges = [(each, step) for each in facts.deposits for step in (0, 1) if (each["epoch"], each["height"] - step) in graces]
+    waits = [paid.time - facts.log[each["position"]].time for each, paid in zip(facts.accepted, facts.payments)]
+    print("faults:", tally(row["action"] for row in facts.rows["fault"]))
+    print("ceremonies:", tally(each["phase"] for each in facts.ceremonies))
+    print("answers:", tally(f"× {row['status'] or 'none'}" for row in facts.rows["answer"]))
+    print("requests:", tally(each[0]["body"].get("code", "accepted") for each in facts.decisions if each))
+    print("deposits:", tally(each["reason"] or "credited" for each in facts.deposits), end="; ")
+    print(tally(["at a last grace height", "just above one"][step] for _, step in edges))
+    print(f"longest wait from acceptance to the ledger: {max(waits, default=0) / 1000:.1f} s")

@@ -1,0 +1,75 @@
+"""P2. A key activates only if its transcript verifies and a threshold has proven that it can sign."""
+
+import keygen
+from bitcoin import segwit_address, verifies
+
+CLAUSES = {
+    "certified": "a block of the exported log extends the one before, under a quorum's certificate",
+    "approved": "a rotation had the votes of a threshold of the active custodians before it started",
+    "dealers": "a counted dealer's first dealing is valid, and a valid and timely one is counted",
+    "derived": "our replay of the dealings gives the published key, address and verification shares",
+    "proven": "the key's signature and `min_ready` share proofs were on the log at activation",
+    "audited": "the audits of the live log and of the export pass, with the API's epochs",
+    "address": "the deposit address handed out is that of the epoch active at that position",
+}
+
+
+def check(facts):
+    for position, block in facts.log.items():
+        yield "certified", block.sound, position
+    for epoch in facts.epochs:
+        yield from check_epoch(facts, epoch)
+    for audit in (row for row in facts.rows["command"] if row["words"][0] == "audit"):
+        yield "audited", audit["code"] == 0 and audit["out"]["ok"] and audit["out"]["epochs"] == facts.epochs, audit
+    for status in (row["body"] for row in facts.reads("/v1/status")):
+        active = facts.epoch_at(status["position"])
+        yield "address", (status["epoch"], status["deposit_address"]) == (active["epoch"], active["address"]), status
+
+
+def check_approvals(facts, ceremony):
+    parent = facts.committee(facts.ceremony_of(ceremony["epoch"] - 1))
+    proposal, votes = facts.proposal(ceremony), facts.entries["rotate"] + facts.entries["approve"]
+    voters = {vote.author for vote in votes if vote.motion == proposal.motion and vote.position <= ceremony["started_at"]}
+    custodians = voters & {member["custodian"] for member in parent["members"]}
+    is_fresh = proposal.ceremony == ceremony["ceremony"] - 1
+    yield "approved", is_fresh and len(custodians) >= parent["threshold"], ceremony["ceremony"]
+
+
+def check_epoch(facts, epoch):
+    ceremony = facts.ceremony_of(epoch["epoch"])
+    committee, number = facts.committee(ceremony), ceremony["ceremony"]
+    names, threshold = [member["name"] for member in committee["members"]], committee["threshold"]
+    index_of = {member["identity"]: index for index, member in enumerate(committee["members"])}
+    context = keygen.context(facts.federation, number, committee)
+    if epoch["epoch"]:
+        yield from check_approvals(facts, ceremony)
+
+    def said(kind, until):
+        entries = (entry for entry in facts.entries[kind] if entry.ceremony == number and entry.position <= until)
+        return [(index_of[entry.author], entry) for entry in entries if entry.author in index_of]
+
+    closed = next(event["position"] for event in facts.happened("verdicts_opened") if event["ceremony"] == number)
+    first = {index: entry.dealing for index, entry in reversed(said("dealing", closed))}
+    valid = {index for index in first if keygen.is_valid(first[index], index, context, threshold, len(names))}
+    # Nobody lies here, so no complaint can be true.
+    for index, name in enumerate(names):
+        yield "dealers", (index in valid) == (name in ceremony["counted"]), (number, name)
+
+    dealings = tuple((index, first[index]) for index in sorted(valid))
+    transcript, _, key, shares = keygen.derive(dealings, context, threshold, len(names))
+    ours = key.hex(), segwit_address(1, key), names, threshold, [share.format().hex() for share in shares]
+    theirs = *(epoch[field] for field in ("group_key", "address", "members", "threshold")), ceremony["verification_shares"]
+    yield "derived", ours == theirs, epoch
+
+    ready = {
+        index
+        for index, proof in said("share_proof", epoch["activated_at"])
+        if verifies(
+            keygen.x_only(shares[index]),
+            keygen.digest("share-proof", transcript + index.to_bytes(4) + proof.observation),
+            proof.signature,
+        )
+    }
+    message = keygen.digest("group-proof", transcript)
+    signs = any(verifies(key, message, proof.signature) for _, proof in said("key_proof", epoch["activated_at"]))
+    yield "proven", signs and len(ready) >= committee["min_ready"] >= threshold, (number, signs, ready)

@@ -1,0 +1,217 @@
+"""The first step: load, rotations and faults on a new devnet, written down. It judges nothing."""
+
+import asyncio
+import hashlib
+import json
+import random
+import re
+import sys
+import traceback
+
+import aiohttp
+
+from clients import Clients
+from devnet import Devnet, now_ms, until
+from faults import Faults
+from miner import Miner
+
+# Short, so that most requests have expired by the time they are sent once more.
+LIFETIME_S = 20
+
+
+async def record(options, folder, path):
+    with open(path, "w") as file:
+
+        def write(kind, **row):
+            file.write(json.dumps({"kind": kind, **row}) + "\n")
+            return row
+
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), read_bufsize=2**22) as http:
+            net = Devnet(options.custody, folder / "net", http, write)
+            try:
+                await Scenario(options, net).play(folder)
+            finally:
+                net.close()
+
+
+def say(text):
+    print(f"  {text}", file=sys.stderr, flush=True)
+
+
+class Scenario:
+    def __init__(self, options, net):
+        self.options, self.net = options, net
+        self.clients = Clients(net, options.seed, LIFETIME_S)
+        self.miner = Miner(net, self.clients, options.seed, options.depth)
+        self.gateways = range(options.gateways)
+
+    async def play(self, folder):
+        await self.found(folder)
+        mining = asyncio.create_task(self.miner.run(self.options.block_ms))
+        failure = None
+        try:
+            await self.storm()
+            await self.calm()
+        except Exception:  # What went before is still worth checking.
+            failure = traceback.format_exc()
+        async with self.miner.lock:
+            if mining.done():
+                mining.result()
+            mining.cancel()
+        self.net.record("ending", failure=failure)
+        await self.collect(folder, settled=not failure)
+
+    async def found(self, folder):
+        options, rng = self.options, random.Random(f"{self.options.seed} money")
+        coins = [100_000 + int(rng.lognormvariate(16, 1.5)) for _ in range(options.coins)]
+        opening = {account.key: sum(coins) * 8 // 10 // len(self.clients.rich) for account in self.clients.rich}
+        opening |= {account.key: 150_000 for account in self.clients.poor}
+        (folder / "coins").write_text("".join(f"{coin}\n" for coin in coins))
+        (folder / "balances").write_text("".join(f"{key},{amount}\n" for key, amount in opening.items()))
+        words = f"""--signers {options.signers} --spares {options.replace * options.rotations}
+            --replicas {options.replicas} --gateways {options.gateways} --set confirmation_depth={options.depth}
+            --set block_interval_ms={options.block_ms} --set request_lifetime_s={LIFETIME_S}
+            --set snapshot_interval={options.signers * 100}""".split()
+        await self.net.found(*words, "--coins-file", folder / "coins", "--balances-file", folder / "balances")
+        self.net.record("setup", seed=options.seed, genesis=self.net.genesis.read_text(), opening=opening)
+        await self.miner.take_over()
+        await until("the first address", lambda: self.clients.learn_epochs(0))
+        say("funded")
+
+    async def storm(self):
+        """Lasts for `seconds`, and then until the last rotation's key is active."""
+        options, start = self.options, now_ms()
+        async with asyncio.TaskGroup() as tasks:
+            load = [tasks.create_task(self.clients.read(gateway)) for gateway in self.gateways]
+            load.append(tasks.create_task(self.clients.withdraw(options.rate)))
+            rotating = tasks.create_task(self.rotate())
+            faults = Faults(self.net, self.miner, options.seed)
+            await faults.run(lambda: rotating.done() and now_ms() > start + options.seconds * 1000)
+            say(f"faults over, after {(now_ms() - start) / 1000:.0f} s")
+            await until("deposits beyond the last grace height", self.is_past_grace)
+            for task in load:
+                task.cancel()
+
+    async def is_past_grace(self):
+        return self.miner.tip > self.clients.epochs[-2]["last_grace_height"] + 1
+
+    async def rotate(self):
+        options, start = self.options, now_ms()
+        for epoch in range(1, options.rotations + 1):
+            await asyncio.sleep((start - now_ms()) / 1000 + (epoch - 0.8) * options.seconds / options.rotations)
+            first = 1 + epoch * options.replace
+            words = ["--members", f"s{first}-s{first + options.signers - 1}", "--parent", epoch - 1]
+
+            async def activated():
+                # It is refused while the ceremony runs, and carried again if the faults have aborted that.
+                await self.net.custody("devnet", "rotate", self.net.folder, *words)
+                await asyncio.sleep(2)
+                return len(self.clients.epochs) > epoch
+
+            await until(f"epoch {epoch}", activated)
+            say(f"epoch {epoch} is active")
+
+    async def calm(self):
+        self.miner.depositing = False
+        await asyncio.wait_for(asyncio.gather(*self.clients.pending), 180)
+        await until("every node to be ready", lambda: self.net.are_ready(self.net.nodes))
+        quiet_since = None
+
+        async def is_quiet():
+            nonlocal quiet_since
+            status, books = [(await self.clients.get(f"/v1/{path}", 0))["body"] for path in ("status", "reserves")]
+            if not (status and books and "epoch" in status and "coins" in books):
+                return False
+            flying = any(coins["arriving"]["count"] or coins["reserved"]["count"] for coins in books["coins"])
+            if flying or status["rotation"] or books["unsettled"]["count"] or await self.net.rpc("getrawmempool"):
+                quiet_since = None
+                return False
+            quiet_since = quiet_since or self.miner.tip
+            return status["settled_height"] > quiet_since
+
+        await until("every payout to settle and every old epoch to retire", is_quiet)
+        say("all has settled")
+
+    async def collect(self, folder, settled):
+        net = self.net
+        # The last word comes also from a gateway that has just lost its disk.
+        last = net.names("gateway")[-1]
+        await net.end(last)
+        net.wipe(last)
+        net.start(last)
+        for gateway in self.gateways:
+
+            async def is_level():
+                answer = await self.clients.get("/v1/status", gateway)
+                goal = self.miner.tip - self.options.depth + 1 if settled else 0
+                return answer["status"] == 200 and answer["body"]["settled_height"] >= goal
+
+            await until("a gateway to catch up", is_level)
+        await asyncio.gather(*map(self.question, self.gateways))
+        await net.must("log", "export", "--genesis", net.genesis, "--out", folder / "log.bin")
+        net.record("log", hex=(folder / "log.bin").read_bytes().hex())
+        await net.custody("audit", "--genesis", net.genesis)
+        await net.custody("audit", "--genesis", net.genesis, "--log", folder / "log.bin")
+        await self.copy_ledger()
+        await asyncio.gather(*map(net.end, net.nodes))
+        self.copy_disks()
+
+    async def question(self, gateway):
+        clients = self.clients
+
+        async def ask_again(numbers):
+            for number in numbers:
+                await until("an answer", lambda: decided(clients.post(number, gateway, final=True)))
+                await read("/v1/withdrawals/{account}/{id}".format(**clients.sent[number]))
+
+        async def decided(exchange):
+            answer = await exchange
+            return answer["status"] not in (0, 503) and answer
+
+        def read(path):
+            return until(path, lambda: decided(clients.get(path, gateway, final=True)))
+
+        await asyncio.gather(*(ask_again(range(first, len(clients.sent), 8)) for first in range(8)))
+        for path in ["epochs", "ceremonies", "reserves"] + [f"accounts/{each.key}" for each in clients.accounts]:
+            await read(f"/v1/{path}")
+        page = await read("/v1/deposits")
+        while page["body"]["items"]:
+            page = await read("/v1/deposits?after={next}".format(**page["body"]))
+        await self.copy_events(gateway, (await read("/v1/status"))["body"]["settled_height"])
+
+    async def copy_events(self, gateway, last_height):
+        events = []
+        async with self.net.http.get(self.net.gateways[gateway] + "/v1/events?after=0") as stream:
+            async for line in stream.content:
+                if line.startswith(b"data:"):
+                    events.append(event := json.loads(line[5:]))
+                    if event["type"] == "block_settled" and event["height"] == last_height:
+                        break
+        self.net.record("events", gateway=gateway, items=events)
+
+    async def copy_ledger(self):
+        net, index = self.net, 0
+        for height in range((await net.rpc("getblockchaininfo"))["blocks"] + 1):
+            net.record("block", hex=await net.rpc("getblock", await net.rpc("getblockhash", height), 0))
+        while page := await net.rpc("sim_submissions", index, 500):
+            index += len(page)
+            for submission in page:
+                net.record("submission", **submission)
+
+    def copy_disks(self):
+        """What signers have written, but for files that a replica, which has no share, wrote byte for byte."""
+        net = self.net
+
+        def files(role):
+            for name in net.names(role):
+                paths = (net.folder / net.nodes[name]["data_dir"]).rglob("*")
+                yield from ((path, path.read_bytes()) for path in paths if path.is_file())
+
+        public, seen = {hashlib.sha256(data).digest() for _, data in files("bulletin")}, set()
+        for path, data in files("signer"):
+            if (digest := hashlib.sha256(data).digest()) not in seen:
+                seen.add(digest)
+                net.record("file", path=str(path.relative_to(net.folder)), hex="" if digest in public else data.hex())
+        for name in net.names("signer"):
+            words = set(re.findall("[0-9a-fA-F]{64}", (net.folder / f"{name}.log").read_text(errors="replace")))
+            net.record("printed", node=name, words=sorted(words))
