@@ -101,7 +101,8 @@ async fn final_answer(view: &Arc<View>, request: &Request) -> Option<Answer> {
     match view.read(move |view| view.index.decision(&account, id)).await {
         Some(decision) => Some(answer(request, &decision)),
         // The index has every block from genesis to one past the expiry, and no later block can decide it.
-        None if expired => Some(Err(Fault::Expired.at(view.state.position()))),
+        // An unknown account's request is invalid, however old.
+        None if expired && knows(view, request) => Some(Err(Fault::Expired.at(view.state.position()))),
         None => None,
     }
 }

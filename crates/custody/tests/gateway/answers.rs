@@ -14,6 +14,8 @@ const LIFETIME_MS: u64 = 20_000;
 const FEE: u64 = 1_000;
 /// A depositor without an opening balance.
 const NEWCOMER: u64 = 1_000_000;
+/// A key that never gets an account.
+const STRANGER: u64 = 1_000_001;
 
 /// The requests so far, with the answers that they must get from now on.
 struct Record<'a> {
@@ -105,6 +107,8 @@ async fn invalid_requests(record: &mut Record<'_>) {
     record
         .expect("400 bad_address", SignedRequest { address: "bcrt1nonsense".into(), ..genuine.clone() })
         .await;
+    // This one expires during the test, and stays invalid.
+    record.expect("400 unknown_account", bank.request(STRANGER, 70_000)).await;
     // None of those was passed on, so the id is still free.
     record.expect("200", genuine).await;
 }
