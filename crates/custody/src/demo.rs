@@ -9,6 +9,7 @@ use lab::{
     bench::{self, Figures},
     load::Profile,
 };
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::devnet::block_on;
@@ -21,31 +22,38 @@ pub struct Args {
     /// Go on paying withdrawals after the audit, until Ctrl-C.
     #[arg(long)]
     keep: bool,
+    /// Print the result as JSON, and the story on standard error.
+    #[arg(long)]
+    json: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let tell = |line: &str| if args.json { eprintln!("{line}") } else { println!("{line}") };
     // Whichever way it ends, dropping the devnet stops its nodes and deletes its folder.
-    let finished = block_on(async {
+    let result = block_on(async {
         let (interrupted, start) = (service::shutdown(), Instant::now());
-        let say = |what: String| println!("{:5.1} s  {what}", start.elapsed().as_secs_f64());
+        let say = |what: String| tell(&format!("{:5.1} s  {what}", start.elapsed().as_secs_f64()));
         let options = Options { signers: 7, spares: REPLACED, coins: 1_000, ..Options::default() };
         let options = options.with("block_interval_ms", 500).with("pool_coins", 500);
         let devnet = Devnet::scratch(std::env::current_exe()?, &options)?;
         let mut interrupted = std::pin::pin!(interrupted);
-        tokio::select! {
-            () = &mut interrupted => return Ok(false),
+        let result = tokio::select! {
+            () = &mut interrupted => return Ok(None),
             shown = show(&devnet, &say) => shown?,
-        }
+        };
         if args.keep {
             let _load = Recorder::start(&devnet).await?.load(profile()).await?;
             say(format!("still running: watch {}/, and stop it with Ctrl-C", devnet.manifest().gateways[0]));
             say(format!("to rotate again: custody devnet rotate {} --members s1-s9", devnet.dir().display()));
             interrupted.await;
         }
-        Ok(true)
+        Ok(Some(result))
     })?;
-    println!("every node is stopped, and its data deleted");
-    ensure!(finished, "interrupted");
+    tell("every node is stopped, and its data deleted");
+    let Some(result) = result else { bail!("interrupted") };
+    if args.json {
+        println!("{result}");
+    }
     Ok(())
 }
 
@@ -53,7 +61,7 @@ fn profile() -> Profile {
     Profile { rate: RATE, ..Profile::default() }
 }
 
-async fn show(devnet: &Devnet, say: &dyn Fn(String)) -> Result<()> {
+async fn show(devnet: &Devnet, say: &dyn Fn(String)) -> Result<Value> {
     let count = |role| devnet.with_role(role).count();
     let (signers, replicas) = (count(Role::Signer), count(Role::Bulletin));
     say(format!("starting {signers} signers, {replicas} bulletin replicas, a gateway and a stand-in ledger"));
@@ -85,7 +93,7 @@ async fn show(devnet: &Devnet, say: &dyn Fn(String)) -> Result<()> {
         "audit: {} blocks of the log replayed with no secrets; keys and books are right",
         audit.position
     ));
-    Ok(())
+    Ok(json!({ "ok": true, "withdrawals": requests, "wait_p50_ms": wait_p50_ms, "wait_max_ms": wait_max_ms }))
 }
 
 async fn story(devnet: &Devnet, recorder: &Recorder, say: &dyn Fn(String)) -> Result<()> {
