@@ -69,6 +69,22 @@ fn a_reorganisation_of_the_first_settled_block_can_be_rewound() {
     assert_eq!((world.state.is_halted(), world.state.settled_height()), (false, Height(4)));
 }
 
+/// The random histories stay within what is remembered, so this is the one test of what lies beyond.
+#[test]
+fn a_rewind_brings_no_forgotten_block_back_and_losing_one_halts_for_good() {
+    let mut world = World::unfounded(Params { reorg_memory_blocks: 4, ..Params::default() }, 0);
+    world.finish_ceremony();
+    world.advance(30);
+    assert_eq!(world.state.settled_height(), Height(25));
+    for (fork, is_remembered) in [(Height(21), true), (Height(20), false)] {
+        world.reorganise((world.tip().0 - fork.0) as usize);
+        world.advance(12);
+        assert!(world.state.is_halted());
+        world.vote(Action::Resume { height: fork });
+        assert_eq!((world.state.is_halted(), world.state.settled_height()), (!is_remembered, Height(21)));
+    }
+}
+
 /// The sweep cut this vault into a thousand coins, at a fifth of its value and twice its reserve.
 #[test]
 fn a_sweep_at_high_fees_does_not_spend_the_vault_on_outputs() {

@@ -183,3 +183,27 @@ impl Chain {
 fn floor(state: &State) -> Height {
     state.settled_height() + u64::from(state.settled_hash(state.settled_height()).is_none())
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Amount, BlockHash, OutPoint, hashes::Hash};
+    use federation::KeyId;
+
+    use super::*;
+
+    /// Anyone can pay a key before it is watched. Settlement would stop for good if that changed a wanted chunk.
+    #[test]
+    fn a_chunk_that_was_agreed_before_the_newest_key_was_watched_can_be_rebuilt() {
+        let (height, hash, outpoint) = (Height(1), BlockHash::all_zeros(), OutPoint::null());
+        let to = |key| Output { outpoint, amount: Amount::ONE_BTC, key, memo: None, coinbase: false };
+        let agreed = Chunk { height, outputs: vec![to(KeyId(0))] };
+        let scanned = Chunk { height, outputs: vec![to(KeyId(1)), to(KeyId(0))] };
+        let summary = Summary { height, hash, parent: hash, chunks: vec![scanned.digest()] };
+
+        let mut chain = Chain { reading: Some(2), ..Chain::default() };
+        chain.block_read(Time::default(), Some((summary, vec![scanned.clone()])));
+        for chunk in [agreed, scanned] {
+            assert_eq!(chain.chunk(height, &chunk.digest()), Some(chunk));
+        }
+    }
+}
