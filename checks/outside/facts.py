@@ -101,7 +101,9 @@ class Facts:
     def signed(self):
         """Each distinct signed form of a transaction that spends our coins or that a signer sent, taken or not."""
         forms = {id(each): each for row, each in self.submitted if row["user"] not in ("faucet", "user")}
-        return list((forms | {id(each): each for _, each in self.submitted + self.mined if self.is_ours(each)}).values())
+        return list(
+            (forms | {id(each): each for _, each in self.submitted + self.mined if self.is_ours(each)}).values()
+        )
 
     @cached_property
     def taken(self):

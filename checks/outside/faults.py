@@ -1,6 +1,7 @@
 """Failures, drawn from a seed. They exceed what the federation needs for progress, and never what it needs for safety."""
 
 import asyncio
+import contextlib
 import random
 import signal
 
@@ -14,6 +15,7 @@ DECK += [("pause", "ledger"), ("reorganise", "chain"), ("evict", "chain"), ("fee
 class Faults:
     def __init__(self, net, miner, seed):
         self.net, self.miner, self.rng = net, miner, random.Random(f"{seed} faults")
+        self.cue = asyncio.Event()  # A ceremony is brief, so its start brings the next episode forward.
 
     def episodes(self):
         """Deals the whole deck, a few faults to an episode, with one blackout; and again."""
@@ -46,7 +48,9 @@ class Faults:
         for episode in self.episodes():
             if is_over():
                 return
-            await asyncio.sleep(self.rng.uniform(0.5, 3))
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.cue.wait(), self.rng.uniform(0.5, 3))
+            self.cue.clear()
             if any(action == "wipe" and set(names) & set(replicas) for action, names in episode):
                 await until("the last wiped replica to return", lambda: self.net.are_ready(replicas))
             await asyncio.gather(*(self.strike(*fault, random.Random(self.rng.random())) for fault in episode))

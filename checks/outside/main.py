@@ -28,6 +28,7 @@ def parse():
     add("--seconds", type=float, default=30, help="of faults, at least")
     add("--block-ms", type=int, default=400, help="between the ledger's blocks")
     add("--depth", type=int, default=4, help="confirmations, at least 2")
+    add("--phase-ms", type=int, default=1500, help="a ceremony's deadlines; short, so that faults abort some")
     add("--keep", action="store_true", help="keep the record and the nodes' logs, as a failure does")
     add("--check", type=Path, metavar="RECORD", help="only check this record")
     add("--tamper", action="store_true", help="also falsify the record, and expect each check to notice")

@@ -43,6 +43,7 @@ class Scenario:
         self.options, self.net = options, net
         self.clients = Clients(net, options.seed, LIFETIME_S)
         self.miner = Miner(net, self.clients, options.seed, options.depth)
+        self.faults = Faults(net, self.miner, options.seed)
         self.gateways = range(options.gateways)
 
     async def play(self, folder):
@@ -71,7 +72,7 @@ class Scenario:
         words = f"""--signers {options.signers} --spares {options.replace * options.rotations}
             --replicas {options.replicas} --gateways {options.gateways} --set confirmation_depth={options.depth}
             --set block_interval_ms={options.block_ms} --set request_lifetime_s={LIFETIME_S}
-            --set snapshot_interval={options.signers * 100}""".split()
+            --set phase_deadline_ms={options.phase_ms} --set snapshot_interval={options.signers * 100}""".split()
         await self.net.found(*words, "--coins-file", folder / "coins", "--balances-file", folder / "balances")
         self.net.record("setup", seed=options.seed, genesis=self.net.genesis.read_text(), opening=opening)
         await self.miner.take_over()
@@ -85,8 +86,7 @@ class Scenario:
             load = [tasks.create_task(self.clients.read(gateway)) for gateway in self.gateways]
             load.append(tasks.create_task(self.clients.withdraw(options.rate)))
             rotating = tasks.create_task(self.rotate())
-            faults = Faults(self.net, self.miner, options.seed)
-            await faults.run(lambda: rotating.done() and now_ms() > start + options.seconds * 1000)
+            await self.faults.run(lambda: rotating.done() and now_ms() > start + options.seconds * 1000)
             say(f"faults over, after {(now_ms() - start) / 1000:.0f} s")
             await until("deposits beyond the last grace height", self.is_past_grace)
             for task in load:
@@ -104,7 +104,8 @@ class Scenario:
 
             async def activated():
                 # It is refused while the ceremony runs, and carried again if the faults have aborted that.
-                await self.net.custody("devnet", "rotate", self.net.folder, *words)
+                if (await self.net.custody("devnet", "rotate", self.net.folder, *words))["code"] == 0:
+                    self.faults.cue.set()
                 await asyncio.sleep(2)
                 return len(self.clients.epochs) > epoch
 

@@ -49,7 +49,9 @@ def describe(facts):
         return ", ".join(f"{count} {value}" for value, count in Counter(values).most_common())
 
     graces = {(epoch["epoch"], epoch["last_grace_height"]) for epoch in facts.epochs}
-    edges = [(each, step) for each in facts.deposits for step in (0, 1) if (each["epoch"], each["height"] - step) in graces]
+    edges = [
+        (each, step) for each in facts.deposits for step in (0, 1) if (each["epoch"], each["height"] - step) in graces
+    ]
     waits = [paid.time - facts.log[each["position"]].time for each, paid in zip(facts.accepted, facts.payments)]
     print("faults:", tally(row["action"] for row in facts.rows["fault"]))
     print("ceremonies:", tally(each["phase"] for each in facts.ceremonies))

@@ -23,7 +23,9 @@ def check(facts):
         number = facts.ceremony_of(new["epoch"])["ceremony"]
         lowest = min(proof.tip for proof in facts.entries["share_proof"] if proof.ceremony == number)
         highest = facts.highest_tip(facts.log[new["activated_at"] + 1].time)
-        shown = [row["body"]["items"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= new["activated_at"]]
+        shown = [
+            row["body"]["items"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= new["activated_at"]
+        ]
         is_fixed = {items[old["epoch"]]["last_grace_height"] for items in shown} == {old["last_grace_height"]}
         yield "grace", is_fixed and lowest <= old["last_grace_height"] - facts.params.grace_blocks <= highest, old
 
@@ -55,7 +57,8 @@ def check_settling(facts):
         # It may have been agreed just before the last activation, and settled after it.
         active = {facts.epoch_at(report.position)["epoch"] for report in reports}
         carried = any(
-            sum(member["identity"] in voters for member in committees[epoch]["members"]) >= committees[epoch]["threshold"]
+            sum(member["identity"] in voters for member in committees[epoch]["members"])
+            >= committees[epoch]["threshold"]
             for epoch in active
         )
         yield "agreed", carried and (event["height"], event["hash"]) == (height, facts.chain[height][0]), event

@@ -29,7 +29,9 @@ def check(facts):
 def check_approvals(facts, ceremony):
     parent = facts.committee(facts.ceremony_of(ceremony["epoch"] - 1))
     proposal, votes = facts.proposal(ceremony), facts.entries["rotate"] + facts.entries["approve"]
-    voters = {vote.author for vote in votes if vote.motion == proposal.motion and vote.position <= ceremony["started_at"]}
+    voters = {
+        vote.author for vote in votes if vote.motion == proposal.motion and vote.position <= ceremony["started_at"]
+    }
     custodians = voters & {member["custodian"] for member in parent["members"]}
     is_fresh = proposal.ceremony == ceremony["ceremony"] - 1
     yield "approved", is_fresh and len(custodians) >= parent["threshold"], ceremony["ceremony"]
@@ -58,7 +60,10 @@ def check_epoch(facts, epoch):
     dealings = tuple((index, first[index]) for index in sorted(valid))
     transcript, _, key, shares = keygen.derive(dealings, context, threshold, len(names))
     ours = key.hex(), segwit_address(1, key), names, threshold, [share.format().hex() for share in shares]
-    theirs = *(epoch[field] for field in ("group_key", "address", "members", "threshold")), ceremony["verification_shares"]
+    theirs = (
+        *(epoch[field] for field in ("group_key", "address", "members", "threshold")),
+        ceremony["verification_shares"],
+    )
     yield "derived", ours == theirs, epoch
 
     ready = {

@@ -65,7 +65,11 @@ def check_books(facts):
         settled = [each for each in facts.deposits if facts.settled_at[each["height"]] <= position]
         held = sum(each["amount"] for each in settled if each["status"] == "held")
         owed = balances + held + books["unsettled"]["amount"]
-        holds = (books["balances"], books["held"]["amount"], books["assets"]) == (balances, held, owed + books["reserve"])
+        holds = (books["balances"], books["held"]["amount"], books["assets"]) == (
+            balances,
+            held,
+            owed + books["reserve"],
+        )
         yield "books", holds, (books, balances, held)
 
     spent_at = {coin: height for height, transaction in facts.mined for coin in transaction.inputs}

@@ -17,7 +17,12 @@ CLAUSES = {
 }
 
 INVALID = ("forged", "altered", "other_federation", "other_network", "stranger")
-REFUSED = {"dust": "dust", "overdraft": "insufficient_balance", "to_federation": "bad_destination", "expired": "expired"}
+REFUSED = {
+    "dust": "dust",
+    "overdraft": "insufficient_balance",
+    "to_federation": "bad_destination",
+    "expired": "expired",
+}
 
 
 def time_of(request):
