@@ -16,6 +16,7 @@ class Faults:
     def __init__(self, net, miner, seed):
         self.net, self.miner, self.rng = net, miner, random.Random(f"{seed} faults")
         self.cue = asyncio.Event()  # A ceremony is brief, so its start brings the next episode forward.
+        self.signers_down = asyncio.Event()
 
     def episodes(self):
         """Deals the whole deck, a few faults to an episode, with one blackout; and again."""
@@ -61,6 +62,9 @@ class Faults:
             await asyncio.sleep(lasts_s)
             return await self.miner.reorganise(rng.randrange(1, self.miner.depth), evict=rng.random() < 0.5)
         net.record("fault", action=action, nodes=names, sent=now_ms(), lasts_s=lasts_s)
+        if set(names) & set(net.names("signer")):
+            self.signers_down.set()
+            self.signers_down.clear()
         match action:
             case "evict":
                 for _ in range(4):

@@ -109,6 +109,7 @@ class Scenario:
                 await asyncio.sleep(2)
                 return len(self.clients.epochs) > epoch
 
+            await self.faults.signers_down.wait()  # The first attempt starts in the middle of a failure.
             await until(f"epoch {epoch}", activated)
             say(f"epoch {epoch} is active")
 

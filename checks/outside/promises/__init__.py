@@ -54,7 +54,8 @@ def describe(facts):
     ]
     waits = [paid.time - facts.log[each["position"]].time for each, paid in zip(facts.accepted, facts.payments)]
     print("faults:", tally(row["action"] for row in facts.rows["fault"]))
-    print("ceremonies:", tally(each["phase"] for each in facts.ceremonies))
+    print("ceremonies:", tally(each["phase"] for each in facts.ceremonies), end="; ")
+    print(sum(len(each["excluded"]) for each in facts.ceremonies), "dealers excluded")
     print("answers:", tally(f"× {row['status'] or 'none'}" for row in facts.rows["answer"]))
     print("requests:", tally(each[0]["body"].get("code", "accepted") for each in facts.decisions if each))
     print("deposits:", tally(each["reason"] or "credited" for each in facts.deposits), end="; ")
