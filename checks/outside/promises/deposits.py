@@ -51,14 +51,17 @@ def check_settling(facts):
         for block in report.blocks:
             votes[block].append(report)
     committees = [facts.committee(facts.ceremony_of(epoch["epoch"])) for epoch in facts.epochs]
+    starts = [epoch["activated_at"] for epoch in facts.epochs]
+
+    def carried(block, position):
+        """By a committee while it was active. A block may be agreed before an activation, and settled after it."""
+        for committee, start, end in zip(committees, starts, starts[1:] + [position]):
+            voters = {report.author for report in votes[block] if report.position <= min(end, position)}
+            count = sum(member["identity"] in voters for member in committee["members"])
+            if start <= position and count >= committee["threshold"]:
+                return True
+        return False
+
     for height, event in enumerate(facts.happened("block_settled"), 1):
-        reports = [report for report in votes[height, facts.chain[height][0]] if report.position <= event["position"]]
-        voters = {report.author for report in reports}
-        # It may have been agreed just before the last activation, and settled after it.
-        active = {facts.epoch_at(report.position)["epoch"] for report in reports}
-        carried = any(
-            sum(member["identity"] in voters for member in committees[epoch]["members"])
-            >= committees[epoch]["threshold"]
-            for epoch in active
-        )
-        yield "agreed", carried and (event["height"], event["hash"]) == (height, facts.chain[height][0]), event
+        block = height, facts.chain[height][0]
+        yield "agreed", (event["height"], event["hash"]) == block and carried(block, event["position"]), event
