@@ -28,6 +28,8 @@ pub enum Job {
     Prove { ceremony: CeremonyId, key: Arc<GroupKey>, share: Arc<Share>, observation: Observation },
     /// Fills a coordinator's order.
     Nonces { link: LinkId, count: usize },
+    /// Makes nonces for orders yet to come.
+    Stockpile { count: usize },
     /// Makes partial signatures, which uses up the nonces.
     Sign {
         link: LinkId,
@@ -53,6 +55,7 @@ pub enum Done {
     Derived { ceremony: CeremonyId, key: Arc<GroupKey>, share: Option<Arc<Share>> },
     Proved(Statement),
     Nonces { link: LinkId, secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
+    Stockpiled { secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
     Signed { link: LinkId, session: SessionId, answer: Result<Answer, Refusal> },
     Started { session: SessionId, started: Result<Box<Session>, signing::Error> },
     Finished { session: SessionId, signatures: Result<Vec<Signature>, signing::Error> },
@@ -66,7 +69,7 @@ impl Job {
             Job::Deal { ceremony, .. } | Job::Derive { ceremony, .. } => 2 * ceremony.committee.members.len(),
             Job::Inspect { ceremony, .. } => 10 * ceremony.dealings.len(),
             Job::Prove { .. } => 2,
-            Job::Nonces { count, .. } => *count,
+            Job::Nonces { count, .. } | Job::Stockpile { count } => *count,
             Job::Sign { mandate, .. } | Job::Verify { mandate, .. } => mandate.message_count(),
             Job::Start { mandate, .. } => 2 * mandate.message_count(),
             Job::Finish { answered, .. } => answered.request().message_count(),
@@ -97,6 +100,10 @@ impl Job {
             Job::Nonces { link, count } => {
                 let (secret, public) = signing::nonces(count, rng);
                 Done::Nonces { link, secret, public }
+            }
+            Job::Stockpile { count } => {
+                let (secret, public) = signing::nonces(count, rng);
+                Done::Stockpiled { secret, public }
             }
             Job::Sign { link, session, mandate, share, request, nonces } => {
                 let answer = signing::sign(&share, mandate.key(), &request, &mandate.messages(), nonces);

@@ -29,7 +29,9 @@ mod relayer;
 mod shell;
 mod signer;
 mod signing;
+mod stockpile;
 mod watcher;
+mod workload;
 
 pub use config::Config;
 pub use io::{Action, Input, Lane, LinkId, Time};

@@ -17,7 +17,9 @@ use crate::{
     ledger::Answer,
     relayer::Relayer,
     signing::Signing,
+    stockpile::Stockpile,
     watcher::Watcher,
+    workload::Workload,
 };
 
 /// Duties set no timers: they look at the clock in every step, and steps come at least this often.
@@ -44,6 +46,8 @@ struct Duties {
     ceremonies: Ceremonies,
     watcher: Watcher,
     signing: Signing,
+    stockpile: Stockpile,
+    workload: Workload,
     coordinator: Coordinator,
     relayer: Relayer,
 }
@@ -61,6 +65,8 @@ pub struct Status {
     pub rank: Option<usize>,
     /// The keys that it holds a share of.
     pub shares: usize,
+    /// The nonces that it has made ahead.
+    pub stockpile: usize,
     /// The other signers that it has an urgent link to.
     pub peers: usize,
     /// Its ledger node has taken every payout below this number.
@@ -159,7 +165,7 @@ impl Signer {
 
     /// The figures for its metrics.
     pub fn status(&self) -> Status {
-        let Duties { ceremonies, watcher, signing, coordinator, relayer, rank, .. } = &self.duties;
+        let Duties { ceremonies, watcher, signing, stockpile, coordinator, relayer, rank, .. } = &self.duties;
         let Some(state) = &self.state else { return Status::default() };
         Status {
             position: state.position(),
@@ -167,6 +173,7 @@ impl Signer {
             serving: state.is_serving(&self.me),
             rank: *rank,
             shares: ceremonies.shares_held(),
+            stockpile: stockpile.count(),
             peers: coordinator.peers.links_to_others(Lane::Urgent).count(),
             relayed: relayer.relayed(state),
             unrelayed: relayer.tracker.open().count(),
@@ -209,14 +216,17 @@ impl Duties {
             return false;
         }
         self.relayer.tracker.follow(step, &self.watcher.chain);
-        self.signing.reconcile(step, &self.ceremonies, &self.relayer);
+        self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
         let turn = self.coordinator.turn(step);
         self.rank = turn.as_ref().map(|turn| turn.rank);
         self.relayer.reconcile(step, &self.coordinator.peers, turn.as_ref().is_some_and(Turn::is_on_call));
         // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
         let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
-        let busy_at = if lags { step.now } else { self.signing.busy_at };
-        self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_at);
+        let busy_until = if lags { step.now } else { self.workload.busy_until };
+        self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_until);
+        let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
+        self.workload.note(step.now, is_signing, self.stockpile.is_growing());
+        self.stockpile.reconcile(step, self.workload.signed_at);
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));
             if let Some(turn) = &turn {
@@ -233,6 +243,7 @@ impl Duties {
             Done::Derived { ceremony, key, share } => self.ceremonies.derived(ceremony, &key, share),
             Done::Proved(proof) => step.act(Action::Post(proof)),
             Done::Nonces { link, secret, public } => self.signing.nonces_made(step, link, secret, public),
+            Done::Stockpiled { secret, public } => self.stockpile.made(step.now, secret, public),
             Done::Signed { link, session, answer } => self.signing.signed(step, link, session, answer),
             Done::Started { session, started } => self.coordinator.started(step, session, started),
             Done::Finished { session, signatures } => {

@@ -1,6 +1,6 @@
-//! Answering other signers' calls. Every secret nonce lives here.
+//! Answering other signers' calls. Every secret nonce lives here, or in the `stockpile` until it is ordered.
 //!
-//! P5: a nonce is made for one link, leaves that link's stock when a request names it, and is consumed by the one
+//! P5: a nonce is given to one link, leaves that link's stock when a request names it, and is consumed by the one
 //! job that it is moved into. A closed link takes its stock with it, and so does a restart.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -10,7 +10,7 @@ use threshold::signing::{Answer, PublicNonce, SecretNonce};
 
 use crate::{
     Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time, ceremony::Ceremonies,
-    io::Step, message::MAX_ORDER, relayer::Relayer,
+    io::Step, message::MAX_ORDER, relayer::Relayer, stockpile::Stockpile,
 };
 
 /// The most secret nonces kept for one link. The oldest go first, which clears out any that were skipped.
@@ -21,17 +21,11 @@ const MAX_CALLS: usize = 64;
 const MAX_LOAD: usize = 4 * MAX_ORDER;
 /// How long a call that is ahead of our log waits for it.
 const LOG_WAIT: Duration = Duration::from_secs(5);
-/// Background jobs have piled up once there have been some for this long.
-const BACKLOG: Duration = Duration::from_millis(100);
 
 /// The signing duty.
 #[derive(Default)]
 pub(crate) struct Signing {
     callers: BTreeMap<LinkId, Caller>,
-    /// When background jobs were last found to have piled up, and when there last were none.
-    pub busy_at: Time,
-    idle_at: Time,
-    is_working: bool,
     pub answers: u64,
 }
 
@@ -78,12 +72,13 @@ impl Signing {
     }
 
     /// Serves every call that the state allows by now.
-    pub fn reconcile(&mut self, step: &mut Step, ceremonies: &Ceremonies, relayer: &Relayer) {
-        if !self.is_working {
-            self.idle_at = step.now;
-        } else if step.since(self.idle_at) > BACKLOG {
-            self.busy_at = step.now;
-        }
+    pub fn reconcile(
+        &mut self,
+        step: &mut Step,
+        ceremonies: &Ceremonies,
+        relayer: &Relayer,
+        stockpile: &mut Stockpile,
+    ) {
         for (&link, caller) in &mut self.callers {
             if caller.ping.take_if(|position| *position <= step.state.position()).is_some() {
                 step.act(Action::Reply(link, Reply::Pong));
@@ -91,13 +86,16 @@ impl Signing {
             for (arrived, call) in std::mem::take(&mut caller.waiting) {
                 if step.since(arrived) < LOG_WAIT && is_early(step, ceremonies, &call) {
                     caller.waiting.push((arrived, call));
-                } else if let Some(job) = caller.serve(step, link, call, ceremonies, relayer) {
+                } else if let Some(job) = caller.serve(step, link, call, ceremonies, relayer, stockpile) {
                     caller.running.push(job.weight());
                     step.act(Action::Run(caller.lane, job));
                 }
             }
         }
-        self.is_working = self.callers.values().any(|c| c.lane == Lane::Background && !c.running.is_empty());
+    }
+
+    pub fn has_background_jobs(&self) -> bool {
+        self.callers.values().any(|caller| caller.lane == Lane::Background && !caller.running.is_empty())
     }
 
     pub fn nonces_made(
@@ -107,13 +105,9 @@ impl Signing {
         secret: Vec<SecretNonce>,
         public: Vec<PublicNonce>,
     ) {
-        let Some(caller) = self.job_done(link) else { return };
-        caller.stock.extend((caller.next_nonce..).zip(secret));
-        caller.next_nonce += public.len() as u64;
-        while caller.stock.len() > MAX_STOCK {
-            caller.stock.pop_first();
+        if let Some(caller) = self.job_done(link) {
+            caller.supply(step, link, secret, public);
         }
-        step.act(Action::Reply(link, Reply::Nonces(public)));
     }
 
     pub fn signed(
@@ -154,10 +148,17 @@ impl Caller {
         call: Call,
         ceremonies: &Ceremonies,
         relayer: &Relayer,
+        stockpile: &mut Stockpile,
     ) -> Option<Job> {
         match call {
             Call::Ping(_) => None,
-            Call::Order(count) => Some(Job::Nonces { link, count }),
+            Call::Order(count) => {
+                let Some((secret, public)) = stockpile.take(count) else {
+                    return Some(Job::Nonces { link, count });
+                };
+                self.supply(step, link, secret, public);
+                None
+            }
             Call::Sign { session, subject, first_nonce, request } => {
                 // The nonces go first, so that they are gone whatever comes of the request.
                 let job = self.take_nonces(first_nonce, request.message_count()).and_then(|nonces| {
@@ -174,6 +175,16 @@ impl Caller {
                 Some(Job::Verify { link, number, mandate, signatures, ledger_ms })
             }
         }
+    }
+
+    /// Fills an order.
+    fn supply(&mut self, step: &mut Step, link: LinkId, secret: Vec<SecretNonce>, public: Vec<PublicNonce>) {
+        self.stock.extend((self.next_nonce..).zip(secret));
+        self.next_nonce += public.len() as u64;
+        while self.stock.len() > MAX_STOCK {
+            self.stock.pop_first();
+        }
+        step.act(Action::Reply(link, Reply::Nonces(public)));
     }
 
     fn take_nonces(&mut self, first: u64, count: usize) -> Result<Vec<SecretNonce>, Refusal> {

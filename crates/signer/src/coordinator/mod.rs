@@ -74,16 +74,21 @@ impl Coordinator {
         self.awaits_payout || self.proving.is_some()
     }
 
+    pub fn has_background_jobs(&self) -> bool {
+        let background = self.attempts.values().filter(|attempt| attempt.mandate.lane() == Lane::Background);
+        background.flat_map(|attempt| &attempt.sessions).any(|open| open.session.is_none())
+    }
+
     /// Our place in the active committee, if we have one.
     pub fn turn(&self, step: &Step) -> Option<Turn> {
         Turn::new(step, &step.state.active()?.committee, &self.peers)
     }
 
     /// Takes up what has become ours, drops what is done, and moves the rest along.
-    pub fn reconcile(&mut self, step: &mut Step, turn: Option<&Turn>, relayer: &Relayer, busy_at: Time) {
+    pub fn reconcile(&mut self, step: &mut Step, turn: Option<&Turn>, relayer: &Relayer, busy_until: Time) {
         let state = step.state;
         self.peers.write_off_debts(step.now);
-        self.standstill.advance(step.now, relayer, busy_at);
+        self.standstill.advance(step.now, relayer, busy_until);
         self.attempts.retain(|subject, _| match subject {
             Subject::Proof(id) => unproven_key(step) == Some(*id),
             Subject::Transaction(number, _) => {

@@ -27,11 +27,11 @@ pub(super) struct Standstill {
 }
 
 impl Standstill {
-    /// `busy_at` is when our background threads last had a backlog.
-    pub fn advance(&mut self, now: Time, relayer: &Relayer, busy_at: Time) {
+    /// `busy_until` is when the host may have got through its backlog of background jobs.
+    pub fn advance(&mut self, now: Time, relayer: &Relayer, busy_until: Time) {
         let passed = MAX_STEP.min(now - std::mem::replace(&mut self.advanced_at, now));
         if now > relayer.tracker.progress_at + LULL {
-            self.clock += if now > busy_at + LULL { passed } else { passed / BUSY_SLOWDOWN };
+            self.clock += if now > busy_until + LULL { passed } else { passed / BUSY_SLOWDOWN };
         }
         self.waiting.retain(|number, _| relayer.tracker.is_open(*number));
     }

@@ -1,0 +1,74 @@
+//! Nonces made ahead, for no link in particular.
+//!
+//! They are most of a signature's arithmetic, and depend on neither key nor message. So a member makes one for each
+//! coin while it has nothing else to do, and a sweep finds that work done, whoever its coordinators turn out to be.
+//!
+//! P5: nobody learns of a nonce while it is here, and it leaves by being moved to one link's stock.
+
+use std::time::Duration;
+
+use threshold::signing::{PublicNonce, SecretNonce};
+
+use crate::{Action, Job, Lane, Time, io::Step};
+
+/// At 240 bytes each, 30 MiB. A larger vault's sweep has the rest made as it goes.
+const MAX_NONCES: usize = 1 << 17;
+/// The fewest nonces that are worth a job, and the most that one job makes.
+const MIN_BATCH: usize = 64;
+const MAX_BATCH: usize = 1_024;
+/// After a batch we rest this many times as long as it took, so the busier the host, the less we ask of it.
+const REST_FACTOR: u32 = 3;
+/// A sweep has the background threads to itself until it has left them alone for this long.
+const QUIET: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Stockpile {
+    /// The two match by position.
+    secret: Vec<SecretNonce>,
+    public: Vec<PublicNonce>,
+    /// When the batch that is being made was begun.
+    making: Option<Time>,
+    rest_until: Time,
+}
+
+impl Stockpile {
+    pub fn count(&self) -> usize {
+        self.secret.len()
+    }
+
+    pub fn is_growing(&self) -> bool {
+        self.making.is_some()
+    }
+
+    /// Begins the next batch, if one is due. `signed_at` is when the background threads last worked on a transaction.
+    pub fn reconcile(&mut self, step: &mut Step, signed_at: Time) {
+        if self.is_growing() || step.now < self.rest_until.max(signed_at + QUIET) {
+            return;
+        }
+        let lacking = wanted(step).saturating_sub(self.count());
+        if lacking >= MIN_BATCH {
+            self.making = Some(step.now);
+            step.act(Action::Run(Lane::Background, Job::Stockpile { count: lacking.min(MAX_BATCH) }));
+        }
+    }
+
+    pub fn made(&mut self, now: Time, secret: Vec<SecretNonce>, public: Vec<PublicNonce>) {
+        let began = self.making.take().unwrap_or(now);
+        self.rest_until = now + (now - began) * REST_FACTOR;
+        self.secret.extend(secret);
+        self.public.extend(public);
+    }
+
+    /// Gives up `count` nonces, if it has that many.
+    pub fn take(&mut self, count: usize) -> Option<(Vec<SecretNonce>, Vec<PublicNonce>)> {
+        let left = self.count().checked_sub(count)?;
+        Some((self.secret.split_off(left), self.public.split_off(left)))
+    }
+}
+
+/// One for each free coin of our keys. That is what a sweep takes of us if only a quorum is left to sign it.
+fn wanted(step: &Step) -> usize {
+    let is_ours = |epoch| step.state.epoch(epoch).is_some_and(|it| it.committee.member(&step.me).is_some());
+    let pools = step.state.vault().pools().filter(|(epoch, _)| is_ours(*epoch));
+    pools.map(|(_, pool)| pool.count() as usize).sum::<usize>().min(MAX_NONCES)
+}

@@ -1,0 +1,35 @@
+//! How busy our background threads have been lately.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// Jobs have piled up once there have been some for this long.
+const BACKLOG: Duration = Duration::from_millis(100);
+const MAX_HEAD_START: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Workload {
+    /// When there last were jobs for a transaction.
+    pub signed_at: Time,
+    /// Until when we count as busy. After a backlog that is as long again as it lasted, since we may have been the
+    /// first to get through ours.
+    pub busy_until: Time,
+    idle_at: Time,
+    is_working: bool,
+}
+
+impl Workload {
+    /// Takes note of the jobs that are out at the end of a step.
+    pub fn note(&mut self, now: Time, is_signing: bool, is_stockpiling: bool) {
+        if !self.is_working {
+            self.idle_at = now;
+        } else if now > self.idle_at + BACKLOG {
+            self.busy_until = self.busy_until.max(now + MAX_HEAD_START.min(now - self.idle_at));
+        }
+        if is_signing {
+            self.signed_at = now;
+        }
+        self.is_working = is_signing || is_stockpiling;
+    }
+}
