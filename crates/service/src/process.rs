@@ -27,13 +27,21 @@ pub fn harden() {
     }));
 }
 
-/// Gives the calling thread, and the threads that it starts from now on, the lowest priority (nice 19).
+/// Gives the calling thread, and the threads that it starts from now on, the lowest priority.
 /// This cannot be undone. Such a thread should hold no lock that an urgent one waits for.
+///
+/// Only Linux keeps a priority for each thread. At nice 19 alone, a thread that wakes may have to wait for the end
+/// of this one's time slice. Under `SCHED_IDLE` it takes the processor at once.
 pub fn lower_thread_priority() {
-    // Only Linux keeps a nice value for each thread.
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19) {
-        tracing::warn!(%error, "a background thread keeps its normal priority");
+    {
+        use thread_priority::{NormalThreadSchedulePolicy::Idle, ThreadPriority, ThreadSchedulePolicy};
+        let (thread, idle) = (thread_priority::thread_native_id(), ThreadSchedulePolicy::Normal(Idle));
+        // Some sandboxes have no such policy, and then the nice value counts.
+        let _best_effort = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, idle);
+        if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19) {
+            tracing::warn!(%error, "a background thread keeps its normal priority");
+        }
     }
 }
 
