@@ -44,9 +44,10 @@ def shown(facts, test):
     return next(item for row in facts.reads("/v1/deposits") for item in row["body"]["items"] if test(item))
 
 
-def credit_a_late_deposit(facts):
-    late = facts.epochs[0]["last_grace_height"] + 1
-    shown(facts, lambda item: (item["epoch"], item["height"]) == (0, late)).update(status="credited", reason=None)
+def misjudge_the_edge(facts):
+    ends = [(epoch["epoch"], epoch["last_grace_height"]) for epoch in facts.epochs[:-1]]
+    item = shown(facts, lambda item: {(item["epoch"], item["height"] - step) for step in (0, 1)} & set(ends))
+    item["status"] = "held" if item["status"] == "credited" else "credited"
 
 
 def list_a_deposit_twice(facts):
@@ -114,7 +115,7 @@ TAMPERINGS = {
     "audited": lambda facts: facts.rows["command"][-1]["out"]["epochs"].pop(),
     "address": lambda facts: facts.reads("/v1/status")[0]["body"].update(deposit_address=facts.epochs[-1]["address"]),
     "listed": list_a_deposit_twice,
-    "edge": credit_a_late_deposit,
+    "edge": misjudge_the_edge,
     "balance": lambda facts: bump(facts.last("/v1/accounts/"), "balance"),
     "deep": lambda facts: bump(facts.last("/v1/status"), "settled_height"),
     "agreed": lambda facts: bump(facts.happened("block_settled")[-1], "position", -1000),
@@ -138,7 +139,7 @@ TAMPERINGS = {
     "events": lambda facts: facts.rows["events"][-1]["items"].pop(5),
     "books": lambda facts: bump(facts.last("/v1/reserves"), "balances"),
     "backed": lambda facts: bump(facts.last("/v1/reserves"), "assets"),
-    "retired": lambda facts: bump(facts.happened("retired")[0], "position", -1),
+    "retired": lambda facts: facts.happened("retired")[0].update(position=facts.epochs[1]["activated_at"]),
     "alive": lambda facts: facts.rows["life"][0].update(alive=False),
     "healed": lambda facts: facts.rows["ending"][0].update(failure="a payout is stuck"),
 }
