@@ -55,17 +55,18 @@ struct Wires<'a> {
 impl Wires<'_> {
     fn connect(&mut self, role: Role, config: &mut Table) -> Result<()> {
         let follower = config.get_mut("follower").and_then(Value::as_table_mut).context("no follower")?;
-        follower.insert("replicas".into(), self.to_all(Role::Bulletin, 1, |node| node.name.clone())?.into());
-        let sources = self.to_all(Role::Bulletin, 2, |node| node.name.clone())?;
+        follower
+            .insert("replicas".into(), self.routes_to(Role::Bulletin, 1, |node| node.name.clone())?.into());
+        let sources = self.routes_to(Role::Bulletin, 2, |node| node.name.clone())?;
         let urls: Vec<_> =
             sources.values().filter_map(Value::as_str).map(|it| format!("http://{it}")).collect();
         follower["recovery"]["sources"] = urls.into();
         match role {
             Role::Bulletin => {
-                config.insert("peers".into(), self.to_all(role, 0, |node| node.name.clone())?.into());
+                config.insert("peers".into(), self.routes_to(role, 0, |node| node.name.clone())?.into());
             }
             Role::Signer => {
-                let endpoints = self.to_all(role, 0, |node| node.address(node.ports[0]))?;
+                let endpoints = self.routes_to(role, 0, |node| node.address(node.ports[0]))?;
                 config.insert("endpoints".into(), endpoints.into());
                 let (login, _) =
                     config["ledger"].as_str().and_then(|url| url.split_once('@')).context("no ledger")?;
@@ -76,7 +77,7 @@ impl Wires<'_> {
         Ok(())
     }
 
-    fn to_all(&mut self, role: Role, port: usize, key: impl Fn(&Node) -> String) -> Result<Table> {
+    fn routes_to(&mut self, role: Role, port: usize, key: impl Fn(&Node) -> String) -> Result<Table> {
         let Self { devnet, exposed, caller, .. } = *self;
         let is_exposed = |name: &str| exposed.iter().any(|it| it == name);
         let is_routed = |node: &&Node| role != Role::Signer || is_exposed(caller) || is_exposed(&node.name);
