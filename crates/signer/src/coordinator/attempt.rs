@@ -183,15 +183,17 @@ impl Attempt {
         if candidates.iter().filter(|candidate| is_sound(candidate)).count() >= ceremony.committee.quorum() {
             candidates.retain(is_sound);
         }
+        // A member that is late may yet sign. One that has lied is quick, and will lie again.
+        let doubt = |c: &Candidate| (!is_sound(c), c.peer.has_lied(step.now));
         let is_unproven = |c: &Candidate| !ceremony.ready.contains_key(&c.member);
         match lane {
-            Lane::Urgent => candidates.sort_by_key(|c| (!is_sound(c), is_unproven(c), pace.delay(c.member))),
+            Lane::Urgent => candidates.sort_by_key(|c| (doubt(c), is_unproven(c), pace.delay(c.member))),
             Lane::Background => candidates.sort_by_key(|c| {
                 let size = ceremony.committee.members.len();
                 let is_in_debt =
                     c.line.oldest_debt().is_some_and(|at| step.since(at) > MIN_BACKGROUND_TIMEOUT);
                 let place = (usize::from(c.member) + size - self.offset) % size;
-                (!is_sound(c), !self.is_supplying(c.line), is_unproven(c), is_in_debt, place)
+                (doubt(c), !self.is_supplying(c.line), is_unproven(c), is_in_debt, place)
             }),
         }
         candidates

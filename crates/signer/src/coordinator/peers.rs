@@ -20,6 +20,8 @@ pub(super) const WRITE_OFF_AFTER: Duration = Duration::from_secs(120);
 /// After a fault a peer is left out for a moment, and then is the last choice for a long while.
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
 const SUSPECT_FOR: Duration = Duration::from_secs(600);
+/// Each bad answer doubles that moment, up to this. A session with a liar in it wastes every other member's work.
+const MAX_SHUNNED_FOR: Duration = Duration::from_secs(32);
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -37,6 +39,8 @@ pub(super) struct Peer {
     pinged_at: Option<Time>,
     shunned_until: Time,
     suspect_until: Time,
+    /// Its bad answers, since it last went unsuspected.
+    lies: u32,
 }
 
 /// Our end of a dialled link.
@@ -136,7 +140,7 @@ impl Peers {
                 }
             }
             if defaulted {
-                peer.blame(now);
+                peer.suspect(now);
             }
         }
     }
@@ -174,13 +178,26 @@ impl Peer {
 
     /// It refused, which an honest member may do.
     pub fn shun(&mut self, now: Time) {
-        self.shunned_until = now + SHUNNED_FOR;
+        self.shunned_until = self.shunned_until.max(now + SHUNNED_FOR);
         self.suspect_until = self.suspect_until.max(now + 10 * SHUNNED_FOR);
     }
 
-    /// It did what no honest member does.
+    /// It never answered.
+    fn suspect(&mut self, now: Time) {
+        self.shun(now);
+        self.suspect_until = now + SUSPECT_FOR;
+    }
+
+    /// It gave an answer that no honest member gives.
     pub fn blame(&mut self, now: Time) {
-        (self.shunned_until, self.suspect_until) = (now + SHUNNED_FOR, now + SUSPECT_FOR);
+        let earlier = if self.has_lied(now) { self.lies } else { 0 };
+        let shunned_for = MAX_SHUNNED_FOR.min(SHUNNED_FOR.saturating_mul(2_u32.saturating_pow(earlier)));
+        (self.shunned_until, self.suspect_until) = (now + shunned_for, now + SUSPECT_FOR);
+        self.lies = earlier.saturating_add(1);
+    }
+
+    pub fn has_lied(&self, now: Time) -> bool {
+        self.lies > 0 && self.is_suspect(now)
     }
 
     pub fn is_shunned(&self, now: Time) -> bool {

@@ -64,6 +64,24 @@ fn liars_are_caught_once_and_then_left_out() {
 }
 
 #[test]
+fn known_liars_are_not_tried_over_and_over_while_an_honest_member_is_late() {
+    let mut world = warmed_up(10);
+    world.net.nodes[1..4].iter_mut().for_each(|node| node.vice = Some(Vice::CorruptsAnswers));
+    world.waits_over(ms(2_000));
+    let (first, spoilt) = (world.planned.len(), world.net.total(|s| s.liars));
+    world.loaded = true;
+    for _ in 0..20 {
+        world.net.nodes[9].paused = true;
+        world.run_for(ms(400));
+        world.net.nodes[9].paused = false;
+        world.run_for(ms(100));
+    }
+    let spoilt = world.net.total(|s| s.liars) - spoilt;
+    assert!(spoilt <= 15, "{spoilt} bad answers: with a fixed time out after each, there are 39");
+    assert!(worst(&world.waits_from(first)) < 500);
+}
+
+#[test]
 fn members_that_answer_pings_but_not_requests_are_left_out() {
     let mut world = warmed_up(10);
     world.net.nodes[1..4].iter_mut().for_each(|node| node.vice = Some(Vice::WithholdsAnswers));
