@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use crate::explain;
 
-/// A killed predecessor may hold its lock for a moment longer, while the kernel tears it down.
-const LOCK_ATTEMPTS: u32 = 20;
+/// A killed predecessor may hold its lock for a moment longer, while the kernel tears it down. On a busy host
+/// that takes seconds, since its threads of low priority must run in order to end.
+const LOCK_ATTEMPTS: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
 
 /// A data folder that no other node uses while this value lives. The lock dies with the process.

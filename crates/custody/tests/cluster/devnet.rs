@@ -152,3 +152,16 @@ fn bad_options_are_bad_usage_and_leave_nothing_behind() {
         String::from_utf8(run(Command::new(CUSTODY).args(["devnet", "up", "--help"]), 0).stdout).unwrap();
     assert!(help.contains("confirmation_depth=6") && help.contains("block_timing=fixed"), "{help}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_seen_as_soon_as_it_is_started_and_its_folder_is_free_once_it_is_killed() -> Result<()> {
+    let devnet = Devnet::scratch(CUSTODY, &Options::quick())?;
+    for life in 0..20 {
+        devnet.start("ledger").await?;
+        assert!(devnet.pid("ledger").is_some());
+        tokio::time::sleep(std::time::Duration::from_millis(life)).await;
+        devnet.kill("ledger").await?;
+        assert!(!service::DataDir::is_locked(devnet.dir().join("ledger/data")));
+    }
+    Ok(())
+}

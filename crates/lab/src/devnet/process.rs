@@ -6,7 +6,7 @@
 use std::{
     fs::{self, OpenOptions},
     io::ErrorKind,
-    net::{TcpListener, UdpSocket},
+    net::UdpSocket,
     os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, Stdio},
@@ -176,11 +176,6 @@ fn find<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
 fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
     let (found, start) = (find(dir, nodes), Instant::now());
     let mut left = found.clone();
-    // A dying process loses its command line before it closes its sockets.
-    let holds_a_port = |(node, _): &(&Node, Pid)| {
-        let in_use = |error: std::io::Error| error.kind() == ErrorKind::AddrInUse;
-        node.ports.iter().any(|port| TcpListener::bind(node.address(*port)).is_err_and(in_use))
-    };
     let send = |to: &[(&Node, Pid)], signal| {
         for (_, pid) in to {
             let _already_gone = kill_process(*pid, signal);
@@ -188,9 +183,11 @@ fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
     };
     send(&left, signal);
     send(&left, Signal::CONT);
-    while !left.is_empty() || (found.iter().any(holds_a_port) && start.elapsed() < STOP_GRACE) {
+    while !left.is_empty()
+        || (found.iter().any(|(_, pid)| is_dying(*pid)) && start.elapsed() < 2 * STOP_GRACE)
+    {
         if start.elapsed() > 3 * STOP_GRACE {
-            bail!("{} does not stop", left[0].0.name);
+            bail!("{} does not stop", left.first().unwrap_or(&found[0]).0.name);
         } else if start.elapsed() > STOP_GRACE {
             send(&left, Signal::KILL);
         }
@@ -198,6 +195,13 @@ fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
         left = find(dir, nodes);
     }
     Ok(found.len())
+}
+
+/// A killed process loses its command line at once, but keeps its ports and its folder's lock until its last
+/// thread has ended. On a busy host a thread of low priority can wait seconds for that.
+fn is_dying(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
 
 /// Takes a temporary devnet down and deletes it, if we die without doing so. It waits for the end of a pipe
