@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use attempt::{Attempt, Open, Progress};
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{CeremonyId, KeyId, PlanNumber, Statement, ceremony::Phase};
+use federation::{CeremonyId, KeyId, Statement, ceremony::Phase};
 pub(crate) use peers::Peers;
 use standstill::Standstill;
 use threshold::signing::{self, Answer, Session};
@@ -51,8 +51,6 @@ pub(crate) struct Coordinator {
     proving: Option<(KeyId, Time)>,
     /// Whether a payout that could be signed is not.
     awaits_payout: bool,
-    /// The oldest of those, and since when it has been the oldest.
-    front: Option<(PlanNumber, Time)>,
     pub hedges: u64,
     pub liars: u64,
     pub signatures: u64,
@@ -141,14 +139,11 @@ impl Coordinator {
             let has_come = if !*reachable.entry(epoch.epoch).or_insert_with(has_quorum) {
                 false
             } else if flight.planned.is_payout() {
-                if !std::mem::replace(&mut self.awaits_payout, true) {
-                    self.front.take_if(|(number, _)| *number != flight.planned.number);
-                }
-                let (_, moved_at) = *self.front.get_or_insert((flight.planned.number, step.now));
+                self.awaits_payout = true;
                 if step.since(flight.since) > turn.pace.patience() {
                     unheard = PROBE_WHEN_OVERDUE;
                 }
-                turn.has_come_for_payout(step, flight, moved_at)
+                turn.has_come_for_payout(step, flight)
             } else {
                 unheard = unheard.min(PROBE_IN_SWEEP);
                 turn.has_come_for_background(flight, self.standstill.waves(flight.planned.number))

@@ -10,17 +10,12 @@ use federation::{Committee, MemberIndex, PlanNumber};
 
 use super::peers::Pace;
 use crate::{
-    Time,
     io::Step,
     relayer::{Standing, Tracked},
 };
 
 /// The lead and this many stand-bys hold nonces, and submit payouts at once.
 const STAND_BYS: usize = 2;
-/// These waves have three members between them, so it costs little when they step in without need.
-const SMALL_WAVES: u32 = 2;
-/// A liar could keep the queue just moving, so each larger wave puts up with that only this much longer.
-const TRICKLE_PATIENCE: Duration = Duration::from_secs(4);
 /// A sweep is costly to sign twice, so its coordinator must be this much later than a payout's to count as gone.
 pub(super) const BACKGROUND_GRACE: Duration = Duration::from_millis(700);
 
@@ -49,17 +44,11 @@ impl Turn {
         self.rank <= STAND_BYS
     }
 
-    /// `moved_at` is when the oldest unsigned payout came to the front of the queue.
-    ///
-    /// The large waves go by whether that queue moves. If they went by a payout's age, a busy host's backlog would
-    /// make every member sign every payout, and so keep the host busy.
-    pub(super) fn has_come_for_payout(&self, step: &Step, payout: &Tracked, moved_at: Time) -> bool {
+    pub(super) fn has_come_for_payout(&self, step: &Step, payout: &Tracked) -> bool {
         // A large payout takes even the lead a while.
         let patience = self.pace.patience() + super::attempt::work_time(payout.planned.inputs.len());
-        let (wave, age) = (wave(self.rank_for(payout)), step.since(payout.since));
-        let is_overdue = age >= patience * wave + TRICKLE_PATIENCE * wave.saturating_sub(SMALL_WAVES);
-        let is_stuck = wave > SMALL_WAVES && step.since(moved_at) >= patience * wave;
-        payout.standing != Standing::Unknown && (is_overdue || is_stuck)
+        payout.standing != Standing::Unknown
+            && step.since(payout.since) >= patience * wave(self.rank_for(payout))
     }
 
     fn rank_for(&self, payout: &Tracked) -> usize {
