@@ -1,11 +1,11 @@
 //! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`.
 //!
 //! The bulletin is trusted for order and rough time only, so every node checks every signature itself. An
-//! [`Entry`] can only be had from [`Entry::open`], which does. That needs no state, so nodes do it in parallel.
+//! [`Entry`] can only be had from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
 
 use bitcoin::secp256k1::schnorr::Signature;
 use serde::{Deserialize, Serialize};
-use threshold::{Secret, keygen::Complaint};
+use threshold::{Claim, Secret, keygen::Complaint};
 
 use crate::{
     CeremonyId, Checkpoint, Digest, Key, Request,
@@ -15,6 +15,8 @@ use crate::{
 
 /// No longer entry is opened.
 pub const MAX_ENTRY_LEN: usize = 128 * 1024;
+/// Fewer signatures are cheaper to check one by one.
+const MIN_BATCH: usize = 64;
 
 /// The first byte of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +125,28 @@ impl Entry {
 
     /// Decodes an entry and checks its signature.
     pub fn open(bytes: &[u8], federation: &Digest) -> Result<Self, BadEntry> {
+        let (entry, message) = Self::decode(bytes, federation)?;
+        if entry.author.signed(&message, &entry.signature) { Ok(entry) } else { Err(BadEntry::Signature) }
+    }
+
+    /// What [`Self::open`] makes of each. Many signatures are checked at once, and singly only if one is bad.
+    pub fn open_all(entries: &[&[u8]], federation: &Digest) -> Vec<Result<Self, BadEntry>> {
+        if entries.len() >= MIN_BATCH {
+            let decoded: Vec<_> = entries.iter().map(|bytes| Self::decode(bytes, federation)).collect();
+            let claim = |(entry, message): &(Self, Digest)| Claim {
+                key: entry.author.0,
+                message: message.0,
+                signature: entry.signature,
+            };
+            if threshold::verify_all(&decoded.iter().flatten().map(claim).collect::<Vec<_>>()) {
+                return decoded.into_iter().map(|decoded| Ok(decoded?.0)).collect();
+            }
+        }
+        entries.iter().map(|bytes| Self::open(bytes, federation)).collect()
+    }
+
+    /// The entry, not yet checked, and the message that its signature must cover.
+    fn decode(bytes: &[u8], federation: &Digest) -> Result<(Self, Digest), BadEntry> {
         let (kind, author) = Self::claim(bytes)?;
         let (signature, body) = bytes[33..].split_at_checked(64).ok_or(BadEntry::Malformed)?;
         let signature = Signature::from_slice(signature).map_err(|_| BadEntry::Malformed)?;
@@ -138,11 +162,7 @@ impl Entry {
                 (statement_message(federation, &author, body), Body::Statement(statement))
             }
         };
-        if author.signed(&message, &signature) {
-            Ok(Self { author, signature, body })
-        } else {
-            Err(BadEntry::Signature)
-        }
+        Ok((Self { author, signature, body }, message))
     }
 
     /// Who signed it.
@@ -158,5 +178,25 @@ impl Entry {
     /// What it says.
     pub fn body(&self) -> &Body {
         &self.body
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn junk_in_a_batch_is_turned_down_and_its_neighbours_are_not() {
+        let (federation, author) = (Digest([1; 32]), Secret::from_bytes(&[2; 32]).unwrap());
+        let genuine = |index| Statement::Approve(Digest([index; 32])).seal(&federation, &author);
+        let foreign = Statement::Approve(federation).seal(&Digest([3; 32]), &author);
+        for junk in [vec![1; 40], foreign] {
+            let mut entries: Vec<_> = (0..2 * MIN_BATCH as u8).map(genuine).collect();
+            entries[70] = junk;
+            let entries: Vec<_> = entries.iter().map(Vec::as_slice).collect();
+            let singly: Vec<_> = entries.iter().map(|bytes| Entry::open(bytes, &federation)).collect();
+            assert_eq!(singly.iter().flatten().count(), entries.len() - 1);
+            assert_eq!(Entry::open_all(&entries, &federation), singly);
+        }
     }
 }

@@ -3,10 +3,11 @@
 use std::{num::NonZero, sync::LazyLock, thread};
 
 use bulletin::Block;
-use federation::{Digest, Entry};
+use federation::{Digest, Entry, entry::BadEntry};
 
-/// A thread is started only for about 3 ms of work. Many followers may share a host, so none keeps a pool spinning.
-const ENTRIES_PER_THREAD: usize = 64;
+/// A large batch costs less for each signature, so work is split late. A follower that falls behind thereby gets
+/// faster, even on a host with no core to spare.
+const ENTRIES_PER_THREAD: usize = 512;
 /// History is taken in runs of about this many entries, or blocks.
 const RUN_ENTRIES: usize = 8_192;
 const RUN_BLOCKS: usize = 256;
@@ -44,9 +45,8 @@ impl Run {
     }
 }
 
-fn open_all(entries: &[&[u8]], federation: &Digest) -> Vec<Option<Entry>> {
-    let open =
-        |part: &[&[u8]]| part.iter().map(|bytes| Entry::open(bytes, federation).ok()).collect::<Vec<_>>();
+fn open_all(entries: &[&[u8]], federation: &Digest) -> Vec<Result<Entry, BadEntry>> {
+    let open = |part: &[&[u8]]| Entry::open_all(part, federation);
     let threads = (entries.len() / ENTRIES_PER_THREAD).clamp(1, *MAX_THREADS);
     let mut parts = entries.chunks(entries.len().div_ceil(threads).max(1));
     let own = parts.next().unwrap_or_default();

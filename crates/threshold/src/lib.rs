@@ -4,6 +4,7 @@
 //! Everything is a pure function: no I/O, no clock, and randomness is passed in. `docs/cryptography.md` gives
 //! the byte formats and hashes. This crate has not been audited.
 
+mod batch;
 mod curve;
 mod dleq;
 mod hash;
@@ -20,6 +21,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::batch::{Claim, verify_all};
 pub use crate::hash::tagged_hash;
 pub use crate::secret::{Secret, verify};
 
