@@ -1,13 +1,13 @@
 //! Depositors' balances.
 //!
 //! The opening balances file is a run of 40-byte records in ascending order of account: the account, then its
-//! balance as 8 big-endian bytes. Those accounts stay in one sorted array that all clones and snapshots share,
-//! which costs 40 bytes an account where a hash map costs 86.
+//! balance as 8 big-endian bytes. They stay in one sorted array that all clones and snapshots share, which costs
+//! 40 bytes an account where a hash map costs 86. Only the balances that have changed since are copied on write.
 
 use std::{io::Read, sync::Arc};
 
 use bitcoin::Amount;
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
@@ -17,12 +17,36 @@ use crate::{Digest, Key, genesis::BalancesFile};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Accounts {
     #[serde(skip)]
-    opening: Arc<Vec<Key>>,
-    /// The current balances of `opening`, in the same order.
-    opening_balances: Vector<Amount>,
+    opening: Arc<Opening>,
+    /// Balances that replace those in `opening`, by their place there.
+    #[serde(deserialize_with = "crate::decode_map")]
+    changed: OrdMap<usize, Amount>,
     #[serde(deserialize_with = "crate::decode_map")]
     later: OrdMap<Key, Amount>,
     total: Amount,
+}
+
+#[derive(Default)]
+struct Opening {
+    records: Vec<(Key, Amount)>,
+    /// Where the keys with each first two bytes start. It spares a search its first 16 steps, and their cache misses.
+    starts: Vec<usize>,
+}
+
+impl Opening {
+    fn new(records: Vec<(Key, Amount)>) -> Self {
+        let start = |wanted| records.partition_point(|(key, _)| prefix(key) < wanted);
+        Self { starts: (0..=1 << 16).map(start).collect(), records }
+    }
+
+    fn place(&self, account: &Key) -> Option<usize> {
+        let &[start, end] = self.starts.get(prefix(account)..)?.first_chunk()?;
+        Some(start + self.records[start..end].binary_search_by(|(key, _)| key.cmp(account)).ok()?)
+    }
+}
+
+fn prefix(key: &Key) -> usize {
+    u16::from_be_bytes([key.0[0], key.0[1]]).into()
 }
 
 /// Why opening balances cannot be used.
@@ -65,39 +89,38 @@ fn add_money(total: Amount, more: Amount) -> Result<Amount, BadBalances> {
 impl Accounts {
     /// Reads the opening balances that `expected` describes. Give it a buffered reader.
     pub fn opening(expected: &BalancesFile, mut file: impl Read) -> Result<Self, BadBalances> {
-        let mut keys: Vec<Key> = Vec::with_capacity(expected.accounts.min(1 << 24) as usize);
-        let (mut balances, mut total, mut hash) = (Vector::new(), Amount::ZERO, Sha256::new());
+        let mut records: Vec<(Key, Amount)> = Vec::with_capacity(expected.accounts.min(1 << 24) as usize);
+        let (mut total, mut hash) = (Amount::ZERO, Sha256::new());
         for _ in 0..expected.accounts {
             let (mut account, mut balance) = (Key::default(), [0; 8]);
             file.read_exact(&mut account.0)?;
             file.read_exact(&mut balance)?;
             hash.update(account.0);
             hash.update(balance);
-            if keys.last().is_some_and(|last| *last >= account) {
+            if records.last().is_some_and(|(last, _)| *last >= account) {
                 return Err(BadBalances::Order(account));
             }
             let balance = Amount::from_sat(u64::from_be_bytes(balance));
             total = add_money(total, balance)?;
-            keys.push(account);
-            balances.push_back(balance);
+            records.push((account, balance));
         }
         if Digest(hash.finalize().into()) != expected.sha256 || total != expected.total {
             return Err(BadBalances::Mismatch);
         }
-        Ok(Self { opening: Arc::new(keys), opening_balances: balances, later: OrdMap::new(), total })
+        Ok(Self { opening: Arc::new(Opening::new(records)), total, ..Self::default() })
     }
 
     /// An account's balance, or `None` if it has never had one.
     pub fn balance(&self, account: &Key) -> Option<Amount> {
-        match self.opening.binary_search(account) {
-            Ok(index) => Some(self.opening_balances[index]),
-            Err(_) => self.later.get(account).copied(),
+        match self.opening.place(account) {
+            Some(place) => Some(*self.changed.get(&place).unwrap_or(&self.opening.records[place].1)),
+            None => self.later.get(account).copied(),
         }
     }
 
     /// How many accounts there are.
     pub fn count(&self) -> usize {
-        self.opening.len() + self.later.len()
+        self.opening.records.len() + self.later.len()
     }
 
     /// The sum of all balances, as kept along the way.
@@ -107,7 +130,9 @@ impl Accounts {
 
     /// The sum of all balances, added up afresh.
     pub(crate) fn recount(&self) -> Amount {
-        self.opening_balances.iter().chain(self.later.values()).copied().sum()
+        let opening = self.opening.records.iter().enumerate();
+        let current = opening.map(|(place, (_, balance))| self.changed.get(&place).unwrap_or(balance));
+        current.chain(self.later.values()).copied().sum()
     }
 
     pub(crate) fn credit(&mut self, account: Key, amount: Amount) {
@@ -122,15 +147,15 @@ impl Accounts {
     }
 
     fn balance_mut(&mut self, account: Key) -> &mut Amount {
-        match self.opening.binary_search(&account) {
-            Ok(index) => &mut self.opening_balances[index],
-            Err(_) => self.later.entry(account).or_default(),
+        match self.opening.place(&account) {
+            Some(place) => self.changed.entry(place).or_insert(self.opening.records[place].1),
+            None => self.later.entry(account).or_default(),
         }
     }
 
-    /// Gives accounts from a snapshot the opening keys, which snapshots leave out. False if they do not fit.
-    pub(crate) fn share_keys_of(&mut self, other: &Self) -> bool {
+    /// Gives accounts from a snapshot the opening balances, which snapshots leave out. False if they do not fit.
+    pub(crate) fn share_opening_of(&mut self, other: &Self) -> bool {
         self.opening = Arc::clone(&other.opening);
-        self.opening.len() == self.opening_balances.len()
+        self.changed.get_max().is_none_or(|(place, _)| *place < self.opening.records.len())
     }
 }

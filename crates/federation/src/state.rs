@@ -215,7 +215,7 @@ impl State {
         let Ok((mut state, [])) = postcard::take_from_bytes::<Self>(snapshot) else {
             return Err(BadSnapshot);
         };
-        let fits = state.id == self.id && state.accounts.share_keys_of(&self.accounts);
+        let fits = state.id == self.id && state.accounts.share_opening_of(&self.accounts);
         if fits && !state.ceremonies.is_empty() { Ok(state) } else { Err(BadSnapshot) }
     }
 }
