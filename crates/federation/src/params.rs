@@ -71,7 +71,7 @@ impl Default for Params {
             liquidity_patience_ms: 20_000,
             presence_ms: 15_000,
             max_backlog_ms: 10_000,
-            max_backlog: 40_000,
+            max_backlog: 15_000,
             pool_coins: 2_000,
             snapshot_interval: 100_000,
         }

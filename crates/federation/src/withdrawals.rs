@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Event, PlanNumber, Request, Sequence, State,
+    Event, PlanNumber, Planned, Request, Sequence, State,
     books::signed,
     decided::Decided,
     planner::{Funding, Unfunded},
@@ -189,16 +189,21 @@ impl State {
         self.withdrawals.relayed = from.max(to);
     }
 
+    /// How many withdrawals are accepted, from the first whose payout most members have not seen the ledger take.
+    pub fn backlog(&self) -> u64 {
+        let first = self.oldest_unrelayed().and_then(|payout| payout.payments.first());
+        first.map_or(0, |payment| self.next_sequence().since(payment.sequence))
+    }
+
+    fn oldest_unrelayed(&self) -> Option<&Planned> {
+        let mut flights = self.vault.flights_from(self.withdrawals.relayed);
+        flights.find(|flight| flight.holds_back_payouts()).map(|flight| &*flight.planned)
+    }
+
     /// Keeps the accepted backlog bounded, in age and in size.
     pub(crate) fn measure_backlog(&mut self) {
-        let oldest =
-            self.vault.flights_from(self.withdrawals.relayed).find(|flight| flight.holds_back_payouts());
-        let behind = oldest.is_some_and(|flight| {
-            let first =
-                flight.planned.payments.first().map_or(self.next_sequence(), |payment| payment.sequence);
-            self.uptime.since(flight.planned.planned_at) > self.params.max_backlog_ms
-                || self.next_sequence().since(first) > self.params.max_backlog
-        });
+        let age_ms = self.oldest_unrelayed().map_or(0, |payout| self.uptime.since(payout.planned_at));
+        let behind = age_ms > self.params.max_backlog_ms || self.backlog() > self.params.max_backlog;
         self.withdrawals.backlogged = behind || self.withdrawals.unsettled_count > MAX_UNSETTLED;
     }
 }

@@ -19,6 +19,8 @@ use crate::api::*;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than a gateway waits for a decision, so that only a stalled gateway runs into it.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Shorter than a gateway's, so that no request is sent on a connection that is just being closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -75,7 +77,11 @@ impl Client {
         let gateways: Arc<[String]> =
             gateways.into_iter().map(|url| url.as_ref().trim_end_matches('/').into()).collect();
         assert!(!gateways.is_empty(), "a client needs a gateway");
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).build();
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build();
         Self { http: http.expect("a plain HTTP client always builds"), gateways, preferred: Arc::default() }
     }
 

@@ -1,6 +1,6 @@
 //! A gateway's configuration file.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, num::NonZero, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,12 @@ pub struct Config {
     /// Further withdrawals are answered 503 while this many wait for their decision.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
+    /// Further connections wait until one closes.
+    #[serde(default = "default_max_connections")]
+    pub max_connections: NonZero<usize>,
+    /// A connection is closed when it has taken this long to send its next request's header.
+    #[serde(default = "default_idle_timeout_ms")]
+    pub idle_timeout_ms: u64,
     /// A withdrawal is answered 503 if it has no decision after this long.
     #[serde(default = "default_decision_timeout_ms")]
     pub decision_timeout_ms: u64,
@@ -29,6 +35,8 @@ impl Config {
             listen,
             data_dir: data_dir.into(),
             max_in_flight: default_max_in_flight(),
+            max_connections: default_max_connections(),
+            idle_timeout_ms: default_idle_timeout_ms(),
             decision_timeout_ms: default_decision_timeout_ms(),
             follower: follower::Config::new(genesis),
         }
@@ -36,7 +44,15 @@ impl Config {
 }
 
 fn default_max_in_flight() -> usize {
-    10_000
+    4_000
+}
+
+fn default_max_connections() -> NonZero<usize> {
+    const { NonZero::new(16_384).expect("it is not zero") }
+}
+
+fn default_idle_timeout_ms() -> u64 {
+    30_000
 }
 
 fn default_decision_timeout_ms() -> u64 {

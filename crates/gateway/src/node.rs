@@ -8,7 +8,7 @@ use std::{
 
 use federation::State;
 use follower::{Follower, Options, Progress, Writer};
-use service::{DataDir, Probes};
+use service::{DataDir, Probes, http::Limits};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
@@ -20,6 +20,7 @@ use crate::{
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
+const CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 const READINESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Why a gateway did not start, or had to stop.
@@ -99,10 +100,15 @@ pub async fn run(file: &Path) -> Result<(), Error> {
         waits: Mutex::default(),
     });
 
+    let limits = Limits {
+        connections: config.max_connections.get(),
+        idle: Duration::from_millis(config.idle_timeout_ms),
+        buffer_bytes: CONNECTION_BUFFER_BYTES,
+    };
     let indexer = Indexer { gateway: Arc::clone(&gateway), index }.spawn(follower, shutdown);
     tokio::select! {
         stopped = indexer => stopped.expect("a panic ends the process"),
-        served = axum::serve(listener, http::router(&gateway, &probes)).into_future() => Ok(served?),
+        never = service::http::serve(listener, http::router(&gateway, &probes), limits) => match never {},
         never = report_readiness(&gateway, &probes) => never,
     }
 }

@@ -22,8 +22,12 @@ type Answer = Result<Accepted, Problem>;
 
 impl Gateway {
     pub async fn submit(&self, signed: &SignedRequest) -> Answer {
-        // First, so that nobody learns of an id's use, or causes a conflict, without the account's key.
-        let request = self.authenticate(signed).map_err(|fault| self.problem(fault))?;
+        let request = self.read(signed).map_err(|fault| self.problem(fault))?;
+        self.check_room(&request).map_err(|fault| self.problem(fault))?;
+        // Before any lasting answer, so that nobody causes a conflict without the account's key.
+        if !request.account.signed(&request.message(self.view().state.id()), &signed.signature) {
+            return Err(self.problem(Fault::BadSignature));
+        }
         if !knows(&self.view(), &request) && !self.reaches_the_present().await {
             return Err(self.problem(Fault::CatchingUp));
         }
@@ -52,12 +56,29 @@ impl Gateway {
         }
     }
 
-    fn authenticate(&self, signed: &SignedRequest) -> Result<Request, Fault> {
-        let state = &self.view().state;
-        let script = script_of(&signed.address, state.network()).ok_or(Fault::BadAddress(state.network()))?;
-        let request = Request { account: signed.account, id: signed.id, amount: signed.amount, script };
-        let genuine = request.account.signed(&request.message(state.id()), &signed.signature);
-        if genuine { Ok(request) } else { Err(Fault::BadSignature) }
+    fn read(&self, signed: &SignedRequest) -> Result<Request, Fault> {
+        let network = self.view().state.network();
+        let script = script_of(&signed.address, network).ok_or(Fault::BadAddress(network))?;
+        Ok(Request { account: signed.account, id: signed.id, amount: signed.amount, script })
+    }
+
+    /// Sheds load before the signature check, which is most of a request's cost here. Every signer would repeat that
+    /// check even for a request that the log only defers, so what is on its way there counts as backlog already.
+    fn check_room(&self, request: &Request) -> Result<(), Fault> {
+        let View { state, started, .. } = &*self.view();
+        if state.is_decided(request) || request.id.expired(state.now(), state.params()) {
+            Ok(())
+        } else if *started && !self.is_caught_up() {
+            Err(Fault::CatchingUp)
+        } else if self.waiters.is_full() {
+            Err(Fault::Busy)
+        } else if state.deferral() == Some(Deferral::Overloaded)
+            || state.backlog() + self.waiters.count() as u64 > state.params().max_backlog
+        {
+            Err(Fault::Deferred(Deferral::Overloaded))
+        } else {
+            Ok(())
+        }
     }
 
     /// The account's first deposit may be in a block that another gateway has shown, and this one has not seen.

@@ -45,6 +45,10 @@ impl Waiters {
         }
     }
 
+    pub fn is_full(&self) -> bool {
+        self.places.available_permits() == 0
+    }
+
     pub fn count(&self) -> usize {
         self.capacity - self.places.available_permits()
     }

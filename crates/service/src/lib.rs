@@ -19,6 +19,7 @@
 
 pub mod config;
 mod disk;
+pub mod http;
 pub mod logging;
 mod ports;
 mod probes;

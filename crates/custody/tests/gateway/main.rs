@@ -4,4 +4,5 @@ mod answers;
 mod bank;
 mod liquidity;
 mod outage;
+mod overload;
 mod reads;

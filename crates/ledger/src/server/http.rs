@@ -14,21 +14,16 @@ use base64::prelude::*;
 use bitcoin::hashes::{Hash, sha256};
 use bytes::Bytes;
 use futures::StreamExt;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use service::http::Limits;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 
 use super::body::Bodies;
 use super::methods::Caller;
 use super::node::Node;
 use super::rpc;
 
-const MAX_CONNECTIONS: usize = 4_096;
-const MAX_BUFFER_BYTES: usize = 128 << 10;
+const LIMITS: Limits = Limits { connections: 4_096, idle: Duration::from_secs(300), buffer_bytes: 128 << 10 };
 const MAX_USER_BYTES: usize = 256;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
 const SLICE_BYTES: usize = 64 << 10;
 
 struct Door {
@@ -41,23 +36,7 @@ struct Door {
 pub async fn serve(listener: TcpListener, node: Arc<Node>, password: String, probes: service::Probes) {
     let door = Door { node, password: sha256::Hash::hash(password.as_bytes()), bodies: Bodies::new() };
     let router = Router::new().route("/", post(handle)).merge(probes.router()).with_state(Arc::new(door));
-    let seats = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(seat) = seats.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
-            // Out of file descriptors, most likely: some will come back.
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            continue;
-        };
-        // A client that does not read its answer would otherwise hold on to that memory for ever.
-        #[cfg(target_os = "linux")]
-        let _best_effort = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNREAD_TIMEOUT));
-        let connection = hyper::server::conn::http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
-            .max_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
-        tokio::spawn(async move { drop((connection.await, seat)) });
-    }
+    match service::http::serve(listener, router, LIMITS).await {}
 }
 
 async fn handle(State(door): State<Arc<Door>>, request: Request) -> Result<Response, Response> {

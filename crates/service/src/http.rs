@@ -1,0 +1,47 @@
+//! Serving HTTP to strangers: connections are counted, and none may idle or stall for long.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{net::TcpListener, sync::Semaphore};
+
+#[cfg(target_os = "linux")]
+const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What one server lets its clients hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Further connections wait in the kernel's queue.
+    pub connections: usize,
+    /// A connection is closed unless a whole header arrives this soon after its start, or its last answer.
+    pub idle: Duration,
+    /// Of each connection's buffers, and so of a header. At least 8 KiB.
+    pub buffer_bytes: usize,
+}
+
+/// Serves HTTP/1.1 until it is dropped.
+pub async fn serve(listener: TcpListener, router: Router, limits: Limits) -> Infallible {
+    let seats = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
+    loop {
+        let seat = Arc::clone(&seats).acquire_owned().await.expect("the semaphore is never closed");
+        let Ok((stream, _)) = listener.accept().await else {
+            // Out of file descriptors, most likely: some will come back.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            continue;
+        };
+        // A client that does not read its answer would otherwise hold on to that memory for ever.
+        #[cfg(target_os = "linux")]
+        let _best_effort = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNREAD_TIMEOUT));
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(limits.idle)
+            .max_buf_size(limits.buffer_bytes)
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
+        tokio::spawn(async move { drop((connection.await, seat)) });
+    }
+}
