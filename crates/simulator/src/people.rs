@@ -185,7 +185,8 @@ impl World {
         self.people.orders += 1;
         self.people.last_order_tip = self.chain.tip().height;
         match order {
-            Order::Withdraw { request, signed, .. } => {
+            Order::Withdraw { request, pen, .. } => {
+                let signed = pen.sign(&request);
                 let entry = request.seal(&signed.signature);
                 self.people.undecided.insert(request.id, (request, entry.clone(), self.now));
                 self.send_request(entry);

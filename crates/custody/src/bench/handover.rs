@@ -96,6 +96,9 @@ fn print(report: &Report, json: bool) -> Result<()> {
     for (name, value) in top_level.filter(|(_, value)| !value.starts_with(['[', '{'])) {
         println!("{name:<32}{}", value.trim_end_matches(','));
     }
+    for (name, value) in serde_json::to_value(report.surge)?.as_object().into_iter().flatten() {
+        println!("surge.{name:<26}{value}");
+    }
     Ok(())
 }
 

@@ -3,16 +3,18 @@
 mod faults;
 mod figures;
 pub mod recovery;
+mod surge;
 mod usage;
 mod waits;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 pub use faults::Fault;
 use federation::State;
 pub use figures::{ENDLESS, Figures};
 use serde::Serialize;
+pub use surge::Surge;
 use tokio::time::sleep;
 pub use waits::Wait;
 
@@ -23,7 +25,7 @@ use self::{
 use crate::{
     Answer, Devnet, History, Recorder, Role, Rotation, Violation,
     devnet::Carried,
-    load::{Load, Profile},
+    load::{Load, On503, Profile},
 };
 
 /// Load before the first rotation, so that it meets a federation with payouts in flight.
@@ -45,6 +47,9 @@ pub struct Plan {
     /// With --steady: send at this rate in the middle third of the run.
     #[arg(long, value_name = "N", requires = "steady", value_parser = rate)]
     pub surge: Option<f64>,
+    /// What a client does when it is told 503 [default: give-up with --surge, or else retry].
+    #[arg(long = "on-503", value_enum, value_name = "CHOICE")]
+    pub on_503: Option<On503>,
     /// Handovers, each straight after the last one has ended.
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "steady", value_parser = clap::value_parser!(u16).range(1..))]
     pub handovers: u16,
@@ -77,8 +82,13 @@ pub struct Report {
     pub figures: Figures,
     /// How late the load generator was with its sends. It is part of the waits.
     pub send_lag_p99_ms: f64,
-    /// How often a request had to be sent again, by the code of the 503, or `no_answer`.
+    /// How often a request was left undecided, by the code of the 503, or `no_answer`.
     pub retries: BTreeMap<String, usize>,
+    /// What clients did with a 503.
+    pub on_503: On503,
+    /// What the surge did, if there was one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub surge: Option<Surge>,
     /// The load's seed.
     pub seed: u64,
     /// Each handover's own figures.
@@ -97,10 +107,12 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
         Profile { rate: plan.rate, bursty: plan.steady.is_none(), seed: plan.seed, ..Profile::default() };
     say(format!("sending {} withdrawals a second, with seed {}", plan.rate, plan.seed));
     let mut usage = Usage::new(devnet).await;
-    let load = recorder.load(profile).await?;
-    let mut spans = Vec::new();
+    // Clients that never gave up would keep an overload going long after its cause.
+    let on_503 = plan.on_503.unwrap_or(if plan.surge.is_some() { On503::GiveUp } else { On503::Retry });
+    let load = recorder.load_with(profile, on_503).await?;
+    let (mut spans, mut middle_us) = (Vec::new(), 0..0);
     if let Some(seconds) = plan.steady {
-        hold_steady(&load, plan, Duration::from_secs(seconds.into())).await;
+        middle_us = hold_steady(&load, plan, Duration::from_secs(seconds.into())).await;
     } else {
         sleep(WARM_UP).await;
         for _ in 0..plan.handovers {
@@ -132,6 +144,8 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
         figures: each.iter().copied().reduce(Figures::worse).context("nothing was measured")?,
         send_lag_p99_ms: figures::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
         retries: count_retries(&history),
+        on_503,
+        surge: plan.surge.map(|_| Surge::of(&run.waits, middle_us)),
         seed: plan.seed,
         handovers: if plan.steady.is_some() { Vec::new() } else { each },
         violations,
@@ -162,11 +176,16 @@ pub fn waits(history: &History) -> Vec<Wait> {
     Run::of(history).waits
 }
 
-async fn hold_steady(load: &Load, plan: &Plan, time: Duration) {
-    for rate in [plan.rate, plan.surge.unwrap_or(plan.rate), plan.rate] {
+/// Gives the times of the middle third.
+async fn hold_steady(load: &Load, plan: &Plan, time: Duration) -> Range<u64> {
+    let third_at = async |rate| {
         load.set_rate(rate);
         sleep(time / 3).await;
-    }
+        service::now_us()
+    };
+    let middle_us = third_at(plan.rate).await..third_at(plan.surge.unwrap_or(plan.rate)).await;
+    third_at(plan.rate).await;
+    middle_us
 }
 
 async fn hand_over<'a>(

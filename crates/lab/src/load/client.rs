@@ -20,8 +20,20 @@ use crate::{Answer, PATIENCE};
 const SILENCE: Duration = Duration::from_millis(750);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// What a gateway asks for when it sheds load. Coming back sooner would only add to the overload.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Fewer than there are ports to connect from.
 const MAX_UNDECIDED: u64 = 20_000;
+
+/// What a client does when it is told 503.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum On503 {
+    /// It sends the request again, and all that time is part of its wait.
+    Retry,
+    /// It goes away, and the request counts as refused.
+    GiveUp,
+}
 
 pub(crate) struct Clients {
     gateways: Vec<gateway::Client>,
@@ -53,7 +65,7 @@ impl Clients {
 
     /// Every answer, up to the first final one. Each request starts at the next gateway, dead or not, as
     /// depositors know nothing of one another's luck.
-    pub(crate) async fn withdraw(&self, request: &SignedRequest) -> Vec<Answer> {
+    pub(crate) async fn withdraw(&self, request: &SignedRequest, on_503: On503) -> Vec<Answer> {
         let (mut turn, count) = (self.turn.fetch_add(1, Ordering::Relaxed), self.gateways.len());
         let (mut answers, mut open) = (Vec::new(), FuturesUnordered::new());
         let (start, mut pause) = (Instant::now(), FIRST_PAUSE);
@@ -66,8 +78,13 @@ impl Clients {
                     next_send = Instant::now() + SILENCE;
                 }
                 Some(answer) = open.next() => {
+                    let gives_up = on_503 == On503::GiveUp && matches!(answer, Answer::Undecided(_));
+                    let is_last = answer.is_final() || gives_up;
+                    if matches!(&answer, Answer::Undecided(code) if code == "busy" || code == "overloaded") {
+                        pause = pause.max(RETRY_AFTER);
+                    }
                     answers.push(answer);
-                    if answers.last().is_some_and(Answer::is_final) {
+                    if is_last {
                         break;
                     }
                     next_send = Instant::now();

@@ -11,7 +11,8 @@ use std::{
     time::Duration,
 };
 
-pub use schedule::{BUSY_ACCOUNTS, Order, Profile, Schedule};
+pub use client::On503;
+pub use schedule::{BUSY_ACCOUNTS, Order, Pen, Profile, Schedule};
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 
@@ -33,13 +34,13 @@ enum Change {
 
 impl Load {
     /// The schedule has a thread of its own, so that neither slow answers nor a busy runtime can hold it back.
-    pub(crate) fn start(schedule: Schedule, depositor: Arc<Depositor>) -> Self {
+    pub(crate) fn start(schedule: Schedule, depositor: Arc<Depositor>, on_503: On503) -> Self {
         let ((changes, inbox), orders, runtime) = (mpsc::channel(), TaskTracker::new(), Handle::current());
         let tracker = orders.clone();
         std::thread::spawn(move || {
             favour_this_thread();
             keep_to(schedule, &inbox, |time_us, order| {
-                tracker.spawn_on(Arc::clone(&depositor).carry_out(time_us, order), &runtime);
+                tracker.spawn_on(Arc::clone(&depositor).carry_out(time_us, order, on_503), &runtime);
             });
             tracker.close();
         });

@@ -1,6 +1,6 @@
 //! What depositors do, and when. It is fixed by a seed and depends on no answer, so the load is open-loop.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use bitcoin::{Address, Network, PubkeyHash, ScriptBuf, ScriptHash, WPubkeyHash, WScriptHash, hashes::Hash};
 use federation::{Amount, Digest, Key, Request, RequestId, State, Timestamp, accounts::Accounts};
@@ -8,6 +8,7 @@ use gateway::api::SignedRequest;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
+use threshold::Secret;
 
 use crate::Depositors;
 
@@ -51,8 +52,8 @@ pub enum Order {
     Withdraw {
         /// The request.
         request: Request,
-        /// The same as the API takes it.
-        signed: SignedRequest,
+        /// What it takes to sign it.
+        pen: Pen,
         /// Whether the client then acts as if the answer had been lost, and asks again.
         repeat: bool,
     },
@@ -65,6 +66,22 @@ pub enum Order {
         /// Whether to pay the previous address, if its grace window is still open.
         stale: bool,
     },
+}
+
+/// Signs a request. That is left to whoever sends it, as one thread could not keep to a schedule and sign it all.
+#[derive(Clone, Debug)]
+pub struct Pen {
+    federation: Digest,
+    network: Network,
+    secret: Arc<Secret>,
+}
+
+impl Pen {
+    /// The request as the API takes it.
+    pub fn sign(&self, request: &Request) -> SignedRequest {
+        let address = Address::from_script(&request.script, self.network).expect("the script is standard");
+        SignedRequest::with_id(&self.federation, &self.secret, request.id, &address, request.amount)
+    }
 }
 
 /// Orders with their Unix times in microseconds, until the accounts have run dry.
@@ -162,10 +179,9 @@ impl Schedule {
             Some((secret, amount))
         })?;
         let (id, script) = (RequestId::new(Timestamp(time_us / 1_000), self.rng.r#gen()), self.script());
-        let address = Address::from_script(&script, self.network).expect("a standard script has an address");
-        let signed = SignedRequest::with_id(&self.federation, &secret, id, &address, amount);
-        let request = Request { account: signed.account, id, amount, script };
-        Some(Order::Withdraw { request, signed, repeat: self.rng.gen_ratio(1, 100) })
+        let request = Request { account: secret.public().into(), id, amount, script };
+        let pen = Pen { federation: self.federation, network: self.network, secret: Arc::new(secret) };
+        Some(Order::Withdraw { request, pen, repeat: self.rng.gen_ratio(1, 100) })
     }
 
     /// One depositor in ten is new.

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::{
     Answer,
     history::Exchange,
-    load::{Order, client::Clients},
+    load::{On503, Order, client::Clients},
     lock,
 };
 
@@ -24,10 +24,11 @@ pub(crate) struct Depositor {
 }
 
 impl Depositor {
-    pub(crate) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order) {
+    pub(crate) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, on_503: On503) {
         match order {
-            Order::Withdraw { request, signed, repeat } => {
-                self.withdraw(request, &signed, scheduled_us, repeat).await;
+            Order::Withdraw { request, pen, repeat } => {
+                let signed = pen.sign(&request);
+                self.withdraw(request, &signed, scheduled_us, repeat, on_503).await;
             }
             Order::Deposit { account, amount, stale } => {
                 // The checker reads deposits off the chain, so one that fails here is simply not one.
@@ -42,12 +43,13 @@ impl Depositor {
         signed: &SignedRequest,
         scheduled_us: u64,
         repeat: bool,
+        on_503: On503,
     ) -> Answer {
         let _slot = self.clients.slot().await;
         let sent_us = service::now_us();
-        let mut answers = self.clients.withdraw(signed).await;
+        let mut answers = self.clients.withdraw(signed, on_503).await;
         if repeat {
-            answers.extend(self.clients.withdraw(signed).await);
+            answers.extend(self.clients.withdraw(signed, on_503).await);
         }
         let last = answers.last().cloned().unwrap_or(Answer::None);
         lock(&self.exchanges).push(Exchange { request, scheduled_us, sent_us, answers });

@@ -25,7 +25,7 @@ use crate::{
     Answer, Depositors, Devnet, History,
     devnet::Carried,
     history::{Listing, MAX_WAIT_MS, Reading},
-    load::{Load, Profile, Schedule, client::Clients},
+    load::{Load, On503, Profile, Schedule, client::Clients},
     lock, patiently,
 };
 
@@ -151,11 +151,11 @@ impl Recorder {
     /// Sends a request until it is decided, or patience runs out. It is recorded if its address can be read.
     pub async fn withdraw(&self, signed: &SignedRequest) -> Answer {
         let Ok(address) = Address::from_str(&signed.address) else {
-            return self.depositor.clients.withdraw(signed).await.pop().unwrap_or(Answer::None);
+            return self.depositor.clients.withdraw(signed, On503::Retry).await.pop().unwrap_or(Answer::None);
         };
         let script = address.assume_checked().script_pubkey();
         let request = Request { account: signed.account, id: signed.id, amount: signed.amount, script };
-        self.depositor.withdraw(request, signed, service::now_us(), false).await
+        self.depositor.withdraw(request, signed, service::now_us(), false, On503::Retry).await
     }
 
     /// Has the faucet pay the active address, with a memo for `account`.
@@ -165,6 +165,11 @@ impl Recorder {
 
     /// Starts a load. It counts on its accounts' balances as they are now, so run one at a time.
     pub async fn load(&self, profile: Profile) -> Result<Load> {
+        self.load_with(profile, On503::Retry).await
+    }
+
+    /// The same, with clients that may be less patient.
+    pub async fn load_with(&self, profile: Profile, on_503: On503) -> Result<Load> {
         let mut depositors = self.depositors;
         if depositors.count == 0 {
             depositors.count = OPENED_ACCOUNTS;
@@ -176,7 +181,7 @@ impl Recorder {
             self.wait_for("the load's accounts to be credited", known).await?;
         }
         let schedule = Schedule::new(profile, depositors, &*self.catch_up().await?, service::now_us());
-        Ok(Load::start(schedule, Arc::clone(&self.depositor)))
+        Ok(Load::start(schedule, Arc::clone(&self.depositor), on_503))
     }
 
     /// Waits until all that has been accepted is settled, and gives the history. The ledger must be mining.
