@@ -3,7 +3,27 @@
 `cargo bench -p bulletin` runs 4 replica processes, and 130 readers that each verify every block. Load is open-loop, with
 entries of 250 bytes and an admission hook of 40 µs. A delay runs from an entry's scheduled time to its delivery.
 
-All figures are from 32 vCPUs (Xeon at 2.3 GHz) with **one disk shared by all four replicas and by other people's builds**.
+## On a quiet machine
+
+Every target is met. Three runs of the parts `steady` and `faults` (as far as its kills and restarts) at `d30f084`, on
+32 vCPUs of an AMD EPYC that ran nothing else, with real syncs. Times are in ms.
+
+| 130 readers | Target | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| 50 a second, p50 / p99 | p99 60 | 26 / 42 | 26 / 42 | 25 / 41 |
+| 10,000 a second, p50 / p99 | p99 100 | 30 / 48 | 30 / 48 | 30 / 48 |
+| 128 entries of 8 kB at once, p50 / p99 | | 70 / 134 | 73 / 121 | 69 / 130 |
+| worst delay, each of the four replicas killed in turn | 500 | 222 | 253 | 266 |
+| worst delay, each restarted | | 317 | 307 | 315 |
+| history of the light load, entries a second | 50,000 | 155,508 | 197,861 | 195,684 |
+| history of both loads, entries a second | 50,000 | 1,291,802 | 1,657,355 | 1,423,231 |
+
+That history is short, and in the page cache. A reader verifies certificates and hashes, not the entries' own signatures.
+At 10,000 a second the replicas use 3.6 cores in all, and the clients 1.7.
+
+## On a busy one, while it was built
+
+These figures are from 32 vCPUs (Xeon at 2.3 GHz) with **one disk shared by all four replicas and by other people's builds**.
 The machine was never quiet, so each column gives its load average. Each is one run; cells are p50 / p99 in ms.
 
 | | Target | Load 7–14, before the two changes below | Load 120–380, at nice −15 | Load 120–150, at nice −15, data in memory |
@@ -21,10 +41,10 @@ The machine was never quiet, so each column gives its load average. Each is one 
 
 A replica's memory peaked at 34 MiB at 50 a second, and 75 MiB at 10,000.
 
-**The target at 10,000 a second has not been shown.** The last column has no real syncs, so it is no result; it says only
+These runs could not show the target at 10,000 a second. The last column has no real syncs, so it is no result; it says only
 that much of the delay in the one before is the busy disk. A block waits for several syncs in a row, as the engine makes
 each vote durable before it sends it. The run with every core busy at nice 19 (42 / 138 at a load of 240) also says little.
-Both need a quiet machine.
+We have not repeated that one on a quiet machine.
 
 ## What we changed
 

@@ -45,4 +45,16 @@ the lower p99 in each of three turns, at the price of a sweep up to eight times 
 **The target is met only in part.** Over a whole run B holds it in the first table. Counting only payouts that are due in the
 0.3 s of a sweep it does not, and on an overloaded host neither half holds. We do not know how much of that is the other
 load. What remains of our own, as far as we can see: a sweep is still decoded and hashed at normal priority, and some twenty
-holds of the lock in a run, we think those that apply a full block, take 2.5 to 5 ms. Measure on a quiet machine first.
+holds of the lock in a run, we think those that apply a full block, take 2.5 to 5 ms.
+
+## On a quiet machine
+
+Three runs of `custody bench ledger` at `d30f084`, on 32 vCPUs of an AMD EPYC that ran nothing else:
+
+| slowest sweep, s | payout p50, ms | payout p99, ms | p99 of those due during a sweep, ms |
+|---|---|---|---|
+| 0.20, 0.18, 0.21 | 1.8, 1.8, 2.0 | 9.7, 6.8, 9.9 | 62, 49, 52 |
+
+So the target holds over a whole run, and the miss inside a sweep is our own, not the other load's. Fewer than 100 payouts
+fall in the five sweeps together, so that p99 is simply the slowest payout of the run. We left it: the benchmark offers
+40,000 inputs in one instant, where a federation takes seconds to sign them.
