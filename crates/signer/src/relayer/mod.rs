@@ -65,7 +65,7 @@ impl Relayer {
 
     /// P4: the first payout that our ledger node has not taken. No later one is submitted before it.
     fn next_payout(&self, state: &State) -> Option<&Tracked> {
-        self.tracker.open().find(|tracked| holds_back_payouts(state, &tracked.planned))
+        self.tracker.open_payouts().find(|tracked| holds_back_payouts(state, &tracked.planned))
     }
 
     /// Our ledger node has taken every payout below this number.
@@ -98,16 +98,18 @@ impl Relayer {
                 .is_some_and(|s| s.eager || tracked.planned.is_payout() && on_call)
         };
         // A payout of ours may be waiting behind those that we had left to others.
-        let in_order = self.tracker.open().filter(|tracked| holds_back_payouts(state, &tracked.planned));
+        let in_order =
+            self.tracker.open_payouts().filter(|tracked| holds_back_payouts(state, &tracked.planned));
         let waiting = in_order.skip(1).any(is_eager);
         let payout = self
             .next_payout(state)
             .filter(|tracked| self.is_due(step, tracked, waiting || is_eager(tracked)));
-        let others = self.tracker.open().filter(|tracked| {
-            !holds_back_payouts(state, &tracked.planned)
-                && self.is_due(step, tracked, is_eager(tracked))
-                && !self.waits_for_parent(state, &tracked.planned)
-        });
+        let others =
+            self.signed.keys().filter_map(|number| self.tracker.get_open(*number)).filter(|tracked| {
+                !holds_back_payouts(state, &tracked.planned)
+                    && self.is_due(step, tracked, is_eager(tracked))
+                    && !self.waits_for_parent(state, &tracked.planned)
+            });
         let room = MAX_UNORDERED.saturating_sub(self.submitting.len());
         let due: Vec<_> = payout.into_iter().chain(others.take(room)).map(|t| t.planned.clone()).collect();
         for planned in due {
@@ -174,10 +176,8 @@ impl Relayer {
     /// it from their ledger nodes, and are sent it only if ours turns it down and they would sign it again.
     fn share(&mut self, step: &mut Step, peers: &Peers) {
         let ledger_ms = self.ledger_ms();
-        for planned in self.tracker.open().map(|tracked| &tracked.planned) {
-            let Some(signed) = self.signed.get_mut(&planned.number).filter(|signed| signed.unshared) else {
-                continue;
-            };
+        for (number, signed) in self.signed.iter_mut().filter(|(_, signed)| signed.unshared) {
+            let Some(Tracked { planned, .. }) = self.tracker.get_open(*number) else { continue };
             if matches!(planned.purpose, Purpose::Payout | Purpose::Child { .. }) || signed.failures > 0 {
                 signed.unshared = false;
                 let call =

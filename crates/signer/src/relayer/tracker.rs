@@ -51,6 +51,8 @@ pub(crate) struct Tracker {
     flights: BTreeMap<PlanNumber, Tracked>,
     /// Those that the ledger is not known to have taken.
     open: BTreeSet<PlanNumber>,
+    /// The payouts among them, so that finding the next takes no walk through a whole sweep.
+    open_payouts: BTreeSet<PlanNumber>,
     next_number: PlanNumber,
     settled_height: Height,
     chain_version: u64,
@@ -74,6 +76,14 @@ impl Tracker {
         self.open.iter().map(|number| &self.flights[number])
     }
 
+    pub fn open_payouts(&self) -> impl Iterator<Item = &Tracked> {
+        self.open_payouts.iter().map(|number| &self.flights[number])
+    }
+
+    pub fn get_open(&self, number: PlanNumber) -> Option<&Tracked> {
+        self.open.get(&number).map(|number| &self.flights[number])
+    }
+
     pub fn is_open(&self, number: PlanNumber) -> bool {
         self.open.contains(&number)
     }
@@ -88,6 +98,7 @@ impl Tracker {
         if settled || reread {
             self.flights.retain(|number, _| vault.flight(*number).is_some());
             self.open.retain(|number| vault.flight(*number).is_some());
+            self.open_payouts.retain(|number| vault.flight(*number).is_some());
             self.next_number = PlanNumber(0);
         }
         for planned in vault.flights_from(self.next_number).map(|flight| &flight.planned) {
@@ -108,7 +119,7 @@ impl Tracker {
         let standing = if is_fresh { Standing::Fresh } else { Standing::Unknown };
         let tracked = Tracked { planned: planned.clone(), standing, since: step.now, checked_at: step.now };
         self.flights.insert(planned.number, tracked);
-        self.open.insert(planned.number);
+        self.set(step.now, planned.number, standing);
         tracing::trace!(number = %planned.number, payout = planned.is_payout(), log_ms = step.state.now().0, ?standing, "planned");
         standing
     }
@@ -121,7 +132,8 @@ impl Tracker {
         (tracked.standing, tracked.checked_at) = (standing, now);
         if !standing.is_taken() {
             self.open.insert(number);
-        } else if self.open.remove(&number) && !tracked.planned.is_payout() {
+            self.open_payouts.extend(tracked.planned.is_payout().then_some(number));
+        } else if self.open.remove(&number) && !self.open_payouts.remove(&number) {
             self.progress_at = now;
         }
     }
