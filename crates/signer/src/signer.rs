@@ -226,7 +226,7 @@ impl Duties {
         self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_until);
         let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
         self.workload.note(step.now, is_signing, self.stockpile.is_growing());
-        self.stockpile.reconcile(step, self.workload.signed_at);
+        self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));
             if let Some(turn) = &turn {

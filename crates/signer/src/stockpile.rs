@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use threshold::signing::{PublicNonce, SecretNonce};
 
-use crate::{Action, Job, Lane, Time, io::Step};
+use crate::{Action, Job, Lane, Time, io::Step, watcher::Chain};
 
 /// At 240 bytes each, 30 MiB. A larger vault's sweep has the rest made as it goes.
 const MAX_NONCES: usize = 1 << 17;
@@ -41,11 +41,11 @@ impl Stockpile {
     }
 
     /// Begins the next batch, if one is due. `signed_at` is when the background threads last worked on a transaction.
-    pub fn reconcile(&mut self, step: &mut Step, signed_at: Time) {
+    pub fn reconcile(&mut self, step: &mut Step, chain: &Chain, signed_at: Time) {
         if self.is_growing() || step.now < self.rest_until.max(signed_at + QUIET) {
             return;
         }
-        let lacking = wanted(step).saturating_sub(self.count());
+        let lacking = wanted(step, chain).saturating_sub(self.count());
         if lacking >= MIN_BATCH {
             self.making = Some(step.now);
             step.act(Action::Run(Lane::Background, Job::Stockpile { count: lacking.min(MAX_BATCH) }));
@@ -66,9 +66,11 @@ impl Stockpile {
     }
 }
 
-/// One for each free coin of our keys. That is what a sweep takes of us if only a quorum is left to sign it.
-fn wanted(step: &Step) -> usize {
+/// One for each free coin of our keys, and for each that is about to settle. That is what a sweep takes of us if
+/// only a quorum is left to sign it.
+fn wanted(step: &Step, chain: &Chain) -> usize {
     let is_ours = |epoch| step.state.epoch(epoch).is_some_and(|it| it.committee.member(&step.me).is_some());
     let pools = step.state.vault().pools().filter(|(epoch, _)| is_ours(*epoch));
-    pools.map(|(_, pool)| pool.count() as usize).sum::<usize>().min(MAX_NONCES)
+    let free: u64 = pools.map(|(_, pool)| pool.count()).sum();
+    MAX_NONCES.min(free as usize + chain.outputs_above(step.state.settled_height()))
 }

@@ -150,6 +150,11 @@ impl Chain {
         self.mined.contains(txid)
     }
 
+    /// How many outputs pay us in the blocks above `height`.
+    pub fn outputs_above(&self, height: Height) -> usize {
+        self.blocks.range(height + 1..).map(|(_, block)| block.outputs.len()).sum()
+    }
+
     pub fn summary(&self, height: Height) -> Option<&Summary> {
         self.blocks.get(&height).map(|block| &block.summary)
     }
