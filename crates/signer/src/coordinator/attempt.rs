@@ -188,7 +188,7 @@ impl Attempt {
         let is_unproven = |c: &Candidate| !ceremony.ready.contains_key(&c.member);
         match lane {
             Lane::Urgent => candidates.sort_by_key(|c| (doubt(c), is_unproven(c), pace.delay(c.member))),
-            Lane::Background => candidates.sort_by_key(|c| {
+            Lane::Background => candidates.sort_by_cached_key(|c| {
                 let size = ceremony.committee.members.len();
                 let is_in_debt =
                     c.line.oldest_debt().is_some_and(|at| step.since(at) > MIN_BACKGROUND_TIMEOUT);

@@ -28,8 +28,11 @@ use crate::{
 /// The nonces that the lead and its stand-bys hold from every peer, so that a payout takes one round trip.
 const STOCK: usize = 32;
 /// The most mandates of one key that have sessions open, by lane.
-const MAX_SIGNING: [usize; 2] = [24, 3];
-/// The most signatures that those are for, in each lane. A session holds 128 bytes for each, for each signer.
+const MAX_URGENT: usize = 24;
+const MAX_BACKGROUND: usize = 3;
+/// About this many background sessions keep a whole committee busy. More only add to what a failure spoils.
+const BACKGROUND_SESSIONS: usize = 64;
+/// The most signatures that open sessions are for, in each lane. A session holds 128 bytes for each, for each signer.
 const MAX_MESSAGES: usize = 2_048;
 /// A key's proof is seen to be done only on the log, so stand-bys allow for that.
 const PROOF_PATIENCE: Duration = Duration::from_millis(300);
@@ -173,9 +176,8 @@ impl Coordinator {
         for attempt in self.attempts.values_mut() {
             let lane = attempt.mandate.lane();
             let used = budgets.entry((lane, attempt.mandate.ceremony().id)).or_default();
-            let is_spent = used.is_ordering
-                || used.signing >= MAX_SIGNING[lane as usize]
-                || used.messages >= MAX_MESSAGES;
+            let is_spent =
+                used.is_ordering || used.signing >= max_signing(step, lane) || used.messages >= MAX_MESSAGES;
             if is_spent && attempt.sessions.is_empty() {
                 continue;
             }
@@ -286,6 +288,14 @@ impl Coordinator {
             self.liars += 1;
             self.peers.blame(&card.identity, step.now);
         }
+    }
+}
+
+fn max_signing(step: &Step, lane: Lane) -> usize {
+    let coordinators = step.state.active().map_or(1, |active| active.committee.members.len());
+    match lane {
+        Lane::Urgent => MAX_URGENT,
+        Lane::Background => MAX_BACKGROUND.min(BACKGROUND_SESSIONS.div_ceil(coordinators)),
     }
 }
 
