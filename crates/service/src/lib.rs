@@ -28,7 +28,9 @@ mod process;
 pub use disk::{DataDir, sync_folder, write_atomically};
 pub use ports::{Ports, bind, free_ports};
 pub use probes::Probes;
-pub use process::{CLOCK_ERROR_FILE, harden, lower_thread_priority, now_ms, now_us, shutdown};
+pub use process::{
+    CLOCK_ERROR_FILE, harden, lower_thread_priority, now_ms, now_us, set_thread_niceness, shutdown,
+};
 
 /// Puts what was being done in front of the system's own words, and keeps the error's kind.
 fn explain(doing: impl std::fmt::Display, error: std::io::Error) -> std::io::Error {

@@ -39,9 +39,15 @@ pub fn lower_thread_priority() {
         let (thread, idle) = (thread_priority::thread_native_id(), ThreadSchedulePolicy::Normal(Idle));
         // Some sandboxes have no such policy, and then the nice value counts.
         let _best_effort = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, idle);
-        if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19) {
-            tracing::warn!(%error, "a background thread keeps its normal priority");
-        }
+    }
+    set_thread_niceness(19);
+}
+
+/// Sets the calling thread's nice value, and that of the threads that it starts from now on. Only on Linux.
+pub fn set_thread_niceness(nice: i32) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), nice) {
+        tracing::warn!(%error, nice, "a thread keeps the priority that it had");
     }
 }
 

@@ -57,11 +57,9 @@ async fn block(client: &Client, height: Height, watched: Vec<Key>) -> Result<(Su
     let malformed = |problem: &dyn ToString| Error::Malformed(problem.to_string());
     let hash = client.get_block_hash(height.0.try_into().map_err(|error| malformed(&error))?).await?;
     let bytes = client.get_block_bytes(hash).await?;
-    let scanned = tokio::task::spawn_blocking(move || {
-        deserialize::<Block>(&bytes).map(|block| scan(&block, height, watched.into_iter()))
-    });
-    let (summary, chunks) =
-        scanned.await.map_err(|error| malformed(&error))?.map_err(|error| malformed(&error))?;
+    // This holds up the thread, which does nothing else.
+    let block: Block = deserialize(&bytes).map_err(|error| malformed(&error))?;
+    let (summary, chunks) = scan(&block, height, watched.into_iter());
     if summary.hash == hash { Ok((summary, chunks)) } else { Err(malformed(&"it holds another block")) }
 }
 

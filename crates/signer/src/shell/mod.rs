@@ -1,7 +1,7 @@
 //! Sockets, threads and the clock around a [`Signer`]. Nothing here decides anything.
 //!
-//! The duties, their links and their submissions share one thread, so a payout crosses no other. Reading the log,
-//! reading blocks and serving probes happen on a second, and large jobs on the `workers`.
+//! The duties, their links and their submissions share one thread, so a payout crosses no other. Reading the log and
+//! serving probes happen on a second, reading blocks on a third, and large jobs on the `workers`.
 
 mod gauges;
 mod ledger;
@@ -38,6 +38,8 @@ use crate::{
 const QUEUED_INPUTS: usize = 256;
 /// A job this light takes less time than waking a thread on a busy host.
 const INLINE_WEIGHT: usize = 16;
+/// Every signer on a host reads a new block at the same moment. That must yield to payouts, and still outrun a sweep.
+const READER_NICENESS: i32 = 10;
 const PUBLISH_EVERY: Duration = Duration::from_millis(200);
 
 /// Why a signer cannot start, or has stopped.
@@ -59,20 +61,24 @@ pub enum Error {
 /// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
 pub fn run(config: &Config, file: &Path) -> Result<(), Error> {
     let aside = Builder::new_multi_thread().worker_threads(1).thread_name("aside").enable_all().build()?;
+    let reader = (Builder::new_multi_thread().worker_threads(1).thread_name("reader").enable_all())
+        .on_thread_start(|| service::set_thread_niceness(READER_NICENESS))
+        .build()?;
     let main = Builder::new_current_thread().enable_all().build()?;
     let outcome = main.block_on(async {
         let shutdown = service::shutdown();
         tokio::select! {
             () = shutdown => Ok(()),
-            outcome = start(config, file, aside.handle().clone()) => outcome,
+            outcome = start(config, file, aside.handle().clone(), reader.handle().clone()) => outcome,
         }
     });
     aside.shutdown_background();
+    reader.shutdown_background();
     main.shutdown_background();
     outcome
 }
 
-async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error> {
+async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> Result<(), Error> {
     let federation = config.follower.load(file)?;
     let key_file = resolve(file, &config.key_file);
     let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
@@ -89,9 +95,9 @@ async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error>
         aside.spawn(probes.clone().serve(service::bind(config.metrics)?));
         federation.writer()
     };
-    // Each thread has connections of its own, so that neither waits for the other.
-    let (relay_client, watch_client) =
-        (chain::Client::new(&config.ledger)?, chain::Client::new(&config.ledger)?);
+    // Each thread has connections of its own, so that none waits for another.
+    let connect = || chain::Client::new(&config.ledger);
+    let (relay_client, watch_client, block_client) = (connect()?, connect()?, connect()?);
     ledger::check(&relay_client, federation.genesis.charter.network).await?;
     let options = Options {
         data_dir: Some(data_dir.path().into()),
@@ -122,8 +128,10 @@ async fn start(config: &Config, file: &Path, aside: Handle) -> Result<(), Error>
         writer,
         relay_client,
         watch_client,
+        block_client,
         inputs,
         aside,
+        reader,
     };
     shell.serve(follower, inbox, probes).await
 }
@@ -150,8 +158,10 @@ struct Shell {
     workers: Workers,
     relay_client: chain::Client,
     watch_client: chain::Client,
+    block_client: chain::Client,
     inputs: mpsc::Sender<Input>,
     aside: Handle,
+    reader: Handle,
 }
 
 impl Shell {
@@ -246,6 +256,7 @@ impl Shell {
     fn ask(&self, question: Question) {
         let (runtime, client) = match question {
             Question::Submit { .. } => (Handle::current(), self.relay_client.clone()),
+            Question::Block { .. } => (self.reader.clone(), self.block_client.clone()),
             _ => (self.aside.clone(), self.watch_client.clone()),
         };
         let inputs = self.inputs.clone();
