@@ -104,12 +104,12 @@ impl Relayer {
         let payout = self
             .next_payout(state)
             .filter(|tracked| self.is_due(step, tracked, waiting || is_eager(tracked)));
-        let others =
-            self.signed.keys().filter_map(|number| self.tracker.get_open(*number)).filter(|tracked| {
-                !holds_back_payouts(state, &tracked.planned)
-                    && self.is_due(step, tracked, is_eager(tracked))
-                    && !self.waits_for_parent(state, &tracked.planned)
-            });
+        let signed = self.signed.keys().filter_map(|number| self.tracker.get_open(*number));
+        let others = signed.filter(|tracked| {
+            !holds_back_payouts(state, &tracked.planned)
+                && self.is_due(step, tracked, is_eager(tracked))
+                && !self.waits_for_parent(state, &tracked.planned)
+        });
         let room = MAX_UNORDERED.saturating_sub(self.submitting.len());
         let due: Vec<_> = payout.into_iter().chain(others.take(room)).map(|t| t.planned.clone()).collect();
         for planned in due {
