@@ -1,6 +1,6 @@
 //! The body of a JSON-RPC request to the stand-in ledger, with every method behind it.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use bitcoin::{OutPoint, consensus::encode::serialize_hex};
 use ledger::{Config, Wallet, fuzzing::Rpc};
@@ -15,7 +15,7 @@ const INPUTS_PER_LEDGER: usize = 2_000;
 const PATIENCE: Duration = Duration::from_millis(20);
 
 struct Ledger {
-    rpc: Rpc,
+    rpc: Arc<Rpc>,
     _folder: TempDir,
     inputs: usize,
     examples: Vec<Value>,
@@ -52,7 +52,7 @@ impl Ledger {
         let example =
             |(method, params)| json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let examples = calls.as_object().unwrap().iter().map(example).collect();
-        Self { rpc, _folder: folder, inputs: 0, examples }
+        Self { rpc: Arc::new(rpc), _folder: folder, inputs: 0, examples }
     }
 }
 
@@ -68,8 +68,10 @@ pub fn run(input: &[u8]) {
         if ledger.inputs > INPUTS_PER_LEDGER {
             *ledger = Ledger::new();
         }
-        let answer =
-            RUNTIME.block_on(async { tokio::time::timeout(PATIENCE, ledger.rpc.answer(input)).await });
+        // As a task, like the server's: outside one, a call that mines many blocks never yields to the timeout.
+        let (rpc, body) = (Arc::clone(&ledger.rpc), input.to_vec());
+        let call = RUNTIME.spawn(async move { tokio::time::timeout(PATIENCE, rpc.answer(&body)).await });
+        let answer = RUNTIME.block_on(call).unwrap();
         if let Some(answer) = answer.ok().filter(|answer| !answer.is_empty()) {
             serde_json::from_slice::<serde::de::IgnoredAny>(&answer).expect("every answer is JSON");
         }
