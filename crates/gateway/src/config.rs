@@ -44,7 +44,7 @@ impl Config {
 }
 
 fn default_max_in_flight() -> usize {
-    4_000
+    2_500
 }
 
 fn default_max_connections() -> NonZero<usize> {
