@@ -41,10 +41,11 @@ agrees on no checkpoint. It is the target that would gain most from hours instea
   it, since a node parses only a snapshot whose hash it trusts, but `State::restore` promises an error. Maps now go through
   `decode_map`. The test is `a_huge_length_anywhere_in_a_snapshot_allocates_nothing`.
 
-Nothing else in the system failed. The targets themselves were wrong twice, in ways worth remembering:
+Nothing else in the system failed. The targets themselves were wrong three times, in ways worth remembering:
 
 - `signing` ran for minutes without ever signing: its payout was two seconds old, so the signer waited for a ledger node
   that the target does not have. Its seeds now assert that they end in a signature, and edges rose from 2,734 to 3,708.
 - `ledger_rpc` hung on a request to mine 66,612 blocks. We first blamed the ledger, but a served one stops when its caller
   hangs up. The target had called it outside a task, where it never yields to a timeout. Its row is from after that fix:
   14 minutes, in three processes that shared a corpus.
+- `log` died silently in about one start of 24, of SIGPIPE from the replicas that make its seeds. `fuzz/run` now ignores it.
