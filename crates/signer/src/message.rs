@@ -8,7 +8,7 @@ use threshold::signing::{Answer, PublicNonce, Request};
 use crate::Subject;
 
 /// The most nonces that one call can order: more than any planned transaction has inputs.
-pub(crate) const MAX_ORDER: usize = 2_048;
+pub(crate) const MAX_ORDER: usize = threshold::signing::MAX_MESSAGES;
 
 /// A coordinator's number for one of its sessions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! Serde for values with one fixed-length encoding: raw bytes in binary formats, hex in readable ones.
 
-use std::fmt;
+use std::{fmt, marker::PhantomData};
 
-use serde::de::{Error, Visitor};
-use serde::{Deserializer, Serializer};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serializer};
 
 /// Implements serde and `Debug` through a type's `to_bytes` and its validating `from_bytes`.
 macro_rules! encoded_as_bytes {
@@ -59,5 +59,33 @@ impl<const N: usize> Visitor<'_> for Exactly<N> {
         let mut bytes = [0; N];
         hex::decode_to_slice(text, &mut bytes).map_err(E::custom)?;
         Ok(bytes)
+    }
+}
+
+/// Reads a list of at most `N` items. A bound on a message's bytes is not enough: an item may take far more to hold.
+pub(crate) fn at_most<'de, const N: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    from.deserialize_seq(AtMost::<N, T>(PhantomData))
+}
+
+struct AtMost<const N: usize, T>(PhantomData<T>);
+
+impl<'de, const N: usize, T: Deserialize<'de>> Visitor<'de> for AtMost<N, T> {
+    type Value = Vec<T>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "at most {N} items")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
+        let mut list = Vec::with_capacity(items.size_hint().unwrap_or(0).min(N));
+        while let Some(item) = items.next_element()? {
+            if list.len() == N {
+                return Err(A::Error::invalid_length(N + 1, &self));
+            }
+            list.push(item);
+        }
+        Ok(list)
     }
 }

@@ -18,7 +18,7 @@ pub struct Args {
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threshold: Option<u16>,
     /// Messages in one request. A sweep asks for about 200, a payout for 1 to 3.
-    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=10_000))]
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=threshold::signing::MAX_MESSAGES as i64))]
     batch: u32,
     /// Signatures to make, rounded up to whole requests. Each request goes to a new set of signers.
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]

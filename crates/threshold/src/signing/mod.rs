@@ -29,12 +29,17 @@ use self::nonce::AggregateNonce;
 use crate::MemberIndex;
 use crate::curve::{Point, PublicScalar};
 
+/// The most messages in a request that can be decoded.
+pub const MAX_MESSAGES: usize = 2_048;
+
 /// What a coordinator sends to every signer of a session. It holds neither the messages nor the key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     signers: Vec<MemberIndex>,
+    #[serde(deserialize_with = "crate::wire::at_most::<MAX_MESSAGES, _, _>")]
     nonces: Vec<AggregateNonce>,
     /// Each message's nonce point, or none of them. They only save the signer time, and are never trusted.
+    #[serde(deserialize_with = "crate::wire::at_most::<MAX_MESSAGES, _, _>")]
     hints: Vec<Point>,
 }
 

@@ -178,3 +178,13 @@ proptest! {
         }
     }
 }
+
+/// A nonce at infinity takes 2 bytes to send and 130 to hold.
+#[test]
+fn a_short_request_cannot_unfold_into_a_huge_one() {
+    let decodes = |count: usize| {
+        let bytes = postcard::to_stdvec(&([0u8; 0].as_slice(), vec![[0u8; 2]; count], 0u8)).unwrap();
+        postcard::from_bytes::<Request>(&bytes).is_ok()
+    };
+    assert_eq!([2_048, 2_049, 250_000].map(decodes), [true, false, false]);
+}
