@@ -51,7 +51,7 @@ pub enum Input {
     /// Our link to `peer` is open, and `peer` has proven its identity.
     Dialled { link: LinkId, peer: Key, lane: Lane },
     /// A peer has opened a link to us, and proven its identity.
-    Accepted { link: LinkId, lane: Lane },
+    Accepted { link: LinkId, peer: Key, lane: Lane },
     /// A link of either kind has ended.
     Closed(LinkId),
     /// A message on an accepted link.

@@ -91,8 +91,8 @@ impl Signer {
         let mut duties = Duties::default();
         duties.ceremonies.add_keys(encryption_keys);
         for lane in Lane::ALL {
-            duties.coordinator.peers.dialled(LinkId::loopback(lane), identity, lane);
-            duties.signing.accept(LinkId::loopback(lane), lane);
+            duties.coordinator.peers.dialled(Time::ZERO, LinkId::loopback(lane), identity, lane);
+            duties.signing.accept(LinkId::loopback(lane), identity, lane);
         }
         Self { me: identity, state: None, caught_up: false, duties, wake_at: Time::ZERO }
     }
@@ -148,10 +148,12 @@ impl Signer {
                 (self.state, self.caught_up) = (Some(state), caught_up);
             }
             (Input::Keys(keys), _) => duties.ceremonies.add_keys(keys),
-            (Input::Dialled { link, peer, lane }, _) => duties.coordinator.peers.dialled(link, peer, lane),
-            (Input::Accepted { link, lane }, _) => duties.signing.accept(link, lane),
+            (Input::Dialled { link, peer, lane }, _) => {
+                duties.coordinator.peers.dialled(now, link, peer, lane)
+            }
+            (Input::Accepted { link, peer, lane }, _) => duties.signing.accept(link, peer, lane),
             (Input::Closed(link), _) => {
-                duties.coordinator.peers.closed(link);
+                duties.coordinator.peers.closed(now, link);
                 duties.signing.close(link);
             }
             (Input::Call(link, call), _) => duties.signing.called(now, link, call, actions),

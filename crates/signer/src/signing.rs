@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use federation::Position;
+use federation::{Key, Position};
 use threshold::signing::{Answer, PublicNonce, SecretNonce};
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
 
 /// The most secret nonces kept for one link. The oldest go first, which clears out any that were skipped.
 const MAX_STOCK: usize = 2 * MAX_ORDER;
-/// The most calls of one link that wait for the log or for a thread.
+/// The most calls of one peer, in one lane, that wait for the log or for a thread.
 const MAX_CALLS: usize = 64;
 /// The most signatures and nonces that those calls are for.
 const MAX_LOAD: usize = 4 * MAX_ORDER;
@@ -31,18 +31,23 @@ pub(crate) struct Signing {
 
 /// The far end of an accepted link.
 struct Caller {
+    peer: Key,
     lane: Lane,
+    /// A closed link is kept while it has jobs out. Otherwise a peer could dial again and again, and fill the queue.
+    is_open: bool,
     stock: BTreeMap<u64, SecretNonce>,
     next_nonce: u64,
     ping: Option<Position>,
     waiting: Vec<(Time, Call)>,
-    /// The weight of each running job. Which is which does not matter.
+    /// The weight of each running job. We do not know which ends, so the lightest is struck off.
     running: Vec<usize>,
 }
 
 impl Signing {
-    pub fn accept(&mut self, link: LinkId, lane: Lane) {
+    pub fn accept(&mut self, link: LinkId, peer: Key, lane: Lane) {
         let caller = Caller {
+            peer,
+            is_open: true,
             lane,
             stock: BTreeMap::new(),
             next_nonce: 0,
@@ -54,15 +59,28 @@ impl Signing {
     }
 
     pub fn close(&mut self, link: LinkId) {
-        self.callers.remove(&link);
+        let Some(caller) = self.callers.get_mut(&link) else { return };
+        (caller.is_open, caller.stock, caller.ping, caller.waiting) = Default::default();
+        if caller.running.is_empty() {
+            self.callers.remove(&link);
+        }
+    }
+
+    fn has_room_for(&self, link: LinkId, call: &Call) -> bool {
+        let Some(caller) = self.callers.get(&link) else { return false };
+        let links =
+            self.callers.values().filter(|other| (other.peer, other.lane) == (caller.peer, caller.lane));
+        let weights = links.flat_map(Caller::weights);
+        size(call) <= MAX_ORDER && weights.clone().count() < MAX_CALLS && weights.sum::<usize>() < MAX_LOAD
     }
 
     /// Queues a call. This may come before there is any state to answer from.
     pub fn called(&mut self, now: Time, link: LinkId, call: Call, actions: &mut Vec<Action>) {
+        let has_room = self.has_room_for(link, &call);
         let Some(caller) = self.callers.get_mut(&link) else { return };
         match call {
             Call::Ping(position) => caller.ping = Some(position),
-            call if caller.has_room_for(&call) => caller.waiting.push((now, call)),
+            call if has_room => caller.waiting.push((now, call)),
             Call::Sign { session, .. } => {
                 actions.push(Action::Reply(link, Reply::Answer(session, Err(Refusal::Busy))))
             }
@@ -128,17 +146,19 @@ impl Signing {
 
     fn job_done(&mut self, link: LinkId) -> Option<&mut Caller> {
         let caller = self.callers.get_mut(&link)?;
+        caller.running.sort_unstable();
         caller.running.remove(0);
-        Some(caller)
+        if !caller.is_open {
+            self.close(link);
+        }
+        self.callers.get_mut(&link).filter(|caller| caller.is_open)
     }
 }
 
 impl Caller {
-    fn has_room_for(&self, call: &Call) -> bool {
-        let waiting = self.waiting.iter().map(|(_, call)| size(call));
-        size(call) <= MAX_ORDER
-            && self.waiting.len() + self.running.len() < MAX_CALLS
-            && waiting.chain(self.running.iter().copied()).sum::<usize>() < MAX_LOAD
+    /// Those of its calls that wait, for the log or for a thread.
+    fn weights(&self) -> impl Iterator<Item = usize> + Clone {
+        self.waiting.iter().map(|(_, call)| size(call)).chain(self.running.iter().copied())
     }
 
     fn serve(

@@ -90,7 +90,7 @@ impl World {
         self.links.made += 1;
         let queues = Default::default();
         self.links.open.insert(link, Link { lane, pids: [dialler, acceptor], members: [me, peer], queues });
-        self.give(acceptor, Input::Accepted { link, lane });
+        self.give(acceptor, Input::Accepted { link, peer: self.people.operators[me].card.identity, lane });
         self.give(dialler, Input::Dialled { link, peer: self.people.operators[peer].card.identity, lane });
         Some(())
     }

@@ -94,7 +94,11 @@ impl Member {
         member.take(Some(Input::Log { state: Arc::<State>::new(WORLD.state.clone()), caught_up: true }));
         for peer in (0..MEMBERS).filter(|peer| *peer != index) {
             for lane in Lane::ALL {
-                member.take(Some(Input::Accepted { link: link(peer, lane, false), lane }));
+                member.take(Some(Input::Accepted {
+                    link: link(peer, lane, false),
+                    peer: identity(peer),
+                    lane,
+                }));
                 member.take(Some(Input::Dialled {
                     link: link(peer, lane, true),
                     peer: identity(peer),

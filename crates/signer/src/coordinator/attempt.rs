@@ -184,7 +184,10 @@ impl Attempt {
             candidates.retain(is_sound);
         }
         // A member that is late may yet sign. One that has lied is quick, and will lie again.
-        let doubt = |c: &Candidate| (!is_sound(c), c.peer.has_lied(step.now));
+        // Suspects get a turn each, or fast ones could keep a slow honest one out.
+        let doubt = |c: &Candidate| {
+            (c.peer.has_lied(step.now), pace.is_silent(c.member, grace), c.peer.last_fault(step.now))
+        };
         let is_unproven = |c: &Candidate| !ceremony.ready.contains_key(&c.member);
         match lane {
             Lane::Urgent => candidates.sort_by_key(|c| (doubt(c), is_unproven(c), pace.delay(c.member))),
@@ -234,7 +237,10 @@ impl Attempt {
         };
         let (seats, nonces) = chosen.into_iter().map(seat).unzip();
         if self.sessions.len() == MAX_SESSIONS {
-            self.sessions.remove(0);
+            // ROAST drops no session. Whoever makes us drop one must not be free to stall the next.
+            for seat in self.sessions.remove(0).missing() {
+                peers.at(seat.link).into_iter().for_each(|(peer, _)| peer.shun(step.now));
+            }
         }
         self.sessions.push(Open { id, seats, session: None, asked_at: step.now, answered_at: step.now });
         self.gathering = None;

@@ -19,6 +19,8 @@ const STALE_PONG: Duration = Duration::from_secs(1);
 pub(super) const WRITE_OFF_AFTER: Duration = Duration::from_secs(120);
 /// After a fault a peer is left out for a moment, and then is the last choice for a long while.
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
+/// An honest member may refuse, so at first it is the last choice only for this long.
+const FIRST_DOUBT: Duration = Duration::from_secs(10);
 const SUSPECT_FOR: Duration = Duration::from_secs(600);
 /// Each bad answer doubles that moment, up to this. A session with a liar in it wastes every other member's work.
 const MAX_SHUNNED_FOR: Duration = Duration::from_secs(32);
@@ -41,6 +43,8 @@ pub(super) struct Peer {
     suspect_until: Time,
     /// Its bad answers, since it last went unsuspected.
     lies: u32,
+    /// How long its last refusal made it a suspect for.
+    doubt: Duration,
 }
 
 /// Our end of a dialled link.
@@ -57,9 +61,9 @@ pub(super) struct Line {
 }
 
 impl Peers {
-    pub fn dialled(&mut self, link: LinkId, identity: Key, lane: Lane) {
+    pub fn dialled(&mut self, now: Time, link: LinkId, identity: Key, lane: Lane) {
         if let Some(old) = self.get(&identity).and_then(|peer| peer.line(lane)) {
-            self.closed(old.link);
+            self.closed(now, old.link);
         }
         self.links.insert(link, (identity, lane));
         self.peers.entry(identity).or_default().lines[lane as usize] = Some(Line {
@@ -72,9 +76,12 @@ impl Peers {
         });
     }
 
-    pub fn closed(&mut self, link: LinkId) {
+    /// To hang up while an answer is owed is to refuse it. A new link must not clear the record.
+    pub fn closed(&mut self, now: Time, link: LinkId) {
         let Some((peer, lane)) = self.at(link) else { return };
-        peer.lines[lane as usize] = None;
+        if peer.lines[lane as usize].take().is_some_and(|line| !line.owed.is_empty()) {
+            peer.shun(now);
+        }
         if lane == Lane::Urgent {
             (peer.latency, peer.pinged_at) = (None, None);
         }
@@ -176,10 +183,15 @@ impl Peer {
         (self.latency, self.heard_at) = (Some(now - asked), now);
     }
 
-    /// It refused, which an honest member may do.
+    /// It refused, which an honest member may do. Each relapse doubles the doubt, or liars could take turns for ever.
     pub fn shun(&mut self, now: Time) {
+        if !self.is_suspect(now) {
+            let is_relapse = now < self.suspect_until + SUSPECT_FOR;
+            self.doubt =
+                if is_relapse { (2 * self.doubt).clamp(FIRST_DOUBT, SUSPECT_FOR) } else { FIRST_DOUBT };
+        }
         self.shunned_until = self.shunned_until.max(now + SHUNNED_FOR);
-        self.suspect_until = self.suspect_until.max(now + 10 * SHUNNED_FOR);
+        self.suspect_until = self.suspect_until.max(now + self.doubt);
     }
 
     /// It never answered.
@@ -202,6 +214,11 @@ impl Peer {
 
     pub fn is_shunned(&self, now: Time) -> bool {
         now < self.shunned_until
+    }
+
+    /// Orders the suspects: whoever failed us longest ago comes first.
+    pub fn last_fault(&self, now: Time) -> Option<Time> {
+        self.is_suspect(now).then_some(self.shunned_until)
     }
 
     pub fn is_suspect(&self, now: Time) -> bool {

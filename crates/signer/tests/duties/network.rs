@@ -8,7 +8,7 @@ use std::{
 
 use federation::{Card, Key};
 use rand_chacha::ChaCha20Rng;
-use signer::{Call, Input, Job, Lane, LinkId, Reply, Signer, Time};
+use signer::{Call, Input, Job, Lane, LinkId, Refusal, Reply, SessionId, Signer, Time};
 use threshold::Secret;
 
 /// What a node does wrong. It still answers pings.
@@ -18,6 +18,10 @@ pub enum Vice {
     CorruptsAnswers,
     NeverCoordinates,
     ForgesSignatures,
+    /// Those with one of these vices take turns: one spoils a session, and the others answer it.
+    HangsUp,
+    RefusesLate,
+    AnswersLate,
 }
 
 pub struct Node {
@@ -48,6 +52,8 @@ pub struct Network {
     due: BTreeMap<(Time, u64), (usize, u32, Input)>,
     serial: u64,
     links: BTreeMap<LinkId, (usize, usize)>,
+    /// The sessions that a liar has spoilt, by their coordinator.
+    spoilt: BTreeSet<(usize, SessionId)>,
     /// Every public nonce that any node has handed out.
     nonces: BTreeSet<Vec<u8>>,
 }
@@ -86,6 +92,7 @@ impl Network {
             due: BTreeMap::new(),
             serial: LinkId::FIRST.0,
             links: BTreeMap::new(),
+            spoilt: BTreeSet::new(),
             nonces: BTreeSet::new(),
         }
     }
@@ -150,6 +157,17 @@ impl Network {
             (Reply::Answer(id, Ok(answer)), Some(Vice::CorruptsAnswers)) => {
                 Reply::Answer(id, Ok(answer.corrupted()))
             }
+            (Reply::Answer(id, _), Some(Vice::HangsUp)) if self.spoilt.insert((to, id)) => {
+                self.close(link);
+                return self.open(to, from, Lane::Urgent);
+            }
+            (Reply::Answer(id, _), Some(Vice::RefusesLate)) if self.spoilt.insert((to, id)) => {
+                let refusal = Input::Reply(link, Reply::Answer(id, Err(Refusal::Busy)));
+                return self.deliver(to, Duration::from_millis(950), refusal);
+            }
+            (reply @ Reply::Answer(id, _), Some(Vice::AnswersLate)) if self.spoilt.insert((to, id)) => {
+                return self.deliver(to, Duration::from_millis(500), Input::Reply(link, reply));
+            }
             (reply, _) => reply,
         };
         if let Reply::Nonces(nonces) = &reply {
@@ -183,7 +201,8 @@ impl Network {
         let (link, peer) = (LinkId(self.serial), self.nodes[to].card.identity);
         self.links.insert(link, (from, to));
         self.deliver(from, Duration::ZERO, Input::Dialled { link, peer, lane });
-        self.deliver(to, Duration::ZERO, Input::Accepted { link, lane });
+        let peer = self.nodes[from].card.identity;
+        self.deliver(to, Duration::ZERO, Input::Accepted { link, peer, lane });
     }
 
     fn close(&mut self, link: LinkId) {

@@ -136,3 +136,18 @@ fn passed_payouts_of_a_frozen_committee_hold_up_no_others() {
     world.run_for(ms(1_000));
     assert!(worst(&world.waits_over(ms(4_000))) <= 12);
 }
+
+#[test]
+fn liars_that_take_turns_to_hang_up_do_not_come_back_with_a_clean_record() {
+    let mut world = warmed_up(10);
+    (3..6).for_each(|node| world.net.nodes[node].vice = Some(Vice::HangsUp));
+    assert!(worst(&world.waits_over(ms(1_000))) < 100);
+}
+
+/// Each answers, correctly, just after its session has been dropped to make room for a newer one.
+#[test]
+fn liars_that_take_turns_to_answer_too_late_cannot_hold_up_a_payout_for_ever() {
+    let mut world = warmed_up(46);
+    (3..18).for_each(|node| world.net.nodes[node].vice = Some(Vice::AnswersLate));
+    assert!(worst(&world.waits_over(ms(100))) < 2_000);
+}

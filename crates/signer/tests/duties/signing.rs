@@ -31,7 +31,26 @@ impl Cornered {
 
     fn reconnect(&mut self) {
         self.give(Input::Closed(LINK));
-        self.give(Input::Accepted { link: LINK, lane: Lane::Urgent });
+        self.give(self.accepted(LINK, 0));
+    }
+
+    fn accepted(&self, link: LinkId, from: usize) -> Input {
+        Input::Accepted { link, peer: self.world.net.nodes[from].card.identity, lane: Lane::Urgent }
+    }
+
+    /// Runs only the light jobs, as if the threads were busy, and gives the weight of those that are left queued.
+    fn queue(&mut self, mut inputs: Vec<Input>) -> usize {
+        let mut queued = 0;
+        while !inputs.is_empty() {
+            for action in self.signer.step(self.world.net.now, std::mem::take(&mut inputs)) {
+                match action {
+                    Action::Run(Lane::Urgent, job) if job.weight() > 1 => queued += job.weight(),
+                    Action::Run(Lane::Urgent, job) => inputs.push(Input::Done(job.run(&mut self.world.rng))),
+                    _ => {}
+                }
+            }
+        }
+        queued
     }
 
     fn order(&mut self, count: usize) {
@@ -137,4 +156,24 @@ fn a_coordinator_cannot_make_a_signer_hold_nonces_without_bound() {
     (0..3).for_each(|_| node.order(2_048));
     assert_eq!(node.ask(node.planned(), 2_047), Some(Err(Refusal::NoNonce)));
     assert_eq!(node.ask(node.planned(), 2_048), Some(Ok(())));
+}
+
+#[test]
+fn a_peer_cannot_fill_the_job_queue_by_dialling_again_and_again() {
+    let (mut node, mut queued) = (Cornered::new(), 0);
+    for link in (1..=100).map(|count| LinkId(LINK.0 - count)) {
+        queued += node.queue(vec![node.accepted(link, 1), Input::Call(link, Call::Order(2_048))]);
+        node.queue(vec![Input::Closed(link)]);
+    }
+    assert_eq!(queued, 8_192);
+    assert_eq!(node.queue(vec![Input::Call(LINK, Call::Order(2_048))]), 2_048, "other peers are served");
+}
+
+#[test]
+fn a_light_job_that_ends_does_not_free_a_heavy_jobs_room() {
+    let mut node = Cornered::new();
+    // The stockpile fills the first hundred light orders, with no job.
+    let counts = (0..10).flat_map(|_| [2_048].into_iter().chain([1; 110]));
+    let queued: usize = counts.map(|count| node.queue(vec![Input::Call(LINK, Call::Order(count))])).sum();
+    assert_eq!(queued, 8_192);
 }

@@ -132,3 +132,12 @@ fn a_member_whose_ledger_node_is_stuck_does_not_sign_the_sweep_again() {
     world.run_for(ms(15_000));
     assert_eq!(signatures(&world), planned_inputs(&world));
 }
+
+/// There are so many that the first is forgiven before the last has had its turn.
+#[test]
+fn liars_that_take_turns_to_refuse_cannot_hold_up_a_sweep_for_ever() {
+    let mut world = World::funded(40, 40, 20);
+    world.rotate(0..40);
+    (1..40).step_by(3).for_each(|node| world.net.nodes[node].vice = Some(Vice::RefusesLate));
+    world.await_retirement();
+}

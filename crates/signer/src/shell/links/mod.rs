@@ -202,7 +202,7 @@ impl Shared {
         let room = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         let Some(link) = self.table().add(Outbox { peer, dialled, messages, room, _open }) else { return };
         let opened =
-            if dialled { Input::Dialled { link, peer, lane } } else { Input::Accepted { link, lane } };
+            if dialled { Input::Dialled { link, peer, lane } } else { Input::Accepted { link, peer, lane } };
         drop(self.inputs.send(opened).await);
         let read = async {
             while self.inputs.send(input(link, reader.read().await?)).await.is_ok() {}
