@@ -1,4 +1,4 @@
-//! JSON-RPC without the socket, for `fuzz/`. A normal build has none of this.
+//! JSON-RPC without the socket, for `checks/fuzz/`. A normal build has none of this.
 
 use std::sync::Arc;
 

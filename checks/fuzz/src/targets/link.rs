@@ -1,7 +1,7 @@
 //! A signer's socket: a stranger's handshake, a member's encrypted frames, and the answer to a checkup.
 
 #[allow(dead_code)]
-#[path = "../../../crates/signer/src/shell/links/secure.rs"]
+#[path = "../../../../crates/signer/src/shell/links/secure.rs"]
 mod secure;
 
 use std::{net, sync::Arc, sync::LazyLock, time::Duration};

@@ -1,4 +1,4 @@
-//! All fuzz targets, in one program. `FUZZ_TARGET` picks one, and `fuzz/run` does the rest.
+//! All fuzz targets, in one program. `FUZZ_TARGET` picks one, and `checks/fuzz/run` does the rest.
 //!
 //! Each target makes valid inputs at start-up, so that the search begins behind the signatures and checksums.
 
@@ -9,10 +9,10 @@ mod targets;
 
 // The ideal members and ledger of the state machine's own tests, which check the books and P1 after every block.
 #[allow(dead_code)]
-#[path = "../../crates/federation/tests/federation/members.rs"]
+#[path = "../../../crates/federation/tests/federation/members.rs"]
 mod members;
 #[allow(dead_code)]
-#[path = "../../crates/federation/tests/federation/world.rs"]
+#[path = "../../../crates/federation/tests/federation/world.rs"]
 mod world;
 
 use std::{env, fs, path::Path, sync::LazyLock};
