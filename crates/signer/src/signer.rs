@@ -227,7 +227,7 @@ impl Duties {
         let busy_until = if lags { step.now } else { self.workload.busy_until };
         self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_until);
         let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
-        self.workload.note(step.now, is_signing, self.stockpile.is_growing());
+        self.workload.note(step.now, is_signing, self.stockpile.is_growing);
         self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));
@@ -245,7 +245,7 @@ impl Duties {
             Done::Derived { ceremony, key, share } => self.ceremonies.derived(ceremony, &key, share),
             Done::Proved(proof) => step.act(Action::Post(proof)),
             Done::Nonces { link, secret, public } => self.signing.nonces_made(step, link, secret, public),
-            Done::Stockpiled { secret, public } => self.stockpile.made(step.now, secret, public),
+            Done::Stockpiled { secret, public } => self.stockpile.made(secret, public),
             Done::Signed { link, session, answer } => self.signing.signed(step, link, session, answer),
             Done::Started { session, started } => self.coordinator.started(step, session, started),
             Done::Finished { session, signatures } => {

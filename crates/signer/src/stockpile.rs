@@ -16,8 +16,6 @@ const MAX_NONCES: usize = 1 << 17;
 /// The fewest nonces that are worth a job, and the most that one job makes.
 const MIN_BATCH: usize = 64;
 const MAX_BATCH: usize = 1_024;
-/// After a batch we rest this many times as long as it took, so the busier the host, the less we ask of it.
-const REST_FACTOR: u32 = 3;
 /// A sweep has the background threads to itself until it has left them alone for this long.
 const QUIET: Duration = Duration::from_secs(1);
 
@@ -26,9 +24,8 @@ pub(crate) struct Stockpile {
     /// The two match by position.
     secret: Vec<SecretNonce>,
     public: Vec<PublicNonce>,
-    /// When the batch that is being made was begun.
-    making: Option<Time>,
-    rest_until: Time,
+    /// Whether a batch is being made. One at a time takes one thread, at the lowest priority.
+    pub is_growing: bool,
 }
 
 impl Stockpile {
@@ -36,25 +33,20 @@ impl Stockpile {
         self.secret.len()
     }
 
-    pub fn is_growing(&self) -> bool {
-        self.making.is_some()
-    }
-
     /// Begins the next batch, if one is due. `signed_at` is when the background threads last worked on a transaction.
     pub fn reconcile(&mut self, step: &mut Step, chain: &Chain, signed_at: Time) {
-        if self.is_growing() || step.now < self.rest_until.max(signed_at + QUIET) {
+        if self.is_growing || step.since(signed_at) < QUIET {
             return;
         }
         let lacking = wanted(step, chain).saturating_sub(self.count());
         if lacking >= MIN_BATCH {
-            self.making = Some(step.now);
+            self.is_growing = true;
             step.act(Action::Run(Lane::Background, Job::Stockpile { count: lacking.min(MAX_BATCH) }));
         }
     }
 
-    pub fn made(&mut self, now: Time, secret: Vec<SecretNonce>, public: Vec<PublicNonce>) {
-        let began = self.making.take().unwrap_or(now);
-        self.rest_until = now + (now - began) * REST_FACTOR;
+    pub fn made(&mut self, secret: Vec<SecretNonce>, public: Vec<PublicNonce>) {
+        self.is_growing = false;
         self.secret.extend(secret);
         self.public.extend(public);
     }
