@@ -72,5 +72,6 @@ rather than stuck, but we did not see them end. The limit stays as it is.
 
 The test with 21 liars missed the same limit once, at f07d2e8, on 32 vCPUs at a load average of 400 to 550. At a91c859,
 where a member coordinates one sweep at a time, seeds 39 and 42 passed on that host, with 4.3 million partial signatures
-each. That is another machine and little less waste, so we do not call it fixed. Coordinators that tell each other whom
+each, and so did that test (load average 130 to 250: retired after 99 s, longest wait 9.8 s).
+That is another machine and little less waste, so we do not call it fixed. Coordinators that tell each other whom
 they have caught would be the next thing to try, though a liar can tell tales too.
