@@ -65,7 +65,9 @@ pub(super) fn start(
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(128));
     config.max_concurrent_handshakes = NZU32!(64);
     config.dial_frequency = Duration::from_millis(50);
-    config.peer_connection_cooldown = Duration::from_millis(250);
+    // A replica turns a peer away while it is dialling that peer itself. If it dialled again within three round
+    // trips, two distant replicas would turn each other away for ever.
+    config.peer_connection_cooldown = Duration::from_millis(node.config.timing().view_timeout_ms);
     config.dial_timeout = Duration::from_secs(2);
     config.handshake_timeout = Duration::from_secs(2);
     config.ping_frequency = PING_INTERVAL;
