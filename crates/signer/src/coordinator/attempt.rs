@@ -116,26 +116,6 @@ impl Attempt {
         Progress::Gathering
     }
 
-    /// Starts a second session beside the first, at once, with every sound member that the first left out.
-    pub fn start_twin(&mut self, step: &mut Step, peers: &mut Peers, id: SessionId) -> bool {
-        if self.mandate.lane() != Lane::Urgent || self.sessions.len() != 1 {
-            return false;
-        }
-        let first = self.sessions.remove(0);
-        let committee = &self.mandate.ceremony().committee;
-        let (quorum, pace) = (committee.quorum(), peers.pace(committee, step.now));
-        let mut candidates = self.candidates(step, peers, &pace, Time::ZERO);
-        candidates.retain(|candidate| candidate.line.stock() >= self.mandate.message_count());
-        candidates.sort_by_key(|candidate| first.seats.iter().any(|seat| seat.member == candidate.member));
-        let chosen: Vec<_> = candidates.iter().take(quorum).map(|c| (c.member, c.line.link)).collect();
-        self.sessions.push(first);
-        let is_possible = chosen.len() == quorum;
-        if is_possible {
-            self.start(step, peers, id, chosen);
-        }
-        is_possible
-    }
-
     fn is_stalled(&self, step: &Step, open: &Open, pace: &Pace) -> bool {
         if open.session.is_none() {
             return false;

@@ -7,7 +7,6 @@ mod attempt;
 mod peers;
 mod standstill;
 mod turn;
-mod variant;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -99,7 +98,7 @@ impl Coordinator {
             }
         });
         let next_turn = state.running_ceremony().and_then(|c| Turn::new(step, &c.committee, &self.peers));
-        let on_call = turn.into_iter().chain(&next_turn).any(|turn| turn.is_on_call() || *variant::ROTATING);
+        let on_call = turn.into_iter().chain(&next_turn).any(Turn::is_on_call);
         let mut unheard = if on_call { PROBE_ON_CALL } else { PROBE_AT_REST };
         if let Some(turn) = &next_turn {
             unheard = unheard.min(self.take_up_proof(step, turn));
@@ -187,10 +186,6 @@ impl Coordinator {
                 Progress::Started => {
                     self.next_session.0 += 1;
                     self.hedges += u64::from(attempt.sessions.len() > 1);
-                    if *variant::TWO_SESSIONS && attempt.start_twin(step, &mut self.peers, self.next_session)
-                    {
-                        self.next_session.0 += 1;
-                    }
                 }
             }
             used.signing += usize::from(!attempt.sessions.is_empty());

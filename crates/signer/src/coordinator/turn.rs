@@ -47,20 +47,7 @@ impl Turn {
     pub(super) fn has_come_for_payout(&self, step: &Step, payout: &Tracked) -> bool {
         // A large payout takes even the lead a while.
         let patience = self.pace.patience() + super::attempt::work_time(payout.planned.inputs.len());
-        payout.standing != Standing::Unknown
-            && step.since(payout.since) >= patience * wave(self.rank_for(payout))
-    }
-
-    fn rank_for(&self, payout: &Tracked) -> usize {
-        if !*super::variant::ROTATING {
-            return self.rank;
-        }
-        let first = (payout.planned.number.0 % u64::from(self.size)) as u16;
-        let order = (first..self.size).chain(0..first).map(MemberIndex);
-        order
-            .take_while(|member| *member != self.me)
-            .filter(|member| !self.pace.is_silent(*member, Duration::ZERO))
-            .count()
+        payout.standing != Standing::Unknown && step.since(payout.since) >= patience * wave(self.rank)
     }
 
     /// Background flights are dealt out in rotation. One passes to its first heir when its owner falls silent, and
