@@ -121,9 +121,12 @@ impl Devnet {
         }
         let mut child = command.spawn()?;
         let pid = Pid::from_child(&child);
-        // For a moment a new process shows no command line, and `find` would take the node for dead.
-        let command_line = format!("/proc/{}/cmdline", child.id());
-        while fs::read(&command_line).is_ok_and(|line| line.is_empty()) && child.try_wait()?.is_none() {
+        // For a moment a new process shows our command line and then none, and `find` would take the node for dead.
+        let (command_line, its_own) =
+            (format!("/proc/{}/cmdline", child.id()), node.command.join("\0") + "\0");
+        while fs::read(&command_line).is_ok_and(|line| !line.ends_with(its_own.as_bytes()))
+            && child.try_wait()?.is_none()
+        {
             std::thread::sleep(Duration::from_micros(200));
         }
         // Until it is waited for, a killed child would look alive to outside programs.
