@@ -38,7 +38,7 @@ def waits(figure):
     middles = [second + 0.5 for second in column(rows, "second")]
     axes.plot(middles, column(rows, "max_ms"), color=BLUE, marker=".", label="slowest in each second")
     axes.plot(middles, column(rows, "p50_ms"), color=GREY, marker=".", label="median")
-    axes.set(xlabel="seconds", ylabel="wait, ms", ylim=(0, 300))
+    axes.set(xlabel="seconds", ylabel="wait, ms", ylim=(0, 330))
     axes.legend(frameon=False, ncols=3, loc="upper right", fontsize="small")
 
 

@@ -1,0 +1,59 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, what failed, and what we guessed wrong. An
+entry says what was true when it was written; [docs/](../docs) says what is true now.
+
+## Cryptography
+
+- [Signing: our own FROST3, on library arithmetic](signing-scheme.md)
+- [Signers check nonce points in batches](checking-nonce-points-in-batches.md)
+- [Key generation: Pedersen's, with proofs of possession, on the log](key-generation.md)
+- [Complaints: open one share, and let everyone judge](complaints.md)
+
+## The state machine
+
+- [One pure state machine, cloned after every block](state-machine.md)
+- [The planner: cut by share of the vault, and sweep without state](planner.md)
+- [The grace window is a height, and a deep reorganisation takes nothing back](grace-window.md)
+
+## The log and the ledger
+
+- [The bulletin's engine: `commonware` simplex](bulletin-engine.md)
+- [The bulletin's log is a flat file beside the engine](bulletin-log-on-disk.md)
+- [Readers and writers that one replica cannot fool or stall](bulletin-clients.md)
+- [The bulletin's latency](bulletin-latency.md)
+- [The stand-in ledger: never laxer than Core, except for one faucet](stand-in-ledger.md)
+- [At the ledger, sweeps queue before the locks and yield the processor](sweeps-and-payouts-at-the-ledger.md)
+
+## The nodes
+
+- [Nonces belong to a link](signer-links.md)
+- [One lead for all payouts, and timeouts that nobody sets](coordinating-payouts.md)
+- [When to take over another member's sweep](taking-over-sweeps.md)
+- [The anchor is one sync, made by the follower before a signer hears of the block](anchor.md)
+- [A wiped node learns who was in charge from the certified log, not from signatures](trusting-a-snapshot.md)
+- [What a restart costs, and why a decided request takes 16 bytes](restart-time.md)
+- [The gateway's index never syncs, and never starts late](gateway-index.md)
+- [What an operator's commands believe, and what a cold key is shown](what-an-operator-believes.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Measuring waits on a host that the system saturates](measuring-waits.md)
+- [A quieter sweep: nonces made ahead, and threads that give way at once](a-quieter-sweep.md)
+- [Five thousand withdrawals a second, and more than that](headroom.md)
+- [A second session after a timeout, or always two](hedging-or-two-sessions.md)
+- [One machine for each node, on one site and in four regions](real-machines.md)
+- [One standing lead, or a new one for each payout](standing-or-rotating-lead.md)
+
+## Trying to break it
+
+- [One history checker](history-checker.md)
+- [How a devnet keeps track of its processes](devnet-processes.md)
+- [The simulator](simulator.md)
+- [Chaos on real processes](chaos.md)
+- [Fuzzing behind the signatures](fuzzing.md)
+- [A hostile review of the state machine and the cryptography](review-of-the-state-machine.md)
+- [A hostile review of the nodes and the cryptography](review-of-the-nodes.md)
+- [An independent check of the promises](independent-check.md)
+- [The check after the last fixes](final-check.md)
