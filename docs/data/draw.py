@@ -59,8 +59,9 @@ def batch_interval(figure):
     axes, rows = figure.subplots(), read(HERE / "batch-interval.csv")
     fees, p99 = column(rows, "overhead_vbytes"), column(rows, "wait_p99_ms")
     axes.plot(fees, p99, color=BLUE, marker="o")
-    for row, point in zip(rows, zip(fees, p99)):
-        axes.annotate(f"{row['interval_ms']} ms", point, xytext=(6, 6), textcoords="offset points")
+    for index, (row, point) in enumerate(zip(rows, zip(fees, p99))):
+        offset = (-6, 8) if index else (-20, -16)  # The first two points are close together.
+        axes.annotate(f"{row['interval_ms']} ms", point, xytext=offset, textcoords="offset points")
     axes.set(xlabel="overhead, vB a withdrawal", ylabel="wait p99, ms", xlim=(0, None), ylim=(0, 1.15 * max(p99)))
 
 
