@@ -21,3 +21,10 @@ transaction make it look stuck, and earn it a fee-paying child.
 **Two million depositors.** A key costs a multiplication, 16 µs in the preliminary study, so 32 s in all. Consecutive
 secrets cost an addition each. The whole of `devnet init` at full size measured 6.3 s of CPU (Xeon at 2.3 GHz), and the
 additions run in parallel. Any of these depositors could compute the others' keys, which does not matter for test money.
+
+## A new process first shows its parent's command line
+
+We had made `start` wait until a new node's command line was not empty. The test for that still failed once, in a full CI run: the
+node was started, and not found. Our reading is that a new process shows its parent's command line, then none, and only then its
+own, so the wait could end too early; we did not catch it in the act. `start` now waits for the node's own arguments (`911887c`).
+The test is unchanged, and has passed in both runs since.
