@@ -43,10 +43,10 @@ impl From<TryGetError> for Malformed {
     }
 }
 
-pub(crate) fn take_hash(buf: &mut impl Buf) -> Result<Hash, Malformed> {
-    let mut hash = [0; 32];
-    buf.try_copy_to_slice(&mut hash)?;
-    Ok(hash)
+pub(crate) fn take_array<const N: usize>(buf: &mut impl Buf) -> Result<[u8; N], Malformed> {
+    let mut bytes = [0; N];
+    buf.try_copy_to_slice(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Takes a `u32` length, and that many bytes.
@@ -116,8 +116,8 @@ impl Header {
         Ok(Self {
             height: buf.try_get_u64()?,
             timestamp_ms: buf.try_get_u64()?,
-            parent: take_hash(buf)?,
-            body_hash: take_hash(buf)?,
+            parent: take_array(buf)?,
+            body_hash: take_array(buf)?,
         })
     }
 }
@@ -173,7 +173,7 @@ impl RawBlock {
     }
 
     pub fn read(buf: &mut impl Buf) -> Result<Self, Malformed> {
-        let (height, timestamp_ms, parent) = (buf.try_get_u64()?, buf.try_get_u64()?, take_hash(buf)?);
+        let (height, timestamp_ms, parent) = (buf.try_get_u64()?, buf.try_get_u64()?, take_array(buf)?);
         let body = take_sized(buf, MAX_BODY_BYTES)?;
         let mut rest = body.clone();
         while !rest.is_empty() {

@@ -12,7 +12,7 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 
 use crate::{
     Block, Cluster, Fork, InvalidCluster,
-    block::{Malformed, RawBlock, Record, take_hash},
+    block::{Malformed, RawBlock, Record, take_array},
     certificate::Verifier,
     chain::Chain,
     reader::{Reader, Scrutiny},
@@ -98,7 +98,7 @@ impl<R: BufRead> Blocks<R> {
         let mut header = [0; 64];
         input.read_exact(&mut header).map_err(|_| NOT_AN_EXPORT)?;
         let mut fields = header.strip_prefix(MAGIC).ok_or(NOT_AN_EXPORT)?;
-        if take_hash(&mut fields) != Ok(cluster.namespace) {
+        if take_array(&mut fields) != Ok(cluster.namespace) {
             return Err(Error::Header("the export is of another bulletin"));
         }
         let (first, last) = check_range(fields.get_u64(), fields.get_u64())?;

@@ -7,14 +7,19 @@ use crate::{
     block::Tagged,
     certificate::Verifier,
     export::read_record,
-    wire::{Head, Request, Response},
+    head::Head,
+    wire::{Request, Response},
 };
 
 /// A frame of every kind, without its length. `records` is an export's body.
 pub fn frames(mut records: &[u8]) -> Vec<Bytes> {
     let append = Request::Append(Tagged { tag: 1, entry: "entry".into() });
-    let requests =
-        [Request::Hello { namespace: [7; 32] }, append, Request::Head, Request::Follow { from: 1 }];
+    let requests = [
+        Request::Hello { namespace: [7; 32] },
+        append,
+        Request::Head { challenge: [3; 16] },
+        Request::Follow { from: 1 },
+    ];
     let mut responses = vec![
         Response::Final { tag: 1, height: 2 },
         Response::Refused { tag: 1, refusal: Refusal::permanent("no") },
@@ -23,7 +28,7 @@ pub fn frames(mut records: &[u8]) -> Vec<Bytes> {
     while let Ok(record) = read_record(&mut records) {
         let certified = record.certificate.clone().map(|certificate| (record.header, certificate));
         responses.extend([
-            Response::Head(Box::new(Head { live: true, certified })),
+            Response::Head { head: Box::new(Head { live: true, certified }), signature: [5; 64] },
             Response::Record(record.into()),
         ]);
     }
@@ -43,7 +48,7 @@ pub fn parse(cluster: &Cluster, frame: &[u8]) {
             record.to_block();
             record.certificate.map(|certificate| (record.header, certificate))
         }
-        Ok(Response::Head(head)) => head.certified,
+        Ok(Response::Head { head, .. }) => head.certified,
         _ => None,
     };
     if let (Some((header, certificate)), Ok(verifier)) = (certified, Verifier::new(cluster)) {

@@ -16,6 +16,7 @@ mod cluster;
 pub mod export;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod head;
 mod reader;
 mod replica;
 mod survey;

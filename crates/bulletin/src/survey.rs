@@ -8,7 +8,7 @@ use crate::{Cluster, ReplicaInfo, wire};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// What is at a replica's address. It is that party's own word, and proves nothing.
+/// What is at a replica's address. Only `Ours` is proven.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sighting {
     /// A replica of this log.
@@ -22,10 +22,7 @@ pub enum Sighting {
 impl Cluster {
     /// Calls one replica.
     pub async fn sight(&self, replica: &ReplicaInfo) -> Sighting {
-        let ask = async {
-            wire::ask_head(&mut wire::connect(&replica.client_address, self.namespace).await?).await
-        };
-        match tokio::time::timeout(PATIENCE, ask).await {
+        match tokio::time::timeout(PATIENCE, self.head_of(replica)).await {
             Ok(Ok(_)) => Sighting::Ours,
             Ok(Err(error)) if error.to_string() == wire::OTHER_NAMESPACE => Sighting::Foreign,
             _ => Sighting::Silent,

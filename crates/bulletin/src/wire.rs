@@ -17,9 +17,10 @@ use crate::{
     Refusal,
     block::{
         BLOCK_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, Hash, Header, MAX_BODY_BYTES, MAX_ENTRY_BYTES, Malformed,
-        RawBlock, Record, Tagged, take_hash,
+        RawBlock, Record, Tagged, take_array,
     },
     certificate::MAX_CERTIFICATE_BYTES,
+    head::{Challenge, Head, Signature},
 };
 
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 + ENTRY_OVERHEAD_BYTES + MAX_ENTRY_BYTES;
@@ -39,7 +40,9 @@ pub(crate) enum Request {
         namespace: Hash,
     },
     Append(Tagged),
-    Head,
+    Head {
+        challenge: Challenge,
+    },
     /// Turns the connection into a feed of every record from this height on.
     Follow {
         from: u64,
@@ -50,7 +53,10 @@ pub(crate) enum Request {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Response {
     Record(Box<Record>),
-    Head(Box<Head>),
+    Head {
+        head: Box<Head>,
+        signature: Signature,
+    },
     Final {
         tag: u64,
         height: u64,
@@ -61,15 +67,6 @@ pub(crate) enum Response {
     },
     /// Why the replica is closing the connection.
     Error(String),
-}
-
-/// How far a replica's log goes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Head {
-    /// The replica says that it has just seen consensus extend its log.
-    pub live: bool,
-    /// Its newest block that has a certificate.
-    pub certified: Option<(Header, Bytes)>,
 }
 
 impl Request {
@@ -83,7 +80,10 @@ impl Request {
                 buf.put_u8(0x02);
                 append.write(buf);
             }
-            Self::Head => buf.put_u8(0x03),
+            Self::Head { challenge } => {
+                buf.put_u8(0x03);
+                buf.put_slice(challenge);
+            }
             Self::Follow { from } => {
                 buf.put_u8(0x04);
                 buf.put_u64(*from);
@@ -93,9 +93,9 @@ impl Request {
 
     pub fn parse(mut buf: Bytes) -> Result<Self, Malformed> {
         let request = match buf.try_get_u8()? {
-            0x01 if buf.try_get_u8()? == VERSION => Self::Hello { namespace: take_hash(&mut buf)? },
+            0x01 if buf.try_get_u8()? == VERSION => Self::Hello { namespace: take_array(&mut buf)? },
             0x02 => Self::Append(Tagged::read(&mut buf)?),
-            0x03 => Self::Head,
+            0x03 => Self::Head { challenge: take_array(&mut buf)? },
             0x04 => Self::Follow { from: buf.try_get_u64()? },
             _ => return Err(Malformed("unknown request or version")),
         };
@@ -119,8 +119,9 @@ impl Response {
     pub fn frame(&self) -> Bytes {
         match self {
             Self::Record(record) => record.frame(),
-            Self::Head(head) => frame(|buf| {
+            Self::Head { head, signature } => frame(|buf| {
                 buf.put_slice(&[0x82, head.live.into()]);
+                buf.put_slice(signature);
                 if let Some((header, certificate)) = &head.certified {
                     header.write(buf);
                     buf.put_slice(certificate);
@@ -151,9 +152,12 @@ impl Response {
                 Self::Record(Box::new(Record::new(block, certificate(buf)?)))
             }
             0x82 => {
-                let live = buf.try_get_u8()? != 0;
+                let (live, signature) = (buf.try_get_u8()? != 0, take_array(&mut buf)?);
                 let header = if buf.is_empty() { None } else { Some(Header::read(&mut buf)?) };
-                Self::Head(Box::new(Head { live, certified: header.zip(certificate(buf)?) }))
+                Self::Head {
+                    head: Box::new(Head { live, certified: header.zip(certificate(buf)?) }),
+                    signature,
+                }
             }
             0x83 => Self::Final { tag: buf.try_get_u64()?, height: buf.try_get_u64()? },
             0x84 => {
@@ -206,15 +210,16 @@ fn printable(reason: &[u8]) -> String {
 }
 
 pub(crate) type Frames = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
+pub(crate) type Connection = (Frames, OwnedWriteHalf);
 
-pub(crate) fn split(stream: TcpStream, max_frame_bytes: usize) -> io::Result<(Frames, OwnedWriteHalf)> {
+pub(crate) fn split(stream: TcpStream, max_frame_bytes: usize) -> io::Result<Connection> {
     stream.set_nodelay(true)?;
     let (read, write) = stream.into_split();
     Ok((LengthDelimitedCodec::builder().max_frame_length(max_frame_bytes).new_read(read), write))
 }
 
 /// Opens a client's connection to a replica.
-pub(crate) async fn connect(address: &str, namespace: Hash) -> io::Result<(Frames, OwnedWriteHalf)> {
+pub(crate) async fn connect(address: &str, namespace: Hash) -> io::Result<Connection> {
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     let (frames, mut write) = split(stream, MAX_RESPONSE_BYTES)?;
     write.write_all(&Request::Hello { namespace }.frame()).await?;
@@ -225,13 +230,4 @@ pub(crate) async fn connect(address: &str, namespace: Hash) -> io::Result<(Frame
 pub(crate) async fn receive(frames: &mut Frames) -> io::Result<Response> {
     let frame = frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
     Ok(Response::parse(frame.freeze())?)
-}
-
-/// Asks how far a replica's log goes.
-pub(crate) async fn ask_head((frames, write): &mut (Frames, OwnedWriteHalf)) -> io::Result<Head> {
-    write.write_all(&Request::Head.frame()).await?;
-    match receive(frames).await? {
-        Response::Head(head) => Ok(*head),
-        other => Err(other.unexpected()),
-    }
 }

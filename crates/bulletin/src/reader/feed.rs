@@ -13,9 +13,10 @@ use tokio::{
 };
 
 use crate::{
-    Hash,
+    Cluster, Hash,
     block::Record,
-    wire::{self, Head, Request, Response},
+    head::Head,
+    wire::{self, Request, Response},
 };
 
 /// Some replica is asked this often. With the patience, it bounds how long a bad source goes unnoticed.
@@ -39,7 +40,7 @@ pub(super) fn open(address: String, namespace: Hash, from: u64) -> Feed {
     stream::once(connect).try_flatten().boxed()
 }
 
-/// A replica's unverified word on its head.
+/// A replica's own word on its head, which may be a lie.
 pub(super) struct Answer {
     pub replica: usize,
     /// The answer is no older than this, however long it then lay in a buffer.
@@ -48,22 +49,18 @@ pub(super) struct Answer {
     pub head: Head,
 }
 
-/// Asks one of `replicas` for its head: at once, and then in its slot.
-pub(super) async fn poll(
-    address: String,
-    namespace: Hash,
-    replica: usize,
-    replicas: usize,
-    answers: mpsc::Sender<Answer>,
-) {
+/// Asks one replica for its head: at once, and then in its slot.
+pub(super) async fn poll(cluster: Cluster, replica: usize, answers: mpsc::Sender<Answer>) {
+    let (info, replicas) = (&cluster.replicas[replica], cluster.replicas.len());
     let first_slot = Instant::now() + POLL_SLOT * (replica as u32 + 1);
     let mut slots = interval_at(first_slot, POLL_SLOT * replicas as u32);
     slots.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        if let Ok(mut connection) = wire::connect(&address, namespace).await {
+        if let Ok(mut connection) = wire::connect(&info.client_address, cluster.namespace).await {
             loop {
                 let asked_at = Instant::now();
-                let Ok(Ok(head)) = timeout(POLL_TIMEOUT, wire::ask_head(&mut connection)).await else {
+                let Ok(Ok(head)) = timeout(POLL_TIMEOUT, cluster.ask_head(info, &mut connection)).await
+                else {
                     break;
                 };
                 let answer = Answer { replica, asked_at, round_trip: asked_at.elapsed(), head };

@@ -63,9 +63,8 @@ impl Task {
         let replicas = self.cluster.replicas.len();
         let (sender, mut answers) = mpsc::channel(replicas);
         let mut polls = JoinSet::new();
-        for (index, replica) in self.cluster.replicas.iter().enumerate() {
-            let address = replica.client_address.clone();
-            polls.spawn(feed::poll(address, self.cluster.namespace, index, replicas, sender.clone()));
+        for replica in 0..replicas {
+            polls.spawn(feed::poll(self.cluster.clone(), replica, sender.clone()));
         }
         loop {
             let now = Instant::now();

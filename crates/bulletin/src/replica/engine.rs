@@ -39,7 +39,6 @@ use super::{
     slow_runtime::SlowRuntime,
 };
 use crate::{
-    ReplicaKey,
     block::RawBlock,
     certificate::{participants, signing_domain},
 };
@@ -47,7 +46,6 @@ use crate::{
 /// Takes part in consensus until that fails or `stop` resolves.
 pub(super) fn run(
     node: Arc<Node>,
-    key: ReplicaKey,
     listen: SocketAddr,
     stop: impl Future<Output = Result<(), ReplicaError>>,
 ) -> Result<(), ReplicaError> {
@@ -59,7 +57,7 @@ pub(super) fn run(
         .with_read_write_timeout(4 * network::PING_INTERVAL);
     runtime::Runner::new(config).start(async |runtime| {
         tokio::select! {
-            Err(error) = take_part(runtime, node, key, listen) => Err(error),
+            Err(error) = take_part(runtime, node, listen) => Err(error),
             outcome = stop => outcome,
         }
     })
@@ -68,15 +66,15 @@ pub(super) fn run(
 async fn take_part(
     runtime: Runtime,
     node: Arc<Node>,
-    key: ReplicaKey,
     listen: SocketAddr,
 ) -> Result<Infallible, ReplicaError> {
-    let scheme = Scheme::signer(&signing_domain(&node.cluster), participants(&node.cluster)?, key.signer())
-        .ok_or(ReplicaError::NotInCluster)?;
+    let scheme =
+        Scheme::signer(&signing_domain(&node.cluster), participants(&node.cluster)?, node.key.clone())
+            .ok_or(ReplicaError::NotInCluster)?;
     let Network { peers, mut votes, mut certificates, missing_certificates, missing_blocks, proposals } =
-        network::start(runtime.child("network"), &node, &key, listen)?;
+        network::start(runtime.child("network"), &node, listen)?;
     let cache = CacheRef::new(page_size(4096), NZUsize!(1024));
-    let links = Links { me: key.signer().public_key(), peers: peers.clone(), proposals, missing_blocks };
+    let links = Links { me: node.key.public_key(), peers: peers.clone(), proposals, missing_blocks };
     let marshal =
         Marshal::start(runtime.child("marshal"), &node, scheme.clone(), cache.clone(), links).await?;
     let mailbox = marshal.mailbox.clone();

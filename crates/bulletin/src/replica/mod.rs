@@ -151,7 +151,7 @@ impl Replica {
         let thread = thread::Builder::new().name("bulletin".into()).spawn(move || {
             let (status, serving) = (node.status.clone(), clients.spawn(serve(node.clone(), listener)));
             let stop = async { serving.await.unwrap_or(Err(ReplicaError::EngineStopped)) };
-            let outcome = engine::run(node, key, peer_address, stop);
+            let outcome = engine::run(node, peer_address, stop);
             status.set_voting(false);
             outcome
         })?;
@@ -201,7 +201,7 @@ fn open(
     }
     describe_metrics();
     let (pool, arrived, status) = (Mutex::new(Pool::new(config.limits)), Notify::new(), Status::default());
-    Ok(Node { config, cluster, me, verifier, admission, log, pool, arrived, status })
+    Ok(Node { config, cluster, me, key: key.signer(), verifier, admission, log, pool, arrived, status })
 }
 
 /// All that a replica does apart from consensus.

@@ -16,9 +16,7 @@ use commonware_stream::{
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
 
 use super::node::Node;
-use crate::{
-    InvalidCluster, ReplicaKey, block::RawBlock, certificate::signing_domain, cluster::split_address,
-};
+use crate::{InvalidCluster, block::RawBlock, certificate::signing_domain, cluster::split_address};
 
 /// A replica whose clock is wrong must still be able to follow the log.
 const HANDSHAKE_CLOCK_SLACK: Duration = Duration::from_hours(24);
@@ -37,15 +35,10 @@ pub(super) struct Network {
     pub proposals: Channel,
 }
 
-pub(super) fn start(
-    runtime: Runtime,
-    node: &Node,
-    key: &ReplicaKey,
-    listen: SocketAddr,
-) -> Result<Network, InvalidCluster> {
+pub(super) fn start(runtime: Runtime, node: &Node, listen: SocketAddr) -> Result<Network, InvalidCluster> {
     let replicas = NonZeroUsize::new(node.cluster.replicas.len()).ok_or(InvalidCluster::Size(0))?;
     let sake = Sake {
-        signer: key.signer(),
+        signer: node.key.clone(),
         synchrony_bound: HANDSHAKE_CLOCK_SLACK,
         max_handshake_age: HANDSHAKE_CLOCK_SLACK,
         version: sake::Version::V1,

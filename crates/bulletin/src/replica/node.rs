@@ -2,10 +2,18 @@
 
 use std::sync::{Arc, Mutex};
 
+use commonware_cryptography::ed25519;
 use tokio::sync::Notify;
 
 use super::{Admission, Config, Status, log::Log, pool::Pool};
-use crate::{Cluster, Fork, block::Record, certificate::Verifier, lock, wire::Head};
+use crate::{
+    Cluster, Fork,
+    block::Record,
+    certificate::Verifier,
+    head::{Challenge, Head},
+    lock,
+    wire::Response,
+};
 
 /// A log whose newest block is older than this is standing still, or behind.
 const LIVE_WITHIN_MS: u64 = 2000;
@@ -15,6 +23,7 @@ pub(super) struct Node {
     pub cluster: Cluster,
     /// This replica's place in the cluster.
     pub me: usize,
+    pub key: ed25519::PrivateKey,
     pub verifier: Verifier,
     pub admission: Arc<dyn Admission>,
     pub log: Arc<Log>,
@@ -41,9 +50,11 @@ impl Node {
         (self.config.clock)()
     }
 
-    pub fn head(&self) -> Head {
+    pub fn head(&self, challenge: &Challenge) -> Response {
         let certified = self.log.certified().and_then(|record| Some((record.header, record.certificate?)));
         let age_ms = certified.as_ref().map(|(header, _)| self.now_ms().saturating_sub(header.timestamp_ms));
-        Head { live: self.status.is_voting() && age_ms.is_some_and(|age| age < LIVE_WITHIN_MS), certified }
+        let live = self.status.is_voting() && age_ms.is_some_and(|age| age < LIVE_WITHIN_MS);
+        let head = Box::new(Head { live, certified });
+        Response::Head { signature: head.sign(&self.cluster, &self.key, challenge), head }
     }
 }

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::node::Node;
-use crate::{Writer, wire};
+use crate::Writer;
 
 /// Present once this disk has been voted from.
 const VOTED_FILE: &str = "voted";
@@ -35,17 +35,7 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     let has_voted = voted_file.try_exists()?;
     let view_timeout = Duration::from_millis(node.config.timing().view_timeout_ms);
 
-    // Without the rest of a quorum there is nothing to vote on, nor a way to know what was missed.
-    let others_in_quorum = node.cluster.replicas.len() - node.cluster.max_faulty() - 1;
-    let mut others = survey(node, view_timeout).await;
-    if others.answers < others_in_quorum {
-        tracing::info!("waiting until enough other replicas answer on their client ports");
-    }
-    while others.answers < others_in_quorum {
-        sleep(Duration::from_millis(50)).await;
-        others = survey(node, 4 * view_timeout).await;
-    }
-
+    let others = survey_quorum(node, view_timeout).await;
     let lost_disk = !has_voted && others.height > 0;
     let catch_up = async {
         if (others.any_live || lost_disk)
@@ -70,7 +60,7 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
 async fn standstill(node: &Node, mut height: u64, patience: Duration) {
     loop {
         while timeout(patience, node.log.reached(node.log.height() + 1)).await.is_ok() {}
-        let latest = survey(node, patience).await.height;
+        let latest = survey_quorum(node, patience).await.height;
         if latest <= height.max(node.log.height()) {
             return;
         }
@@ -78,11 +68,24 @@ async fn standstill(node: &Node, mut height: u64, patience: Duration) {
     }
 }
 
+/// Without the rest of a quorum there is nothing to vote on, nor a way to know what was missed. So silence is
+/// never taken for a standstill.
+async fn survey_quorum(node: &Node, patience: Duration) -> Survey {
+    let others_in_quorum = node.cluster.replicas.len() - node.cluster.max_faulty() - 1;
+    let mut others = survey(node, patience).await;
+    if others.answers < others_in_quorum {
+        tracing::info!("waiting until enough other replicas answer on their client ports");
+    }
+    while others.answers < others_in_quorum {
+        sleep(Duration::from_millis(50)).await;
+        others = survey(node, 4 * Duration::from_millis(node.config.timing().view_timeout_ms)).await;
+    }
+    others
+}
+
 async fn survey(node: &Node, patience: Duration) -> Survey {
     let others = node.cluster.replicas.iter().enumerate().filter(|&(index, _)| index != node.me);
-    let ask =
-        async |address| wire::ask_head(&mut wire::connect(address, node.cluster.namespace).await?).await;
-    let heads = join_all(others.map(|(_, replica)| timeout(patience, ask(&replica.client_address)))).await;
+    let heads = join_all(others.map(|(_, replica)| timeout(patience, node.cluster.head_of(replica)))).await;
     let mut survey = Survey::default();
     for head in heads.into_iter().flatten().flatten() {
         survey.answers += 1;

@@ -134,7 +134,7 @@ impl Session {
         let refusals = self.on_appends(appends).await?;
         self.send(refusals).await?;
         match next {
-            Some(Request::Head) => self.send([Response::Head(Box::new(self.server.node.head()))]).await?,
+            Some(Request::Head { challenge }) => self.send([self.server.node.head(&challenge)]).await?,
             Some(Request::Follow { from }) => return Ok(Some(from)),
             Some(_) => return Err(Malformed("a second hello").into()),
             None => {}

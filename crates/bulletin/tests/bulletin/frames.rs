@@ -2,10 +2,13 @@
 
 use std::io;
 
+use ed25519_dalek::{Signer, SigningKey};
+use sha2::{Digest, Sha256};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub const HELLO: u8 = 0x01;
 pub const APPEND: u8 = 0x02;
+pub const ASK_HEAD: u8 = 0x03;
 pub const FOLLOW: u8 = 0x04;
 pub const RECORD: u8 = 0x81;
 pub const HEAD: u8 = 0x82;
@@ -15,6 +18,8 @@ pub const ERROR: u8 = 0x85;
 
 /// Where a record's body starts, counting from its kind.
 pub const BODY_AT: usize = 1 + 8 + 8 + 32 + 4;
+/// Where a head's height starts.
+pub const HEADER_AT: usize = 1 + 1 + 64;
 
 pub fn framed(payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes(), payload].concat()
@@ -39,6 +44,15 @@ pub fn u32_at(bytes: &[u8], at: usize) -> usize {
 /// Where a record's certificate starts.
 pub fn certificate_at(record: &[u8]) -> usize {
     BODY_AT + u32_at(record, BODY_AT - 4)
+}
+
+/// Signs a head, whatever it now says, as the replica with this secret key.
+pub fn sign_head(head: &mut [u8], namespace: &[u8; 32], challenge: &[u8], key: &[u8; 32]) {
+    let hash =
+        |header| Sha256::new().chain_update(b"bulletin/block/v1").chain_update(header).finalize().to_vec();
+    let hash = head.get(HEADER_AT..HEADER_AT + 80).map(hash).unwrap_or_default();
+    let message = [b"\x31bulletin/v1/", &namespace[..], b"_HEAD", challenge, &head[1..2], &hash].concat();
+    head[2..HEADER_AT].copy_from_slice(&SigningKey::from_bytes(key).sign(&message).to_bytes());
 }
 
 pub async fn receive(input: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    frames::{self, APPEND, ERROR, FOLLOW, REFUSED, append, framed, hello},
+    frames::{self, APPEND, ASK_HEAD, ERROR, FOLLOW, REFUSED, append, framed, hello},
     load::{eventually, read, started},
     testnet::Testnet,
 };
@@ -133,7 +133,7 @@ async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() 
     // It is sent after 8 MiB of bulk at each replica, and must overtake nearly all of it.
     for index in 0..2 {
         let mut stream = connect(&net, index).await;
-        let requests = [hello(&net.cluster.namespace), append(1, b"ctrl: urgent"), framed(&[0x03])];
+        let requests = [hello(&net.cluster.namespace), append(1, b"ctrl: urgent"), framed(&[ASK_HEAD; 17])];
         stream.write_all(&requests.concat()).await.unwrap();
         eventually("the entry to be queued", frames::receive(&mut stream)).await.unwrap();
     }

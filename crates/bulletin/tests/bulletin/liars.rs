@@ -9,14 +9,16 @@ use std::{
     time::Duration,
 };
 
-use bulletin::{Cluster, Reader, Writer};
+use bulletin::{Cluster, Reader, Sighting, Writer};
 use tokio::{net::TcpStream, time::sleep};
 
 use crate::{
-    frames::{self, APPEND, BODY_AT, FINAL, FOLLOW, HEAD, RECORD, REFUSED, certificate_at},
+    frames::{
+        self, APPEND, ASK_HEAD, BODY_AT, FINAL, FOLLOW, HEAD, HEADER_AT, RECORD, REFUSED, certificate_at,
+    },
     load::{Load, eventually, read, started, until},
     testnet::{
-        NOWHERE, Testnet,
+        NOWHERE, Setup, Testnet,
         relay::{self, Route},
     },
 };
@@ -54,7 +56,7 @@ impl Lie {
             (Self::SaysNothing, RECORD) => return None,
             // Fast enough never to seem silent, and too slow ever to catch up.
             (Self::Drips, RECORD) => sleep(Duration::from_millis(150)).await,
-            (Self::ClaimsAFarHead, HEAD) if end > 2 => frame[2] = 1,
+            (Self::ClaimsAFarHead, HEAD) if end > HEADER_AT => frame[HEADER_AT] = 1,
             _ => {}
         }
         Some(frame)
@@ -71,14 +73,18 @@ impl Lie {
         }
     }
 
-    async fn serve(self, client: TcpStream, replica: String, feeds: Arc<AtomicUsize>) -> io::Result<()> {
+    async fn serve(self, client: TcpStream, replica: Setup, feeds: Arc<AtomicUsize>) -> io::Result<()> {
+        let (address, challenge) = (replica.config.client_listen.unwrap(), std::sync::Mutex::new(Vec::new()));
         let (mut requests, to_client) = client.into_split();
-        let (mut responses, mut to_replica) = TcpStream::connect(replica).await?.into_split();
+        let (mut responses, mut to_replica) = TcpStream::connect(address).await?.into_split();
         let to_client = tokio::sync::Mutex::new(to_client);
         let up = async {
             loop {
                 let request = frames::receive(&mut requests).await?;
                 feeds.fetch_add((request[0] == FOLLOW).into(), Ordering::Relaxed);
+                if let [ASK_HEAD, asked @ ..] = &request[..] {
+                    *challenge.lock().unwrap() = asked.to_vec();
+                }
                 match self.answer(&request) {
                     Some(answer) => frames::send(&mut *to_client.lock().await, &answer).await?,
                     None => frames::send(&mut to_replica, &request).await?,
@@ -87,7 +93,15 @@ impl Lie {
         };
         let down = async {
             loop {
-                if let Some(frame) = self.tell(frames::receive(&mut responses).await?).await {
+                if let Some(mut frame) = self.tell(frames::receive(&mut responses).await?).await {
+                    if frame[0] == HEAD {
+                        frames::sign_head(
+                            &mut frame,
+                            &replica.cluster.namespace,
+                            &challenge.lock().unwrap(),
+                            &replica.key,
+                        );
+                    }
                     frames::send(&mut *to_client.lock().await, &frame).await?;
                 }
             }
@@ -98,7 +112,7 @@ impl Lie {
     /// The cluster with replica 0 lying. The others are further away, so that readers prefer the liar.
     fn cluster(self, net: &Testnet) -> (Cluster, Arc<AtomicUsize>) {
         let (mut cluster, feeds) = (net.cluster.clone(), Arc::new(AtomicUsize::new(0)));
-        let (replica, count) = (cluster.replicas[0].client_address.clone(), feeds.clone());
+        let (replica, count) = (net.setups[0].clone(), feeds.clone());
         cluster.replicas[0].client_address =
             relay::listen(move |client| self.serve(client, replica.clone(), count.clone()));
         cluster.replicas[1..]
@@ -153,6 +167,14 @@ async fn a_false_head_does_not_keep_a_reader_from_catching_up() {
     assert!(reader.progress().head() < 1 << 32);
 }
 
+/// Else the lies above would fail on their signature, and test nothing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_liar_signs_its_heads_as_the_documents_say() {
+    let (net, _load) = started(4).await;
+    let (cluster, _) = Lie::ClaimsAFarHead.cluster(&net);
+    assert_eq!(cluster.sight(&cluster.replicas[0]).await, Sighting::Ours);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writers_believe_neither_a_false_final_nor_a_false_refusal() {
     for lie in [Lie::CallsEverythingFinal, Lie::RefusesEverything] {
@@ -168,10 +190,10 @@ async fn a_wiped_replica_that_cannot_catch_up_does_not_vote() {
     net.kill(3);
     std::fs::remove_dir_all(net.data_dir(3)).unwrap();
     let feeds = Arc::new(AtomicUsize::new(0));
-    for replica in &mut net.setups[3].cluster.replicas[..3] {
-        let (address, feeds) = (replica.client_address.clone(), feeds.clone());
-        replica.client_address =
-            relay::listen(move |client| Lie::SaysNothing.serve(client, address.clone(), feeds.clone()));
+    for index in 0..3 {
+        let (replica, feeds) = (net.setups[index].clone(), feeds.clone());
+        net.setups[3].cluster.replicas[index].client_address =
+            relay::listen(move |client| Lie::SaysNothing.serve(client, replica.clone(), feeds.clone()));
     }
     net.start(3);
     until("the replica to ask for blocks", || feeds.load(Ordering::Relaxed) > 0).await;

@@ -10,4 +10,5 @@ mod in_process;
 mod liars;
 mod load;
 mod networks;
+mod replays;
 mod testnet;
