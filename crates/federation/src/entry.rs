@@ -1,11 +1,12 @@
-//! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`.
+//! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`. A request's body starts with
+//! 64 bytes of [`Hints`], which nobody signs.
 //!
 //! The bulletin is trusted for order and rough time only, so every node checks every signature itself. An
 //! [`Entry`] can only be had from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
 
 use bitcoin::secp256k1::schnorr::Signature;
 use serde::{Deserialize, Serialize};
-use threshold::{Claim, Secret, keygen::Complaint};
+use threshold::{Claim, Hints, Secret, keygen::Complaint};
 
 use crate::{
     CeremonyId, Checkpoint, Digest, Key, Request,
@@ -16,7 +17,7 @@ use crate::{
 /// No longer entry is opened.
 pub const MAX_ENTRY_LEN: usize = 128 * 1024;
 /// Fewer signatures are cheaper to check one by one.
-const MIN_BATCH: usize = 64;
+const MIN_BATCH: usize = 16;
 
 /// The first byte of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +77,8 @@ impl Statement {
 impl Request {
     /// The bytes to append to the log, given the account's signature on [`Request::message`].
     pub fn seal(&self, signature: &Signature) -> Vec<u8> {
-        frame(Kind::Request, &self.account, signature, &self.body())
+        let hints = Hints::of(&self.account.0, signature);
+        frame(Kind::Request, &self.account, signature, &[hints.0.as_flattened(), &self.body()].concat())
     }
 }
 
@@ -125,44 +127,43 @@ impl Entry {
 
     /// Decodes an entry and checks its signature.
     pub fn open(bytes: &[u8], federation: &Digest) -> Result<Self, BadEntry> {
-        let (entry, message) = Self::decode(bytes, federation)?;
-        if entry.author.signed(&message, &entry.signature) { Ok(entry) } else { Err(BadEntry::Signature) }
+        let (entry, claim) = Self::decode(bytes, federation)?;
+        let is_signed = entry.author.signed(&Digest(claim.message), &entry.signature);
+        if is_signed { Ok(entry) } else { Err(BadEntry::Signature) }
     }
 
     /// What [`Self::open`] makes of each. Many signatures are checked at once, and singly only if one is bad.
     pub fn open_all(entries: &[&[u8]], federation: &Digest) -> Vec<Result<Self, BadEntry>> {
         if entries.len() >= MIN_BATCH {
             let decoded: Vec<_> = entries.iter().map(|bytes| Self::decode(bytes, federation)).collect();
-            let claim = |(entry, message): &(Self, Digest)| Claim {
-                key: entry.author.0,
-                message: message.0,
-                signature: entry.signature,
-            };
-            if threshold::verify_all(&decoded.iter().flatten().map(claim).collect::<Vec<_>>()) {
+            let claims: Vec<_> = decoded.iter().flatten().map(|(_, claim)| *claim).collect();
+            if threshold::verify_all(&claims) {
                 return decoded.into_iter().map(|decoded| Ok(decoded?.0)).collect();
             }
         }
         entries.iter().map(|bytes| Self::open(bytes, federation)).collect()
     }
 
-    /// The entry, not yet checked, and the message that its signature must cover.
-    fn decode(bytes: &[u8], federation: &Digest) -> Result<(Self, Digest), BadEntry> {
+    /// The entry, not yet checked, and what must hold for it to count.
+    fn decode(bytes: &[u8], federation: &Digest) -> Result<(Self, Claim), BadEntry> {
         let (kind, author) = Self::claim(bytes)?;
         let (signature, body) = bytes[33..].split_at_checked(64).ok_or(BadEntry::Malformed)?;
         let signature = Signature::from_slice(signature).map_err(|_| BadEntry::Malformed)?;
-        let (message, body) = match kind {
+        let (message, hints, body) = match kind {
             Kind::Request => {
+                let (key_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
+                let (nonce_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
                 let request = Request::from_body(author, body).ok_or(BadEntry::Malformed)?;
-                (request.message(federation), Body::Request(request))
+                (request.message(federation), Hints([*key_y, *nonce_y]), Body::Request(request))
             }
             Kind::Statement => {
                 let Ok((statement, [])) = postcard::take_from_bytes(body) else {
                     return Err(BadEntry::Malformed);
                 };
-                (statement_message(federation, &author, body), Body::Statement(statement))
+                (statement_message(federation, &author, body), Hints::NONE, Body::Statement(statement))
             }
         };
-        Ok((Self { author, signature, body }, message))
+        Ok((Self { author, signature, body }, Claim { key: author.0, message: message.0, signature, hints }))
     }
 
     /// Who signed it.
@@ -192,7 +193,7 @@ mod tests {
         let foreign = Statement::Approve(federation).seal(&Digest([3; 32]), &author);
         for junk in [vec![1; 40], foreign] {
             let mut entries: Vec<_> = (0..2 * MIN_BATCH as u8).map(genuine).collect();
-            entries[70] = junk;
+            entries[MIN_BATCH + 6] = junk;
             let entries: Vec<_> = entries.iter().map(Vec::as_slice).collect();
             let singly: Vec<_> = entries.iter().map(|bytes| Entry::open(bytes, &federation)).collect();
             assert_eq!(singly.iter().flatten().count(), entries.len() - 1);

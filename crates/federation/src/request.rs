@@ -93,7 +93,7 @@ impl Request {
         Digest(threshold::tagged_hash("ledgerline/withdrawal/v1", &parts))
     }
 
-    /// The request as it stands in a log entry, after the account: id, amount and script, as they are signed.
+    /// The request as it stands in a log entry, after the hints: id, amount and script, as they are signed.
     pub(crate) fn body(&self) -> Vec<u8> {
         [self.id.as_bytes(), &self.amount.to_sat().to_be_bytes()[..], self.script.as_bytes()].concat()
     }

@@ -21,7 +21,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::batch::{Claim, verify_all};
+pub use crate::batch::{Claim, Hints, verify_all};
 pub use crate::hash::tagged_hash;
 pub use crate::secret::{Secret, verify};
 

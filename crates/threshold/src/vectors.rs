@@ -74,8 +74,10 @@ fn bip340_signatures() {
     let rows = csv("bip340/test-vectors.csv").into_iter().filter(|row| row[4].len() == 64);
     for [index, secret, key, aux, message, signature, result, _] in rows {
         let (message, signature) = (array(&message), signature.parse::<schnorr::Signature>().unwrap());
-        let claim = crate::Claim { key: array(&key), message, signature };
-        assert_eq!(crate::verify_all(&[claim]), result == "TRUE", "case {index}, as a batch");
+        for hints in [crate::Hints::NONE, crate::Hints::of(&array(&key), &signature)] {
+            let claim = crate::Claim { key: array(&key), message, signature, hints };
+            assert_eq!(crate::verify_all(&[claim]), result == "TRUE", "case {index}, as a batch");
+        }
         let key = key.parse::<XOnlyPublicKey>().ok();
         assert_eq!(
             key.is_some_and(|key| verify(&key, &message, &signature)),

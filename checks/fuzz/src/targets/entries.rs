@@ -46,6 +46,7 @@ fn resigned(world: &World, author: u8, entry: &[u8]) -> Option<Vec<u8>> {
     if entry[0] != 0 {
         return Some(decode::<Statement>(body)?.seal(world.state.id(), secret));
     }
+    let body = body.get(size_of::<threshold::Hints>()..)?;
     let (amount, script) = body.get(16..)?.split_first_chunk()?;
     let id: RequestId = decode(&[&[16], &body[..16]].concat())?;
     let amount = sats(u64::from_be_bytes(*amount));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use k256::{AffinePoint, ProjectivePoint, Scalar};
+use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::point::AffineCoordinates};
 use secp256k1::{PublicKey, schnorr::Signature};
 
 use crate::{
@@ -20,6 +20,24 @@ pub struct Claim {
     pub message: [u8; 32],
     /// The BIP 340 signature.
     pub signature: Signature,
+    /// They save time if they are right, and change nothing if they are not.
+    pub hints: Hints,
+}
+
+/// The y coordinates that BIP 340 leaves out: the key's, then the nonce's. Finding one takes a square root, and
+/// checking one three multiplications. So one node finds them for all the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hints(pub [[u8; 32]; 2]);
+
+impl Hints {
+    /// Leaves the square roots to whoever checks the signature.
+    pub const NONE: Self = Self([[0; 32]; 2]);
+
+    /// The right hints, as far as the key and the nonce are on the curve.
+    pub fn of(key: &[u8; 32], signature: &Signature) -> Self {
+        let nonce = *signature.serialize().first_chunk().expect("a signature has 64 bytes");
+        Self([key, &nonce].map(|x| lift(x).map_or([0; 32], |point| point.y().into())))
+    }
 }
 
 /// Whether [`verify`](crate::verify) would pass every claim. It errs with a chance of 2^-128, and only to say yes.
@@ -44,19 +62,26 @@ fn holds(claims: &[Claim], weights: impl Iterator<Item = Scalar>) -> Option<bool
     let challenges = Hasher::new("BIP0340/challenge");
     let (mut total, mut terms) = (Scalar::ZERO, Vec::with_capacity(2 * claims.len()));
     // A busy account's key is read and multiplied once.
-    let mut keys = BTreeMap::<[u8; 32], Scalar>::new();
+    let mut keys = BTreeMap::new();
     for (claim, weight) in claims.iter().zip(weights) {
         let signature = claim.signature.serialize();
         let (nonce, s) = (signature.first_chunk()?, PublicScalar::from_bytes(signature.last_chunk()?)?);
         let challenge = challenges.clone().with(nonce).with(claim.key).with(claim.message).scalar();
         total += weight * s.0;
-        terms.push((lift(nonce)?, weight));
-        *keys.entry(claim.key).or_default() += weight * challenge;
+        let [key_y, nonce_y] = &claim.hints.0;
+        terms.push((lift_with(nonce, nonce_y)?, weight));
+        keys.entry(&claim.key).or_insert((key_y, Scalar::ZERO)).1 += weight * challenge;
     }
-    for (key, factor) in keys {
-        terms.push((lift(&key)?, factor));
+    for (key, (y, factor)) in keys {
+        terms.push((lift_with(key, y)?, factor));
     }
     Some(sum_of_products(&terms) == ProjectivePoint::mul_by_generator(&total))
+}
+
+/// What [`lift`] gives, whatever the hint: an x has only one y that is even, in the field and on the curve.
+fn lift_with(x: &[u8; 32], hint: &[u8; 32]) -> Option<AffinePoint> {
+    let hinted = AffinePoint::from_coordinates(&(*x).into(), &(*hint).into()).into_option();
+    hinted.filter(|_| hint[31].is_multiple_of(2)).or_else(|| lift(x))
 }
 
 /// The point with this x and an even y.

@@ -9,7 +9,8 @@ fn genuine(count: u32) -> Vec<Claim> {
         let owner = if index.is_multiple_of(3) { 0 } else { index };
         let secret = Secret::from_bytes(&tagged_hash("key", &[&owner.to_be_bytes()])).unwrap();
         let message = tagged_hash("message", &[&index.to_be_bytes()]);
-        Claim { key: secret.public().serialize(), message, signature: secret.sign(&message) }
+        let (key, signature) = (secret.public().serialize(), secret.sign(&message));
+        Claim { key, message, signature, hints: Hints::of(&key, &signature) }
     };
     (0..count).map(claim).collect()
 }
@@ -20,6 +21,11 @@ fn passes_alone(claim: &Claim) -> bool {
 
 fn signature(nonce: &[u8], s: &[u8]) -> Signature {
     Signature::from_slice(&[nonce, s].concat()).unwrap()
+}
+
+/// The odd y of this x.
+fn negated(x: &[u8; 32]) -> [u8; 32] {
+    lift(x).map_or([0; 32], |point| (-point).y().into())
 }
 
 fn shift(claim: &mut Claim, by: Scalar) {
@@ -40,7 +46,7 @@ fn one_flipped_bit_anywhere_fails_the_batch() {
     let genuine = genuine(4);
     for bit in 0..128 * 8 {
         let (mut claims, victim) = (genuine.clone(), bit % 4);
-        let Claim { key, message, signature } = &mut claims[victim];
+        let Claim { key, message, signature, .. } = &mut claims[victim];
         let mut bytes = [&key[..], &message[..], &signature.serialize()].concat();
         bytes[bit / 8] ^= 1 << (bit % 8);
         (*key, *message) = (bytes[..32].try_into().unwrap(), bytes[32..64].try_into().unwrap());
@@ -62,9 +68,37 @@ fn numbers_out_of_range_and_a_nonce_with_an_odd_y_fail_as_they_do_alone() {
     let bytes = even.serialize();
     let others = [[0; 32], [0xff; 32]].map(|it| [signature(&it, &bytes[32..]), signature(&bytes[..32], &it)]);
     for signature in [even, odd].into_iter().chain(others.into_iter().flatten()) {
-        let claim = Claim { key, message, signature };
-        assert_eq!([passes_alone(&claim), verify_all(&[claim])], [signature == even; 2]);
+        let right = Hints::of(&key, &signature);
+        for hints in
+            [right, Hints::NONE, Hints([right.0[0], negated(signature.serialize().first_chunk().unwrap())])]
+        {
+            let claim = Claim { key, message, signature, hints };
+            assert_eq!([passes_alone(&claim), verify_all(&[claim])], [signature == even; 2]);
+        }
     }
+}
+
+#[test]
+fn a_signature_by_the_negated_key_fails_even_with_that_key_as_the_hint() {
+    let (key, message) = (Point::generator().x(), [1; 32]);
+    let challenge = Hasher::new("BIP0340/challenge").with(key).with(key).with(message).scalar();
+    for secret in [Scalar::ONE, -Scalar::ONE] {
+        let signature = signature(&key, &(Scalar::ONE + challenge * secret).to_bytes());
+        let hints = Hints([negated(&key), Hints::of(&key, &signature).0[1]]);
+        let claim = Claim { key, message, signature, hints };
+        assert_eq!([passes_alone(&claim), verify_all(&[claim])], [secret == Scalar::ONE; 2]);
+    }
+}
+
+#[test]
+fn wrong_hints_fail_no_genuine_signature() {
+    let mut claims = genuine(4);
+    for bit in 0..64 * 8 {
+        claims[bit % 4].hints.0.as_flattened_mut()[bit / 8] ^= 1 << (bit % 8);
+        assert!(verify_all(&claims), "bit {bit}");
+    }
+    claims[1].hints = Hints([[0xff; 32]; 2]);
+    assert!(verify_all(&claims));
 }
 
 #[test]

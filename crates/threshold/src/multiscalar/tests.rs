@@ -1,0 +1,52 @@
+use super::*;
+use crate::hash::Hasher;
+
+fn scalar(seed: usize) -> Scalar {
+    Hasher::new("test").with(seed.to_be_bytes()).scalar()
+}
+
+fn point(logarithm: &Scalar) -> AffinePoint {
+    ProjectivePoint::mul_by_generator(logarithm).to_affine()
+}
+
+#[test]
+fn agrees_with_the_library_at_every_width() {
+    let edges =
+        [Scalar::ZERO, Scalar::ONE, -Scalar::ONE, Scalar::from(u128::MAX), Scalar::from(1u128 << 127)];
+    let generator = AffinePoint::GENERATOR;
+    let mut terms: Vec<_> = [generator, -generator, generator, AffinePoint::IDENTITY]
+        .into_iter()
+        .flat_map(|point| edges.map(|edge| (point, edge)))
+        .collect();
+    terms.extend((0..4096).map(|i| (point(&scalar(i)), scalar(!i))));
+    let products: Vec<_> = terms.iter().map(|(point, scalar)| *point * scalar).collect();
+    for count in (0..=20).chain((5..=12).map(|power| 1 << power)) {
+        assert_eq!(sum_of_products(&terms[..count]), products[..count].iter().sum::<ProjectivePoint>());
+    }
+}
+
+/// Small multiples of one point meet their equals and their opposites at every step, and so do their sums.
+#[test]
+fn points_that_coincide_or_cancel_are_added_rightly() {
+    let logarithms = [1u64, 2, 3].map(Scalar::from).map(|it| [it, -it]);
+    let points: Vec<_> = logarithms.as_flattened().iter().map(|it| (*it, point(it))).collect();
+    for count in (1..60).chain([300, 1_500]) {
+        let (mut terms, mut expected) = (Vec::new(), Scalar::ZERO);
+        for index in 0..count {
+            let draw = scalar(count << 16 | index).to_bytes();
+            let (logarithm, point) = points[usize::from(draw[0]) % points.len()];
+            let factor = scalar(usize::from(draw[1]) % 3);
+            terms.push((point, factor));
+            expected += logarithm * factor;
+        }
+        assert_eq!(sum_of_products(&terms), ProjectivePoint::mul_by_generator(&expected), "{count} terms");
+    }
+}
+
+/// These have the same y and another x, so the line through them is level, which is no special case.
+#[test]
+fn a_point_and_its_image_under_the_endomorphism_are_added_rightly() {
+    let (first, second) = (ProjectivePoint::GENERATOR, ProjectivePoint::GENERATOR.endomorphism());
+    let terms = [first, second].map(|point| (point.to_affine(), scalar(0)));
+    assert_eq!(sum_of_products(&terms), (first + second) * scalar(0));
+}
