@@ -42,20 +42,10 @@ impl BlockchainInfo {
 /// From `getblockheader`.
 #[derive(Clone, Debug, Deserialize)]
 pub struct HeaderInfo {
-    /// The block's hash.
-    pub hash: BlockHash,
     /// 1 for the tip, and -1 for a block that is not on the best chain.
     pub confirmations: i64,
     /// Its height.
     pub height: u32,
-    /// Its timestamp, in seconds.
-    pub time: u32,
-    /// How many transactions it holds.
-    #[serde(rename = "nTx")]
-    pub transactions: u32,
-    /// Its parent, unless it is the genesis block.
-    #[serde(rename = "previousblockhash")]
-    pub previous: Option<BlockHash>,
     /// Its child on the best chain.
     #[serde(rename = "nextblockhash")]
     pub next: Option<BlockHash>,
@@ -64,13 +54,9 @@ pub struct HeaderInfo {
 /// From `testmempoolaccept`, for one transaction.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Acceptance {
-    /// The transaction.
-    pub txid: Txid,
     /// False also if it was not judged, because another of its package failed.
     #[serde(default)]
     pub allowed: bool,
-    /// Its size, if it is allowed.
-    pub vsize: Option<u64>,
     /// Why it is not allowed.
     #[serde(rename = "reject-reason")]
     pub reject_reason: Option<String>,
@@ -85,9 +71,6 @@ pub struct PackageResult {
     /// Each transaction's fate.
     #[serde(rename = "tx-results")]
     pub results: BTreeMap<Wtxid, PackageMember>,
-    /// What the package pushed out of the mempool.
-    #[serde(rename = "replaced-transactions", default)]
-    pub replaced: Vec<Txid>,
 }
 
 impl PackageResult {
@@ -100,39 +83,20 @@ impl PackageResult {
 /// One transaction's fate in a [`PackageResult`].
 #[derive(Clone, Debug, Deserialize)]
 pub struct PackageMember {
-    /// The transaction.
-    pub txid: Txid,
     /// Why it is not in the mempool.
     pub error: Option<String>,
 }
 
-/// From `getmempoolentry`. Counts, sizes and fees of ancestors and descendants include the transaction itself.
+/// From `getmempoolentry`. The count and the fees of its descendants include the transaction itself.
 #[derive(Clone, Debug, Deserialize)]
 pub struct MempoolEntry {
     /// Its size in vbytes.
     pub vsize: u64,
-    /// When it came, in Unix seconds.
-    pub time: u64,
-    /// The tip's height when it came.
-    pub height: u32,
-    /// Its id with the witness that the node holds.
-    pub wtxid: Wtxid,
-    /// Its own fee, and its relatives'.
+    /// Its own fee, and its descendants'.
     pub fees: EntryFees,
-    /// How many unconfirmed ancestors it has.
-    #[serde(rename = "ancestorcount")]
-    pub ancestor_count: u64,
-    /// Their vbytes.
-    #[serde(rename = "ancestorsize")]
-    pub ancestor_size: u64,
     /// How many descendants it has.
     #[serde(rename = "descendantcount")]
     pub descendant_count: u64,
-    /// Their vbytes.
-    #[serde(rename = "descendantsize")]
-    pub descendant_size: u64,
-    /// Its unconfirmed parents.
-    pub depends: Vec<Txid>,
     /// Its children.
     #[serde(rename = "spentby")]
     pub spent_by: Vec<Txid>,
@@ -144,9 +108,6 @@ pub struct EntryFees {
     /// Its own.
     #[serde(with = "as_btc")]
     pub base: Amount,
-    /// With its ancestors'.
-    #[serde(with = "as_btc")]
-    pub ancestor: Amount,
     /// With its descendants'.
     #[serde(with = "as_btc")]
     pub descendant: Amount,
@@ -159,9 +120,6 @@ pub struct MempoolInfo {
     pub size: u64,
     /// Their vbytes.
     pub bytes: u64,
-    /// The least that a transaction must pay now. It rises when the mempool is full.
-    #[serde(rename = "mempoolminfee", deserialize_with = "fee_rate")]
-    pub min_fee: FeeRate,
     /// The least that a transaction must ever pay.
     #[serde(rename = "minrelaytxfee", deserialize_with = "fee_rate")]
     pub min_relay_fee: FeeRate,

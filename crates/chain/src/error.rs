@@ -21,8 +21,6 @@ pub mod code {
     pub const REJECTED: i32 = -26;
     /// The transaction is mined, and has an unspent output.
     pub const ALREADY_IN_CHAIN: i32 = -27;
-    /// The node is still starting.
-    pub const IN_WARMUP: i32 = -28;
     /// The JSON is not a request.
     pub const INVALID_REQUEST: i32 = -32600;
     /// No such method.

@@ -13,6 +13,7 @@ use crate::Problem;
 /// Room for 16,000 encryption keys.
 const MAX_BYTES: u64 = 1 << 20;
 
+/// Refuses a file that other users have access to.
 pub(crate) fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, Problem> {
     let file = File::open(path)?;
     let metadata = file.metadata()?;
@@ -25,6 +26,7 @@ pub(crate) fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, Problem> {
     Ok(bytes)
 }
 
+/// Durable once this returns. Fails if the path exists.
 pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<(), Problem> {
     match draft(path, bytes)?.persist_noclobber(path) {
         Ok(_) => Ok(folder(path)?.sync_all()?),

@@ -6,8 +6,9 @@ use std::path::Path;
 use rand::{RngCore, rngs::OsRng};
 use threshold::Secret;
 
+use crate::file::decrypt;
 use crate::sealing::{Contents, work_factor_of};
-use crate::{Error, KeyFile, Passphrase, Problem, RawSecret, decrypt, disk};
+use crate::{Error, KeyFile, Passphrase, Problem, RawSecret, disk};
 
 /// A signer's keys. With the log they give its shares, which are never stored.
 #[derive(Debug)]

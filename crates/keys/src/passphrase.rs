@@ -5,10 +5,7 @@ use std::path::Path;
 
 use age::secrecy::{ExposeSecret, SecretString};
 
-use crate::{Error, Problem, disk};
-
-/// Holds the passphrase when no file is named.
-pub const PASSPHRASE_VARIABLE: &str = "CUSTODY_PASSPHRASE";
+use crate::{Error, PASSPHRASE_VARIABLE, Problem, disk};
 
 /// A passphrase. It wipes itself and prints as nothing.
 #[derive(Debug)]

@@ -12,13 +12,12 @@ const FORMAT: &str = "custody/keys/v1 ";
 /// A secret as the file holds it.
 pub type RawSecret = Zeroizing<[u8; 32]>;
 
-/// What one guess at the passphrase costs: scrypt takes 2^n KiB of memory, and time in proportion.
+/// What one guess at the passphrase costs: scrypt takes 2^n KiB of memory, and time in proportion. The command
+/// line's default, 18, is 256 MiB and about a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WorkFactor(u8);
 
 impl WorkFactor {
-    /// 256 MiB and about a second.
-    pub const STRONG: Self = Self(18);
     /// Next to nothing, for keys that guard nothing.
     pub const DEVNET: Self = Self(4);
     /// The upper end, 4 GiB, also bounds what a hostile file can make us spend.
@@ -30,6 +29,7 @@ impl WorkFactor {
     }
 }
 
+/// A key file before it is encrypted.
 pub(crate) struct Contents {
     pub(crate) kind: String,
     pub(crate) secrets: Vec<RawSecret>,

@@ -43,7 +43,7 @@ pub fn write(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
 /// Creates a file, whole and durably. Finding the same bytes there is no error, so a command can be run again.
 pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
     let write = || {
-        let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let folder = service::folder_of(path);
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(bytes)?;
         draft.as_file().set_permissions(fs::Permissions::from_mode(readers as u32))?;

@@ -32,6 +32,7 @@ pub fn resolve(file: impl AsRef<Path>, path: impl AsRef<Path>) -> PathBuf {
     file.as_ref().parent().unwrap_or(Path::new("")).join(path)
 }
 
+/// One `CUSTODY_*` variable that names a field.
 struct Override {
     variable: String,
     /// The dotted path, as errors name it.
@@ -41,6 +42,7 @@ struct Override {
     as_string: bool,
 }
 
+/// Each override is first tried as a TOML value, and again as a string if its field does not take that.
 fn parse<T: DeserializeOwned>(
     text: &str,
     variables: impl Iterator<Item = (String, String)>,

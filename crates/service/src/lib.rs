@@ -25,7 +25,7 @@ mod ports;
 mod probes;
 mod process;
 
-pub use disk::{DataDir, sync_folder, write_atomically};
+pub use disk::{DataDir, folder_of, sync_folder, write_atomically};
 pub use ports::{Ports, bind, free_ports};
 pub use probes::Probes;
 pub use process::{

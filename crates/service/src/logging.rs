@@ -5,15 +5,12 @@ use std::io::{IsTerminal, stderr};
 
 use tracing_subscriber::EnvFilter;
 
+/// The consensus engine opens dozens of `info` spans for every block.
+const DEFAULT_FILTER: &str = "info,commonware=warn";
+
 /// Starts logging. Later calls do nothing.
 pub fn init() {
-    // The consensus engine opens dozens of `info` spans for every block.
-    init_with("info,commonware=warn");
-}
-
-/// Like [`init`], with another filter for when `CUSTODY_LOG` is not set.
-pub fn init_with(default_filter: &str) {
-    let filter = std::env::var("CUSTODY_LOG").unwrap_or_else(|_| default_filter.into());
+    let filter = std::env::var("CUSTODY_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
     let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(filter))
         .with_writer(stderr)

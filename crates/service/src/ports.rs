@@ -64,7 +64,8 @@ impl Ports {
     }
 }
 
-/// Where this kernel starts its outgoing ports lower, one of them could take a node's port while the node is down.
+/// [`RESERVABLE`], cut short where this kernel starts its outgoing ports lower: an outgoing connection could
+/// otherwise take a node's port while the node is down.
 fn reservable() -> Range<u16> {
     let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
     match outgoing.split_whitespace().next().and_then(|first| first.parse::<u16>().ok()) {

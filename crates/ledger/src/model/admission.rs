@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, Txid};
 
-use super::coins::{self, View};
+use super::coins;
 use super::mempool::Update;
 use super::policy::{MAX_REPLACED_CLUSTERS, is_unspendable};
 use super::rejection::{require, require_fee};
+use super::view::View;
 use super::{Block, Entry, Ledger, Rate, Rejection, Tx, cluster, consensus, script};
 
 /// A sender's own limits against mistakes: Core's `maxfeerate` and `maxburnamount`. The default has none.

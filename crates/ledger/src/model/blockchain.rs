@@ -8,9 +8,20 @@ use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
-use super::{Block, Change, Coin, Tx, faucet};
+use super::{Block, Coin, Tx, faucet};
 
 const MEDIAN_TIME_SPAN: usize = 11;
+
+/// Everything that can happen to the chain. Applying the same changes again rebuilds it.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// A block that was drafted on the present tip.
+    Extend(Arc<Block>),
+    /// Bars a block and its descendants from the best chain.
+    Invalidate(BlockHash),
+    /// Lifts that bar.
+    Reconsider(BlockHash),
+}
 
 /// Every block that was ever mined here.
 #[derive(Debug)]

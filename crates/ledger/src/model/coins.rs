@@ -1,10 +1,8 @@
-//! Finding the coins that a transaction spends.
+//! An output that can be spent.
 
-use std::collections::HashMap;
+use bitcoin::{Amount, Script, TxOut};
 
-use bitcoin::{Amount, OutPoint, Script, TxOut, Txid};
-
-use super::{Blockchain, Ledger, Mempool, Rejection, Tx, policy};
+use super::{Tx, policy};
 
 /// An output that can be spent.
 #[derive(Clone, Copy, Debug)]
@@ -34,47 +32,4 @@ impl<'a> Coin<'a> {
 
 pub(super) fn outputs(coins: &[Coin]) -> Vec<TxOut> {
     coins.iter().map(|coin| TxOut { value: coin.value, script_pubkey: coin.script.into() }).collect()
-}
-
-/// The chain's unspent outputs, and on top of them the outputs of some unconfirmed transactions. It does not
-/// know of unconfirmed spends: those are conflicts, which the caller judges.
-pub(super) struct View<'a> {
-    chain: &'a Blockchain,
-    mempool: Option<&'a Mempool>,
-    earlier: HashMap<Txid, &'a Tx>,
-}
-
-impl<'a> View<'a> {
-    pub fn new(chain: &'a Blockchain, mempool: Option<&'a Mempool>) -> Self {
-        Self { chain, mempool, earlier: HashMap::new() }
-    }
-
-    /// Lets later transactions of the same package or block spend this one's outputs.
-    pub fn add(&mut self, tx: &'a Tx) {
-        self.earlier.insert(tx.txid, tx);
-    }
-
-    pub fn coin(&self, outpoint: OutPoint) -> Option<Coin<'a>> {
-        self.chain.coin(outpoint).or_else(|| {
-            let waiting = || Some(&*self.mempool?.get(outpoint.txid)?.tx);
-            let tx = self.earlier.get(&outpoint.txid).copied().or_else(waiting)?;
-            Coin::of(tx, outpoint.vout, self.chain.height() + 1)
-        })
-    }
-
-    pub fn spent_by(&self, tx: &Tx) -> Result<Vec<Coin<'a>>, Rejection> {
-        tx.input
-            .iter()
-            .map(|input| self.coin(input.previous_output).ok_or(Rejection::MissingInputs))
-            .collect()
-    }
-}
-
-impl Ledger {
-    /// An unspent output, either as the chain has it or as it would be if the whole mempool were mined.
-    pub fn coin(&self, outpoint: OutPoint, include_mempool: bool) -> Option<Coin<'_>> {
-        let mempool = include_mempool.then_some(&self.mempool);
-        let is_spent = mempool.is_some_and(|mempool| mempool.spender(outpoint).is_some());
-        View::new(&self.chain, mempool).coin(outpoint).filter(|_| !is_spent)
-    }
 }

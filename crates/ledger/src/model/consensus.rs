@@ -1,36 +1,14 @@
-//! Bitcoin's consensus rules for a transaction, other than its signatures.
-
-use std::collections::HashSet;
+//! Bitcoin's consensus rules that hold a transaction against the chain. `tx` has those that need no chain, and
+//! `script` the signatures.
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{Amount, Transaction, Weight, relative};
+use bitcoin::{Amount, Transaction, relative};
 
 use super::rejection::require;
 use super::{Blockchain, Coin, Rejection};
 
 const COINBASE_MATURITY: u32 = 100;
 pub(super) const MAX_BLOCK_SIGOP_COST: u64 = 80_000;
-
-/// The rules that need nothing but the transaction. Only the miner makes coinbases, so one is refused here.
-pub(super) fn check_form(tx: &Transaction) -> Result<(), Rejection> {
-    require(!tx.input.is_empty(), "bad-txns-vin-empty")?;
-    require(!tx.output.is_empty(), "bad-txns-vout-empty")?;
-    require(
-        Weight::from_non_witness_data_size(tx.base_size() as u64) <= Weight::MAX_BLOCK,
-        "bad-txns-oversize",
-    )?;
-    let mut total = Amount::ZERO;
-    for output in &tx.output {
-        require(output.value.to_signed().is_ok(), "bad-txns-vout-negative")?;
-        require(output.value <= Amount::MAX_MONEY, "bad-txns-vout-toolarge")?;
-        total += output.value;
-        require(total <= Amount::MAX_MONEY, "bad-txns-txouttotal-toolarge")?;
-    }
-    let mut seen = HashSet::with_capacity(tx.input.len());
-    require(tx.input.iter().all(|input| seen.insert(input.previous_output)), "bad-txns-inputs-duplicate")?;
-    require(!tx.is_coinbase(), "coinbase")?;
-    require(tx.input.iter().all(|input| !input.previous_output.is_null()), "bad-txns-prevout-null")
-}
 
 /// Whether the lock time lets the transaction into the next block (BIP 113).
 pub(super) fn is_final(tx: &Transaction, chain: &Blockchain) -> bool {

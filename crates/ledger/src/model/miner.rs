@@ -12,10 +12,11 @@ use bitcoin::{
 };
 
 use super::cluster::{Chunk, Cluster};
-use super::coins::{self, View};
+use super::coins;
 use super::consensus::{self, MAX_BLOCK_SIGOP_COST};
 use super::faucet::Filler;
 use super::rejection::require;
+use super::view::View;
 use super::{Block, Ledger, Rate, Rejection, Tx, script};
 
 /// Room for the header and the coinbase.

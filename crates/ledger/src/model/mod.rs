@@ -35,6 +35,7 @@ mod rejection;
 mod script;
 mod submit;
 mod tx;
+mod view;
 mod wallet;
 
 use std::sync::Arc;
@@ -43,7 +44,7 @@ use bitcoin::{BlockHash, ScriptBuf};
 
 pub use admission::Guards;
 pub use block::Block;
-pub use blockchain::Blockchain;
+pub use blockchain::{Blockchain, Change};
 pub use cluster::Entry;
 pub use coins::Coin;
 pub use mempool::Mempool;
@@ -68,17 +69,6 @@ impl Default for Limits {
     fn default() -> Self {
         Self { block_vbytes: 1_000_000, mempool_bytes: 300_000_000 }
     }
-}
-
-/// Everything that can happen to the chain. Applying the same changes again rebuilds it.
-#[derive(Clone, Debug)]
-pub enum Change {
-    /// A block that was drafted on the present tip.
-    Extend(Arc<Block>),
-    /// See [`Ledger::invalidate`].
-    Invalidate(BlockHash),
-    /// See [`Ledger::reconsider`].
-    Reconsider(BlockHash),
 }
 
 /// A regtest chain that starts at the genesis block, and its mempool.

@@ -2,8 +2,6 @@
 
 use chain::code;
 
-use super::script::ScriptError;
-
 /// Why a transaction is refused. It prints as the message of Core's `sendrawtransaction`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -57,6 +55,23 @@ impl Rejection {
             Self::Script(_) | Self::MaxBurn => self.to_string(),
         }
     }
+}
+
+/// Why an input is not properly signed, in Core's words where it has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ScriptError {
+    #[error("The stand-in ledger verifies only taproot key-path spends")]
+    Unsupported,
+    #[error("Witness requires empty scriptSig")]
+    ScriptSig,
+    #[error("Witness program was passed an empty witness")]
+    NoWitness,
+    #[error("Invalid Schnorr signature size")]
+    Size,
+    #[error("Invalid Schnorr signature hash type")]
+    HashType,
+    #[error("Invalid Schnorr signature")]
+    Signature,
 }
 
 /// Refuses under the name `rule` unless it `holds`.

@@ -6,26 +6,10 @@ use rayon::prelude::*;
 use secp256k1::{Message, SECP256K1, XOnlyPublicKey, schnorr};
 
 use super::Tx;
+use super::rejection::ScriptError;
 
 /// About a millisecond's work.
 const SIGNATURES_PER_TASK: usize = 25;
-
-/// Why an input is not properly signed, in Core's words where it has them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ScriptError {
-    #[error("The stand-in ledger verifies only taproot key-path spends")]
-    Unsupported,
-    #[error("Witness requires empty scriptSig")]
-    ScriptSig,
-    #[error("Witness program was passed an empty witness")]
-    NoWitness,
-    #[error("Invalid Schnorr signature size")]
-    Size,
-    #[error("Invalid Schnorr signature hash type")]
-    HashType,
-    #[error("Invalid Schnorr signature")]
-    Signature,
-}
 
 /// Verifies every input against the output that it spends, unless that has been done. Called on a Rayon
 /// thread it spreads over that pool; elsewhere it stays on its own thread.

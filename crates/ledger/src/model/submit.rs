@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bitcoin::{TxOut, Txid};
 
 use super::admission::Route;
-use super::coins::{self, View};
+use super::coins;
+use super::view::View;
 use super::{Guards, Ledger, Rejection, Tx, faucet, script};
 
 /// One verdict on one transaction.
@@ -30,11 +31,6 @@ pub struct Unverified {
 }
 
 impl Unverified {
-    /// How many signatures there are.
-    pub fn inputs(&self) -> usize {
-        self.spent.len()
-    }
-
     /// Leaves the verdict in the transaction, where the ledger will find it.
     pub fn verify(self) {
         let _remembered = script::verify(&self.tx, || self.spent);

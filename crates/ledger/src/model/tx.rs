@@ -1,13 +1,14 @@
 //! A transaction, with everything about it that does not depend on the chain worked out once.
 
+use std::collections::HashSet;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::consensus::{deserialize, encode};
-use bitcoin::{Transaction, Txid, Wtxid};
+use bitcoin::{Amount, Transaction, Txid, Weight, Wtxid};
 
-use super::script::ScriptError;
-use super::{Rejection, consensus, policy};
+use super::policy;
+use super::rejection::{Rejection, ScriptError, require};
 
 /// A transaction, shared by the mempool, the blocks and the record.
 #[derive(Debug)]
@@ -44,7 +45,7 @@ impl Tx {
             parents,
             // Taproot spends count nothing here, and we take no others.
             sigop_cost: inner.total_sigop_cost(|_| None) as u64,
-            well_formed: consensus::check_form(&inner),
+            well_formed: check_form(&inner),
             standard: policy::check_standard(&inner),
             signatures: OnceLock::new(),
             inner,
@@ -73,4 +74,25 @@ impl Deref for Tx {
     fn deref(&self) -> &Transaction {
         &self.inner
     }
+}
+
+/// The consensus rules that need no chain. Only the miner makes coinbases, so one is refused here.
+fn check_form(tx: &Transaction) -> Result<(), Rejection> {
+    require(!tx.input.is_empty(), "bad-txns-vin-empty")?;
+    require(!tx.output.is_empty(), "bad-txns-vout-empty")?;
+    require(
+        Weight::from_non_witness_data_size(tx.base_size() as u64) <= Weight::MAX_BLOCK,
+        "bad-txns-oversize",
+    )?;
+    let mut total = Amount::ZERO;
+    for output in &tx.output {
+        require(output.value.to_signed().is_ok(), "bad-txns-vout-negative")?;
+        require(output.value <= Amount::MAX_MONEY, "bad-txns-vout-toolarge")?;
+        total += output.value;
+        require(total <= Amount::MAX_MONEY, "bad-txns-txouttotal-toolarge")?;
+    }
+    let mut seen = HashSet::with_capacity(tx.input.len());
+    require(tx.input.iter().all(|input| seen.insert(input.previous_output)), "bad-txns-inputs-duplicate")?;
+    require(!tx.is_coinbase(), "coinbase")?;
+    require(tx.input.iter().all(|input| !input.previous_output.is_null()), "bad-txns-prevout-null")
 }

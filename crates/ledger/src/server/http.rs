@@ -26,6 +26,7 @@ const LIMITS: Limits = Limits { connections: 4_096, idle: Duration::from_secs(30
 const MAX_USER_BYTES: usize = 256;
 const SLICE_BYTES: usize = 64 << 10;
 
+/// What a request must get past: the password, and the limits on bodies.
 struct Door {
     node: Arc<Node>,
     /// Hashes are compared, so that timing tells nothing about the password.

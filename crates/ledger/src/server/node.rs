@@ -23,10 +23,13 @@ use crate::store::{self, ChainFile, Record, Syncer};
 
 /// More inputs than this are a sweep's, and are verified in the background.
 const MAX_URGENT_INPUTS: usize = 64;
+/// How many sweeps may wait for the locks at once.
 const SWEEPS_AT_THE_LOCKS: usize = 2;
-const TURNS: usize = 4_096;
+/// Txids share this many locks.
+const TXID_LOCKS: usize = 4_096;
 const ANSWER_BUDGET_BYTES: usize = 512 << 20;
 
+/// What all requests share.
 pub struct Node {
     ledger: Mutex<Ledger>,
     record: Mutex<Record>,
@@ -35,8 +38,8 @@ pub struct Node {
     chain: Queue<ChainFile>,
     /// Low-priority threads. They take no lock, so starving them holds up no one else.
     background: rayon::ThreadPool,
-    /// By txid, so that copies of one sweep that come at once are verified once.
-    turns: Vec<Queue<()>>,
+    /// Held while a sweep is judged, so that copies of one sweep that come at once are verified once.
+    txid_locks: Vec<Queue<()>>,
     /// Sweeps queue here, and not at the locks, where a payout would have to queue behind them.
     sweep_gate: Semaphore,
     pub tips: watch::Sender<(BlockHash, u32)>,
@@ -61,7 +64,7 @@ impl Node {
             record: Mutex::new(record),
             chain: Queue::new(chain),
             background: background.build()?,
-            turns: (0..TURNS).map(|_| Queue::new(())).collect(),
+            txid_locks: (0..TXID_LOCKS).map(|_| Queue::new(())).collect(),
             sweep_gate: Semaphore::new(SWEEPS_AT_THE_LOCKS),
             block_interval_ms: watch::Sender::new(config.block_interval_ms),
             block_cache: BlockCache::default(),
@@ -85,11 +88,11 @@ impl Node {
     }
 
     /// Verifies the signatures of `txs` outside the lock, and then calls `decide` under it, with the time.
-    /// Returns once the verdicts are in the record.
+    /// Retxid_locks once the verdicts are in the record.
     pub async fn judge<T>(&self, txs: &[Arc<Tx>], mut decide: impl FnMut(&mut Ledger, u64) -> T) -> T {
         let is_sweep = txs.iter().map(|tx| tx.input.len()).sum::<usize>() > MAX_URGENT_INPUTS;
-        let _turn = if is_sweep { Some(self.turn(txs[0].txid).await) } else { None };
-        // A parent may come while we verify, and bring more to verify. Each round settles at least one.
+        let _first_copy = if is_sweep { Some(self.lock_txid(txs[0].txid).await) } else { None };
+        // A parent may come while we verify, and bring more to verify. Each round verifies at least one transaction.
         loop {
             let gate = if is_sweep { Some(self.sweep_gate.acquire().await) } else { None };
             let attempt = self.with(|ledger| match ledger.unverified(txs) {
@@ -110,9 +113,9 @@ impl Node {
         }
     }
 
-    async fn turn(&self, txid: Txid) -> MutexGuard<'_, ()> {
+    async fn lock_txid(&self, txid: Txid) -> MutexGuard<'_, ()> {
         let [first, second, ..] = txid.to_byte_array();
-        self.turns[usize::from(u16::from_le_bytes([first, second])) % TURNS].lock().await
+        self.txid_locks[usize::from(u16::from_le_bytes([first, second])) % TXID_LOCKS].lock().await
     }
 
     /// Runs `work`, which must take no lock, on a low-priority thread.

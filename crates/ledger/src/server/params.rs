@@ -18,22 +18,23 @@ const MAX_INLINE_BYTES: usize = 128 << 10;
 /// Errors quote the input, but not at any length.
 const MAX_MESSAGE_CHARS: usize = 300;
 
+/// An error of Core's, with its message cut to a bounded length.
 pub fn error(code: i32, message: impl fmt::Display) -> RpcError {
     RpcError { code, message: message.to_string().chars().take(MAX_MESSAGE_CHARS).collect() }
 }
 
-/// Runs `work`, whose time is in proportion to `bytes`.
-pub fn sized<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+/// Runs `work`, whose time is in proportion to `bytes`. Long work first hands this thread's other tasks to another.
+pub fn block_if_long<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     if bytes <= MAX_INLINE_BYTES { work() } else { tokio::task::block_in_place(work) }
 }
 
 pub fn parse<'a, T: Deserialize<'a>>(json: &'a [u8]) -> serde_json::Result<T> {
-    sized(json.len(), || serde_json::from_slice(json))
+    block_if_long(json.len(), || serde_json::from_slice(json))
 }
 
 pub fn transaction(hex: &str) -> Option<Arc<Tx>> {
     let bytes = const_hex::decode(hex).ok().filter(|_| !hex.starts_with("0x"))?;
-    sized(hex.len(), || Tx::decode(&bytes).ok())
+    block_if_long(hex.len(), || Tx::decode(&bytes).ok())
 }
 
 /// A txid or a block hash.
@@ -63,7 +64,7 @@ impl<'a> Params<'a> {
             _ => return Err(error(code::INVALID_REQUEST, "Params must be an array or object")),
         };
         let empty = Self { names, values: vec![None; names.len()] };
-        sized(json.len(), || serde_json::Deserializer::from_str(json).deserialize_any(empty))
+        block_if_long(json.len(), || serde_json::Deserializer::from_str(json).deserialize_any(empty))
             .map_err(|problem| error(code, problem))
     }
 

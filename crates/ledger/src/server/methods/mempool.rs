@@ -9,13 +9,13 @@ use serde_json::{Value, json};
 use super::{Answer, btc};
 use crate::model::{Mempool, Rate};
 use crate::server::node::Node;
-use crate::server::params::{Params, error, sized};
+use crate::server::params::{Params, block_if_long, error};
 
 pub fn list(node: &Node, params: Params) -> Answer {
     let verbose = params.optional("verbose")?.unwrap_or(false);
     let txids: Vec<_> = node.with(|ledger| ledger.mempool().entries().map(|entry| entry.tx.txid).collect());
     if !verbose {
-        return Ok(sized(64 * txids.len(), || json!(txids)));
+        return Ok(block_if_long(64 * txids.len(), || json!(txids)));
     }
     // The lock is taken for each entry, and one that has left meanwhile is skipped.
     let entry = |txid: Txid| Some((txid.to_string(), node.with(|ledger| describe(ledger.mempool(), txid))?));

@@ -22,7 +22,7 @@ impl From<Rejection> for RpcError {
 pub async fn send(caller: &Arc<Caller>, params: Params<'_>) -> Answer {
     let tx = decode(&params.required::<String>("hexstring")?)?;
     let (guards, caller) = (guards(&params)?, caller.clone());
-    to_the_end(async move {
+    uncancellable(async move {
         let txs = [tx];
         caller.node.judge(&txs, |ledger, now_us| ledger.send(&caller.user, &txs[0], guards, now_us)).await?;
         Ok(json!(txs[0].txid))
@@ -33,7 +33,7 @@ pub async fn send(caller: &Arc<Caller>, params: Params<'_>) -> Answer {
 pub async fn package(caller: &Arc<Caller>, params: Params<'_>) -> Answer {
     let txs = decode_package(&params, "package")?;
     let (guards, caller) = (guards(&params)?, caller.clone());
-    to_the_end(async move {
+    uncancellable(async move {
         let judged = caller.node.judge(&txs, |ledger, now_us| {
             let (message, verdicts, replaced) =
                 match ledger.submit_package(&caller.user, &txs, guards, now_us) {
@@ -59,7 +59,7 @@ pub async fn package(caller: &Arc<Caller>, params: Params<'_>) -> Answer {
 }
 
 /// A transaction that has reached us gets its verdict and its row in the record, even if its sender hangs up.
-async fn to_the_end(submission: impl Future<Output = Answer> + Send + 'static) -> Answer {
+async fn uncancellable(submission: impl Future<Output = Answer> + Send + 'static) -> Answer {
     tokio::spawn(submission).await.unwrap_or_else(|_| Err(error(code::MISC, "Shutting down")))
 }
 

@@ -1,0 +1,46 @@
+//! Why a key file could not be used, in words that an operator can act on.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::PASSPHRASE_VARIABLE;
+
+/// What is wrong, and with which file. It reads as one line.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", file.display())]
+pub struct Error {
+    /// The key file or passphrase file.
+    pub file: PathBuf,
+    /// What is wrong with it.
+    pub problem: Problem,
+}
+
+/// Why a key file could not be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Problem {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it exists already, and keys are never overwritten")]
+    Exists,
+    #[error("other users have access to it (mode {0:03o}); run `chmod 600` on it")]
+    Exposed(u32),
+    #[error("wrong passphrase")]
+    WrongPassphrase,
+    #[error("it needs a passphrase: name a passphrase file, or set {PASSPHRASE_VARIABLE}")]
+    NoPassphrase,
+    #[error("the passphrase is empty")]
+    EmptyPassphrase,
+    #[error("the two passphrases differ")]
+    Mistyped,
+    #[error("wrong kind of key file: it holds {found} keys, and {wanted} keys are needed here")]
+    WrongKind { found: String, wanted: &'static str },
+    #[error("it is not a key file, or it is damaged")]
+    Damaged,
+}
+
+impl Problem {
+    pub(crate) fn with(self, file: &Path) -> Error {
+        Error { file: file.into(), problem: self }
+    }
+}
