@@ -15,8 +15,9 @@ use operator::depositor::{self, Instructions, Order};
 use operator::log::Log;
 
 use crate::keys::{NewFile, print_public};
-use crate::options::{Gateways, PassphraseFile, block_on};
+use crate::options::{Gateways, PassphraseFile};
 use crate::print::Format;
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 #[command(after_help = "\

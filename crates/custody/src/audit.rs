@@ -1,8 +1,10 @@
-//! `custody audit`.
+//! `custody audit`: replays the log, with no secrets, and checks every key, coin and balance.
 
 use std::path::PathBuf;
 
 use follower::{Federation, audit::Report};
+
+use crate::print::Format;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -12,9 +14,8 @@ pub struct Args {
     /// A file from `custody log export` [default: the live log]
     #[arg(long, value_name = "FILE")]
     log: Option<PathBuf>,
-    /// Print the report as JSON.
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -24,7 +25,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Some(file) => follower::audit::export(&federation, &file)?,
         None => follower::audit::live(&federation).await?,
     };
-    if args.json {
+    if args.format.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
         print(&report);

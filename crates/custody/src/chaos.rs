@@ -1,14 +1,16 @@
 //! `custody chaos`: handovers under load and faults, on real processes.
 
-use std::time::Instant;
-
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use lab::{
     Options,
     chaos::{Plan, Report},
 };
+use tokio::runtime::Runtime;
 
-use crate::devnet::block_on;
+use crate::{
+    print::{Format, timed_progress},
+    runtime::{drive_devnet, unless_interrupted},
+};
 
 #[derive(clap::Args)]
 #[command(
@@ -19,9 +21,8 @@ use crate::devnet::block_on;
 pub struct Args {
     #[command(flatten)]
     plan: Plan,
-    /// Print the report as JSON.
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
     #[command(flatten, next_help_heading = "Devnet options")]
     devnet: Options,
 }
@@ -29,16 +30,14 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     // For its file descriptors: every link between two nodes passes through this process.
     service::harden();
-    let (start, plan) = (Instant::now(), Plan { lies: lies(), ..args.plan });
-    let say = move |what: String| eprintln!("{:6.1} s  {what}", start.elapsed().as_secs_f64());
+    let plan = Plan { lies: lies(), ..args.plan };
+    let say = timed_progress();
     let binary = std::env::current_exe()?;
-    let report = block_on(async {
-        tokio::select! {
-            () = service::shutdown() => bail!("interrupted"),
-            report = lab::chaos::run(&binary, &args.devnet, &plan, say) => report,
-        }
-    })?;
-    println!("{}", if args.json { serde_json::to_string_pretty(&report)? } else { summary(&report) });
+    let report = drive_devnet(
+        Runtime::new()?,
+        unless_interrupted(lab::chaos::run(&binary, &args.devnet, &plan, say)),
+    )?;
+    println!("{}", if args.format.json { serde_json::to_string_pretty(&report)? } else { summary(&report) });
     report.violations.iter().for_each(|violation| eprintln!("{violation}"));
     report.failures.iter().for_each(|failure| eprintln!("{failure}"));
     ensure!(report.ok, "the run with seed {} has failed", report.seed);

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use operator::config::{self, Role};
 use operator::files::{self, Readers};
 
-use crate::options::{block_on, setting};
+use crate::options::setting;
 use crate::print::{Format, to_stdout};
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -10,9 +10,9 @@ use lab::{
     load::Profile,
 };
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::{runtime::Runtime, time::sleep};
 
-use crate::devnet::block_on;
+use crate::runtime::drive_devnet;
 
 const REPLACED: u16 = 2;
 const RATE: f64 = 20.0;
@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let tell = |line: &str| if args.json { eprintln!("{line}") } else { println!("{line}") };
     // Whichever way it ends, dropping the devnet stops its nodes and deletes its folder.
-    let result = block_on(async {
+    let result = drive_devnet(Runtime::new()?, async {
         let (interrupted, start) = (service::shutdown(), Instant::now());
         let say = |what: String| tell(&format!("{:5.1} s  {what}", start.elapsed().as_secs_f64()));
         let options = Options { signers: 7, spares: REPLACED, coins: 1_000, ..Options::default() };

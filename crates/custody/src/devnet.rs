@@ -7,18 +7,19 @@ use bitcoin::{OutPoint, Txid};
 use federation::{Epoch, Height, Key, governance::Action};
 use lab::{
     Devnet, Options, Rotation,
-    devnet::{Carried, Manifest, Usage, expand_names},
+    devnet::{Carried, Manifest, expand_names},
 };
 use serde_json::json;
 use tokio::runtime::Runtime;
+
+use crate::{print::Format, runtime::drive_devnet};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
-    /// Print the result as JSON.
-    #[arg(long, global = true)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[derive(clap::Args)]
@@ -123,24 +124,10 @@ impl From<Motion> for Action {
     }
 }
 
-pub fn run(Args { command, json }: Args) -> Result<()> {
-    let (text, value) = block_on(execute(command))?;
-    println!("{}", if json { serde_json::to_string_pretty(&value)? } else { text });
+pub fn run(Args { command, format }: Args) -> Result<()> {
+    let (text, value) = drive_devnet(Runtime::new()?, execute(command))?;
+    println!("{}", if format.json { serde_json::to_string_pretty(&value)? } else { text });
     Ok(())
-}
-
-/// Runs one of the lab's commands, and exits with 2 if its options made no sense.
-pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    block_on_runtime(Runtime::new()?, work)
-}
-
-pub fn block_on_runtime<T>(runtime: Runtime, work: impl Future<Output = Result<T>>) -> Result<T> {
-    let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
-    if let Some(usage) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Usage>()) {
-        clap::Error::raw(clap::error::ErrorKind::ValueValidation, format!("{usage}\n")).exit();
-    }
-    outcome
 }
 
 pub fn open(dir: &Path) -> Result<Devnet> {

@@ -1,9 +1,11 @@
-//! `custody log`.
+//! `custody log`: saves the log for an audit.
 
 use std::path::PathBuf;
 
 use federation::Position;
 use follower::Federation;
+
+use crate::print::Format;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -18,18 +20,17 @@ pub enum Command {
         /// The last position to save [default: the log's present end]
         #[arg(long, value_name = "POSITION", value_parser = clap::value_parser!(u64).range(1..))]
         until: Option<u64>,
-        /// Print the result as JSON.
-        #[arg(long)]
-        json: bool,
+        #[command(flatten)]
+        format: Format,
     },
 }
 
 #[tokio::main(worker_threads = 2)]
-pub async fn run(Command::Export { genesis, out, until, json }: Command) -> anyhow::Result<()> {
+pub async fn run(Command::Export { genesis, out, until, format }: Command) -> anyhow::Result<()> {
     let federation = Federation::load(genesis)?;
     let position = federation.export(until.map(Position), &out).await?;
     let (id, bytes, out) = (federation.genesis.id, out.metadata()?.len(), out.to_string_lossy());
-    if json {
+    if format.json {
         println!(
             "{}",
             serde_json::json!({ "federation_id": id, "position": position, "out": out, "bytes": bytes })

@@ -1,24 +1,25 @@
-//! The `custody` command: parses, wires, prints. Each subcommand has a module of its own.
+//! The `custody` command: parses, wires, prints. Each subcommand has a module of its name, and the four nodes
+//! share `node`. `options`, `print` and `runtime` hold what commands have in common.
 
 mod account;
 mod audit;
 mod bench;
-mod bulletin;
 mod card;
 mod chaos;
 mod completions;
 mod config;
 mod demo;
 mod devnet;
-mod gateway;
 mod genesis;
 mod keys;
-mod ledger;
+mod list;
 mod log;
+mod may_leave;
 mod motion;
+mod node;
 mod options;
 mod print;
-mod signer;
+mod runtime;
 mod status;
 mod watch;
 
@@ -41,13 +42,13 @@ enum Command {
     /// Run a whole federation in one folder, for trying and testing.
     Devnet(devnet::Args),
     /// Run the stand-in for a Bitcoin node.
-    Ledger(ledger::Args),
+    Ledger(node::Args),
     /// Run one replica of the bulletin.
-    Bulletin(bulletin::Args),
+    Bulletin(node::Args),
     /// Run a gateway: the HTTP API and the dashboard.
-    Gateway(gateway::Args),
+    Gateway(node::Args),
     /// Run one member's signer.
-    Signer(signer::Args),
+    Signer(node::Args),
     /// Make key files, and show their public keys.
     Keys(keys::Args),
     /// Make a member's or a replica's public card.
@@ -63,9 +64,9 @@ enum Command {
     /// Watch a rotation, live.
     Watch(watch::Args),
     /// List held deposits, withdrawals, transactions or motions.
-    List(status::ListArgs),
+    List(list::Args),
     /// May this signer be switched off? Exits with 0 for yes.
-    MayLeave(status::LeaveArgs),
+    MayLeave(may_leave::Args),
     /// For depositors: deposit, see a balance and withdraw.
     Account(account::Args),
     /// Work with the bulletin's log.
@@ -86,10 +87,10 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(args) => demo::run(args),
         Command::Devnet(args) => devnet::run(args),
-        Command::Ledger(args) => ledger::run(args),
-        Command::Bulletin(args) => bulletin::run(args),
-        Command::Gateway(args) => gateway::run(args),
-        Command::Signer(args) => signer::run(args),
+        Command::Ledger(args) => node::run(args, node::ledger),
+        Command::Bulletin(args) => node::run(args, node::bulletin),
+        Command::Gateway(args) => node::run(args, node::gateway),
+        Command::Signer(args) => node::run(args, node::signer),
         Command::Keys(args) => keys::run(args),
         Command::Card(args) => card::run(args),
         Command::Genesis(args) => genesis::run(args),
@@ -97,8 +98,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Motion(args) => motion::run(args),
         Command::Status(args) => status::run(args),
         Command::Watch(args) => watch::run(args),
-        Command::List(args) => status::list(args),
-        Command::MayLeave(args) => status::may_leave(args),
+        Command::List(args) => list::run(args),
+        Command::MayLeave(args) => may_leave::run(args),
         Command::Account(args) => account::run(args),
         Command::Log(command) => log::run(command),
         Command::Audit(args) => audit::run(args),
@@ -109,13 +110,12 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match Cli::try_parse().map(|cli| run(cli.command)) {
-        Ok(Ok(())) => ExitCode::SUCCESS,
-        Ok(Err(error)) => {
+    match run(Cli::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
-        Err(usage) => usage.exit(),
     }
 }
 

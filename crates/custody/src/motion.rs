@@ -14,8 +14,9 @@ use operator::motion::{self, Approval, Proposal, Review, Rotation};
 use operator::{card, files};
 use serde_json::json;
 
-use crate::options::{PassphraseFile, block_on};
+use crate::options::PassphraseFile;
 use crate::print::{Format, aligned};
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -1,4 +1,4 @@
-//! Options that several of the operator's and depositor's commands take.
+//! Options that several commands take.
 
 use std::path::{Path, PathBuf};
 
@@ -48,9 +48,4 @@ impl PassphraseFile {
 /// Parses `NAME=VALUE`.
 pub fn setting(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
-}
-
-/// Runs a command that talks to the network.
-pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(command)
 }

@@ -1,7 +1,8 @@
-//! Results, for people or as JSON.
+//! Results on standard output, for people or as JSON, and progress on standard error.
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::time::Instant;
 
 use serde::Serialize;
 use tabwriter::TabWriter;
@@ -10,7 +11,7 @@ use tabwriter::TabWriter;
 pub struct Format {
     /// Print one JSON value.
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Format {
@@ -41,4 +42,10 @@ pub fn to_stdout(text: &str) -> anyhow::Result<()> {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Prints each line of progress after the seconds since this call.
+pub fn timed_progress() -> impl Fn(String) + Copy {
+    let start = Instant::now();
+    move |what| eprintln!("{:6.1} s  {what}", start.elapsed().as_secs_f64())
 }

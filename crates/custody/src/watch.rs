@@ -9,8 +9,9 @@ use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use operator::progress::{Progress, Stage};
 use tokio::time::{Instant, sleep};
 
-use crate::options::{Gateways, block_on};
+use crate::options::Gateways;
 use crate::print::{Format, aligned};
+use crate::runtime::block_on;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A gateway may restart meanwhile, but one that stays away is an error.

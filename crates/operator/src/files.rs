@@ -5,8 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::{Context, Result, anyhow, bail};
-use federation::Genesis;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use federation::{Digest, Genesis};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Who may read a file.
@@ -58,4 +58,14 @@ pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
         },
         outcome => outcome.with_context(|| format!("cannot write {}", path.display())),
     }
+}
+
+/// Fails if a file is for another federation.
+pub(crate) fn check_federation(path: &Path, found: &Digest, ours: &Digest) -> Result<()> {
+    ensure!(
+        found == ours,
+        "{} is for federation {found}, but the genesis file's id is {ours}",
+        path.display()
+    );
+    Ok(())
 }

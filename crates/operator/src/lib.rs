@@ -2,7 +2,8 @@
 //! them is a small public file: a card, the genesis file, a motion, an approval.
 //!
 //! Whatever leads to a signature ([`motion`]) is read from the certified [`log`], never from a gateway's word.
-//! Looking ([`status`], [`progress`], [`lists`]) asks a gateway, which answers at once and also when the log is down.
+//! Commands that only show something ([`status`], [`progress`], [`lists`]) ask a gateway, which answers at once and
+//! also when the log is down.
 //!
 //! Each answer serialises for programs, and displays for people with a tab between columns.
 

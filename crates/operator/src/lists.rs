@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::words::{date, names, sat, span, word};
 
-/// Some items.
+/// A list, which displays as a heading and one line for each item.
 #[derive(Serialize)]
 pub struct Table<T> {
     /// The items.

@@ -89,6 +89,18 @@ impl Progress {
         };
         Ok(Self { epoch: ceremony.epoch, stage, steps, notes: notes(&ceremony) })
     }
+
+    /// One line that says where it stands.
+    pub fn headline(&self) -> String {
+        let stage = match self.stage {
+            Stage::Aborted => "its ceremony was aborted",
+            Stage::Proposed => "custodians are voting",
+            Stage::Ceremony => "its key is being made",
+            Stage::Sweeping => "active, and taking over the coins",
+            Stage::Done => "active, with no older epoch left",
+        };
+        format!("Epoch {}: {stage}", self.epoch)
+    }
 }
 
 fn vote_step(motions: Vec<Motion>) -> Option<Step> {
@@ -152,20 +164,6 @@ fn notes(ceremony: &Ceremony) -> Vec<String> {
         )
     });
     excluded.chain(liars).chain(aborted).collect()
-}
-
-impl Progress {
-    /// One line that says where it stands.
-    pub fn headline(&self) -> String {
-        let stage = match self.stage {
-            Stage::Aborted => "its ceremony was aborted",
-            Stage::Proposed => "custodians are voting",
-            Stage::Ceremony => "its key is being made",
-            Stage::Sweeping => "active, and taking over the coins",
-            Stage::Done => "active, with no older epoch left",
-        };
-        format!("Epoch {}: {stage}", self.epoch)
-    }
 }
 
 impl fmt::Display for Progress {

@@ -5,16 +5,19 @@ use std::{
     io::{BufWriter, Write},
     path::{Path, PathBuf},
     process::exit,
-    time::Instant,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use lab::{
     Devnet, Options,
     bench::{Plan, Report, Wait},
 };
 
-use crate::devnet::{block_on_runtime, open};
+use crate::{
+    devnet::open,
+    print::{Format, timed_progress},
+    runtime::{drive_devnet, unless_interrupted},
+};
 
 #[derive(clap::Args)]
 #[command(
@@ -33,9 +36,8 @@ pub struct Args {
     /// Write every request's wait to this file, as CSV.
     #[arg(long, value_name = "FILE")]
     waits: Option<PathBuf>,
-    /// Print the result as JSON.
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
     #[command(flatten, next_help_heading = "Devnet options")]
     devnet: Options,
 }
@@ -46,16 +48,11 @@ pub fn run(args: Args) -> Result<()> {
     // The runtime's threads are the clients. Nodes are started from this one, which keeps its priority.
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.enable_all().on_thread_start(lab::load::favour_this_thread).build()?;
-    let report = block_on_runtime(runtime, async {
-        tokio::select! {
-            () = service::shutdown() => bail!("interrupted"),
-            report = measure(&args) => report,
-        }
-    })?;
+    let report = drive_devnet(runtime, unless_interrupted(measure(&args)))?;
     if let Some(file) = &args.waits {
         write_waits(file, &report.waits).with_context(|| format!("cannot write {}", file.display()))?;
     }
-    print(&report, args.json)?;
+    print(&report, args.format.json)?;
     report.violations.iter().for_each(|violation| eprintln!("{violation}"));
     eprintln!("worst_5s_p99_ms={:.1} sweep_s={:.2}", report.figures.worst_5s_p99_ms, report.figures.sweep_s);
     if !report.correct {
@@ -65,8 +62,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Report> {
-    let start = Instant::now();
-    let say = |what: String| eprintln!("{:6.1} s  {what}", start.elapsed().as_secs_f64());
+    let say = timed_progress();
     let devnet = match attach {
         Some(dir) => open(dir)?,
         None => {

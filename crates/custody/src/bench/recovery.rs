@@ -1,11 +1,13 @@
 //! `custody bench recovery`: how soon a killed signer, and a wiped one, sign again after a long log.
 
-use std::time::Instant;
-
-use anyhow::{Result, bail};
+use anyhow::Result;
 use lab::{Devnet, Options, bench::recovery};
+use tokio::runtime::Runtime;
 
-use crate::devnet::block_on;
+use crate::{
+    print::{Format, timed_progress},
+    runtime::{drive_devnet, unless_interrupted},
+};
 
 #[derive(clap::Args)]
 #[command(
@@ -17,29 +19,22 @@ pub struct Args {
     /// The least number of withdrawals on the log.
     #[arg(long, value_name = "N", default_value_t = 5_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     withdrawals: u64,
-    /// Print the result as JSON.
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
     #[command(flatten, next_help_heading = "Devnet options")]
     devnet: Options,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let start = Instant::now();
-    let say = |what: String| eprintln!("{:6.1} s  {what}", start.elapsed().as_secs_f64());
+    let say = timed_progress();
     let measure = async {
         say(format!("starting and funding a federation of {} signers", args.devnet.signers));
         let devnet = Devnet::temporary(std::env::current_exe()?, &args.devnet).await?;
         recovery::run(&devnet, args.withdrawals, &say).await
     };
-    let report = block_on(async {
-        tokio::select! {
-            () = service::shutdown() => bail!("interrupted"),
-            report = measure => report,
-        }
-    })?;
+    let report = drive_devnet(Runtime::new()?, unless_interrupted(measure))?;
     match serde_json::to_value(&report)? {
-        serde_json::Value::Object(figures) if !args.json => {
+        serde_json::Value::Object(figures) if !args.format.json => {
             figures
                 .iter()
                 .for_each(|(name, value)| println!("{name:<28}{:.1}", value.as_f64().unwrap_or_default()));

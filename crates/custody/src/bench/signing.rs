@@ -1,13 +1,14 @@
 //! `custody bench signing`: what the cryptography costs, without sockets or disks.
 
-mod roles;
-
 use std::time::Duration;
 
 use clap::error::ErrorKind;
 use clap::value_parser;
+use lab::bench::signing::{Committee, Cost};
 use serde::Serialize;
 use threshold::MAX_MEMBERS;
+
+use crate::print::Format;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,9 +24,8 @@ pub struct Args {
     /// Signatures to make, rounded up to whole requests. Each request goes to a new set of signers.
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
     signatures: u32,
-    /// Print the result as JSON.
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[derive(Serialize)]
@@ -43,13 +43,13 @@ struct Report {
     keygen_cpu_ms_per_member: f64,
 }
 
-pub fn run(Args { signers, threshold, batch, signatures, json }: Args) -> anyhow::Result<()> {
+pub fn run(Args { signers, threshold, batch, signatures, format }: Args) -> anyhow::Result<()> {
     let threshold = threshold.unwrap_or(signers * 2 / 3 + 1);
     if threshold > signers {
         clap::Error::raw(ErrorKind::ValueValidation, "--threshold cannot exceed --signers\n").exit();
     }
-    let (committee, keygen) = roles::Committee::generate(threshold, signers)?;
-    let mut cost = roles::Cost::default();
+    let (committee, keygen) = Committee::generate(threshold, signers)?;
+    let mut cost = Cost::default();
     let requests = signatures.div_ceil(batch);
     for _ in 0..requests {
         committee.sign(batch as usize, &mut cost)?;
@@ -69,7 +69,7 @@ pub fn run(Args { signers, threshold, batch, signatures, json }: Args) -> anyhow
         bytes_per_signature: cost.bytes / signatures as usize,
         keygen_cpu_ms_per_member: ms(keygen / signers.into()),
     };
-    if json {
+    if format.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
         report.print();

@@ -2,7 +2,9 @@
 
 mod faults;
 mod figures;
+pub mod ledger;
 pub mod recovery;
+pub mod signing;
 mod surge;
 mod usage;
 mod waits;

@@ -25,7 +25,7 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
             let config: signer::Config = load(file)?;
             let federation = checker.genesis(&config.follower)?;
             let keys = checker.unlock(&config.key_file, &config.passphrase_file);
-            checker.checks.require("key_file", keys.and_then(|keys| signer_seat(&keys, &federation)));
+            checker.checks.require("key_file", keys.and_then(|keys| whose_signer_keys(&keys, &federation)));
             let ports = [("listen", config.listen), ("metrics", config.metrics)];
             checker.folder_and_ports(&config.data_dir, Some(&federation), &ports);
             checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
@@ -35,7 +35,7 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
             let config: follower::replica::Config = load(file)?;
             let federation = checker.genesis(&config.follower)?;
             let key = checker.unlock(&config.key_file, &config.passphrase_file);
-            checker.checks.require("key_file", key.and_then(|key| replica_seat(&key, &federation)));
+            checker.checks.require("key_file", key.and_then(|key| whose_replica_key(&key, &federation)));
             let ports = [
                 ("peer_listen", config.peer_listen),
                 ("client_listen", config.client_listen),
@@ -122,7 +122,7 @@ impl Checker<'_> {
     }
 }
 
-fn signer_seat(keys: &SignerKeys, federation: &Federation) -> Result<String> {
+fn whose_signer_keys(keys: &SignerKeys, federation: &Federation) -> Result<String> {
     let (founders, identity) = (&federation.genesis.charter.committee, Key::from(keys.identity.public()));
     let Some(card) = founders.member(&identity).map(|member| founders.card(member)) else {
         return Ok(format!("identity {identity}, which is no founder's"));
@@ -132,7 +132,7 @@ fn signer_seat(keys: &SignerKeys, federation: &Federation) -> Result<String> {
     Ok(format!("the keys of {}", card.name))
 }
 
-fn replica_seat(key: &ReplicaKey, federation: &Federation) -> Result<String> {
+fn whose_replica_key(key: &ReplicaKey, federation: &Federation) -> Result<String> {
     match federation.cluster.replicas.iter().find(|replica| replica.key == replica_public_key(key)) {
         Some(replica) => Ok(format!("the key of replica {}", replica.name)),
         None => bail!("the genesis file lists no replica with this key: one of the two is the wrong file"),

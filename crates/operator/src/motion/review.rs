@@ -6,7 +6,7 @@ use federation::governance::{Action, Motion};
 use federation::{Card, Committee, Digest, State, Timestamp};
 use serde::Serialize;
 
-use super::describe;
+use super::proposal::describe;
 use crate::card::Summary;
 use crate::words::{date, names, sat, word};
 

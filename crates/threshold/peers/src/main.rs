@@ -8,7 +8,7 @@
 //! signature. The libraries take turns, so that a busy machine slows them alike.
 
 mod fun;
-#[path = "../../../custody/src/bench/signing/roles.rs"]
+#[path = "../../../lab/src/bench/signing.rs"]
 mod ours;
 mod zcash;
 

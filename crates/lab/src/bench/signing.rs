@@ -1,5 +1,6 @@
-//! Plays every role on this thread. No work is shared between members, and all that would cross a link is
-//! encoded and decoded. The comparison with other libraries, `crates/threshold/peers`, builds this file too.
+//! The signing benchmark, which plays every role on this thread. No work is shared between members, and all that
+//! would cross a link is encoded and decoded. `crates/threshold/peers`, the comparison with other libraries, builds
+//! this file too.
 
 use std::time::Duration;
 
@@ -17,13 +18,18 @@ pub struct Committee(Vec<(GroupKey, Share)>);
 /// What signing has cost so far.
 #[derive(Default)]
 pub struct Cost {
+    /// The signers' CPU time for making nonces.
     pub nonces: Duration,
+    /// Their CPU time for partial signatures.
     pub answers: Duration,
+    /// The coordinator's CPU time.
     pub coordinator: Duration,
+    /// What would have crossed a link.
     pub bytes: usize,
 }
 
 impl Cost {
+    /// The CPU time of all roles.
     pub fn total(&self) -> Duration {
         self.nonces + self.answers + self.coordinator
     }

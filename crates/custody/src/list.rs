@@ -1,0 +1,58 @@
+//! `custody list`: a gateway's lists, as tables.
+
+use anyhow::Result;
+use federation::Key;
+use gateway::api::{DepositStatus, WithdrawalQuery};
+use operator::lists::Table;
+
+use crate::options::Gateways;
+use crate::print::Format;
+use crate::runtime::block_on;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  custody list held\n  custody list withdrawals --limit 100 --json")]
+pub struct Args {
+    #[command(subcommand)]
+    list: List,
+    #[command(flatten)]
+    gateways: Gateways,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Subcommand)]
+enum List {
+    /// Deposits that wait for the custodians, oldest first.
+    Held,
+    /// Withdrawals, newest first.
+    Withdrawals {
+        /// Only this account's, with the refused ones.
+        #[arg(long)]
+        account: Option<Key>,
+        /// How many to list.
+        #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1_000))]
+        limit: u32,
+    },
+    /// Transactions that are planned and not settled, oldest first.
+    Transactions,
+    /// Motions that are collecting approvals.
+    Motions,
+}
+
+pub fn run(Args { list, gateways, format }: Args) -> Result<()> {
+    let gateway = gateways.client();
+    block_on(async {
+        match list {
+            List::Held => {
+                format.print(&Table { items: gateway.all_deposits(Some(DepositStatus::Held)).await? })
+            }
+            List::Withdrawals { account, limit } => {
+                let query =
+                    WithdrawalQuery { account, after: None, newest_first: Some(true), limit: Some(limit) };
+                format.print(&Table { items: gateway.withdrawals(&query).await?.items })
+            }
+            List::Transactions => format.print(&Table { items: gateway.transactions().await?.items }),
+            List::Motions => format.print(&Table { items: gateway.motions().await?.items }),
+        }
+    })
+}

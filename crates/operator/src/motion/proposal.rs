@@ -1,0 +1,89 @@
+//! A motion, as a file that travels to the cold machine.
+//!
+//! It holds exactly what is signed and nothing else. So whoever carries it cannot make it look like something
+//! that it is not.
+
+use std::fmt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use federation::governance::{Action, Motion};
+use federation::{Digest, State, Statement};
+use keys::CustodianKey;
+use serde::{Deserialize, Serialize};
+
+use super::Approval;
+use crate::card::Summary;
+use crate::files::{self, check_federation};
+use crate::words::date;
+
+/// A motion, and the federation that it is for.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    /// The federation's id.
+    pub federation: Digest,
+    /// What custodians sign.
+    pub motion: Motion,
+}
+
+impl Proposal {
+    /// Fails if the motion could not be carried as things stand.
+    pub fn new(state: &State, action: Action, lifetime: Duration) -> Result<Self> {
+        let expires = state.now() + u64::try_from(lifetime.as_millis()).unwrap_or(u64::MAX);
+        let motion = Motion { ceremony: state.newest_ceremony().id, expires, action };
+        state.check_motion(&motion)?;
+        Ok(Self { federation: *state.id(), motion })
+    }
+
+    /// Reads a proposal for this federation, and checks all that can be checked offline.
+    pub fn read(path: &Path, federation: &Digest) -> Result<Self> {
+        let proposal: Self = files::read(path, "a motion")?;
+        check_federation(path, &proposal.federation, federation)?;
+        if let Action::Rotate { committee, .. } = &proposal.motion.action {
+            committee.check().with_context(|| path.display().to_string())?;
+        }
+        Ok(proposal)
+    }
+
+    /// Writes a new file.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        files::write(path, "A motion. Read it with `custody motion show`, not by eye.", self)
+    }
+
+    /// Signs the whole motion rather than its id, so that approvals can reach the log in any order.
+    pub fn approve(&self, key: &CustodianKey) -> Approval {
+        let entry = Statement::Propose(self.motion.clone()).seal(&self.federation, &key.0);
+        Approval { federation: self.federation, entry }
+    }
+}
+
+/// Everything that an approval covers.
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", describe(&self.motion))?;
+        if let Action::Rotate { committee, .. } = &self.motion.action {
+            committee.members.iter().try_for_each(|card| writeln!(f, "  {}", Summary::of(card)))?;
+            writeln!(f, "The key activates once {} members have proven their shares.", committee.min_ready)?;
+        }
+        writeln!(f, "Federation\t{}", self.federation)?;
+        let Motion { expires, ceremony, .. } = &self.motion;
+        writeln!(f, "Valid\tuntil {}, or until ceremony {} starts", date(*expires), *ceremony + 1)?;
+        writeln!(f, "Motion id\t{}", self.motion.id())
+    }
+}
+
+/// A motion in one sentence.
+pub(super) fn describe(motion: &Motion) -> String {
+    match &motion.action {
+        Action::Rotate { parent, committee } => {
+            let (threshold, size) = (committee.threshold, committee.members.len());
+            format!("Hand all coins from epoch {parent} to a new committee of {threshold}-of-{size}")
+        }
+        Action::Abort => format!("Abort ceremony {}", motion.ceremony),
+        Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
+        Action::Release { deposit, account } => format!("Credit held deposit {deposit} to account {account}"),
+        Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
+    }
+}
