@@ -9,15 +9,18 @@ use std::{
 use federation::{Digest, Event, Height, Purpose, State, ceremony::Exclusion};
 use lab::{
     History, Promise,
-    history::{LogBlock, MAX_WAIT_MS, NonceUse, Sighting, Submitted},
+    history::{LogBlock, MAX_WAIT_MS, Sighting, Submitted},
 };
 use signer::{Call, misbehave::Lie};
 
 use crate::{
-    Climate, Fault, Phase,
-    log::{Block, Branch},
-    signers::{Pid, name},
-    world::World,
+    scenario::{Climate, Fault, Phase, name},
+    world::{
+        World,
+        findings::Findings,
+        log::{Block, Branch},
+        signers::Pid,
+    },
 };
 
 /// All work must be done this long after the last fault has ended.
@@ -44,25 +47,6 @@ pub struct Outcome {
     pub lies: BTreeMap<Lie, u64>,
     /// How often other things happened that a run should reach.
     pub counts: BTreeMap<&'static str, u64>,
-}
-
-/// What the judge notes during a run.
-#[derive(Default)]
-pub(crate) struct Findings {
-    pub is_over: bool,
-    failures: Vec<String>,
-    pub nonce_uses: Vec<NonceUse>,
-    pub signed_without_mandate: bool,
-    sightings: Vec<Sighting>,
-    pub strikes: BTreeMap<(Fault, Phase), u64>,
-    pub lies: BTreeMap<Lie, u64>,
-    counts: BTreeMap<&'static str, u64>,
-}
-
-impl Findings {
-    pub fn count(&mut self, what: &'static str) {
-        *self.counts.entry(what).or_default() += 1;
-    }
 }
 
 impl World {

@@ -1,30 +1,26 @@
 //! All that a seed fixes before a run starts.
 
+mod faults;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use federation::{Params, committee::least_threshold};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-
 use signer::misbehave::Lie;
 
-use crate::{Fault, Phase, world::ms};
+pub use self::faults::{Climate, Fault, Phase};
+use crate::time::ms;
 
 /// A signer's number. Its name is `s1` for 0.
 pub(crate) type Member = usize;
 
-const REPLACED: usize = 3;
-
-/// How bad the faults get, and so what is promised.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Climate {
-    /// At most n−t of any committee are faulty, some for good. All promises hold, with P4's two minutes.
-    Tolerable,
-    /// Any signer may fail, and reorganisations may be deep. Work must get done once the faults end.
-    Severe,
-    /// The bulletin forks, and fewer than 2t−n signers lie or lose their disks. P1 and P5 hold.
-    Forked,
+pub(crate) fn name(member: Member) -> String {
+    format!("s{}", member + 1)
 }
+
+/// How many members a siege's handover replaces.
+const REPLACED: usize = 3;
 
 /// One run's federation, load and faults.
 #[derive(Clone, Debug)]

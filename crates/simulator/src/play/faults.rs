@@ -1,8 +1,8 @@
-//! All that goes wrong. A fault is tied to a phase, since the phases of a ceremony are too short to hit by chance.
+//! Faults strike: entering a phase sets off its faults, and each then picks its victims and its length.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use federation::{Height, State, ceremony, epochs::EpochState, governance::Action};
+use federation::{Height, State, governance::Action};
 use ledger::model::Rate;
 use rand::{
     Rng,
@@ -11,178 +11,15 @@ use rand::{
 use signer::misbehave::Lie;
 
 use crate::{
-    Climate,
-    scenario::{Member, pick},
-    signers::{Host, HostId},
-    world::{Due, NEVER, Time, World, ms},
+    scenario::{Climate, Fault, Phase, pick},
+    time::{NEVER, Time, ms},
+    world::{
+        World,
+        agenda::Due,
+        faults::Place,
+        signers::{Host, HostId},
+    },
 };
-
-/// What the federation is busy with. A running ceremony hides an older handover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(missing_docs, reason = "they are the protocol's")]
-pub enum Phase {
-    Founding,
-    Steady,
-    Dealing,
-    Verdicts,
-    Proving,
-    Grace,
-    Sweeping,
-}
-
-impl Phase {
-    /// Every phase, in order.
-    pub const ALL: [Self; 7] = [
-        Self::Founding,
-        Self::Steady,
-        Self::Dealing,
-        Self::Verdicts,
-        Self::Proving,
-        Self::Grace,
-        Self::Sweeping,
-    ];
-
-    fn of(state: &State) -> Self {
-        let oldest =
-            state.epochs().map(|epoch| state.epoch_state(epoch)).find(|it| *it != EpochState::Retired);
-        match (oldest, &state.newest_ceremony().phase) {
-            (None, _) => Self::Founding,
-            (_, ceremony::Phase::Dealing { .. }) => Self::Dealing,
-            (_, ceremony::Phase::Verdicts { .. }) => Self::Verdicts,
-            (_, ceremony::Phase::Proving { .. }) => Self::Proving,
-            (Some(EpochState::Grace), _) => Self::Grace,
-            (Some(EpochState::Sweeping), _) => Self::Sweeping,
-            _ => Self::Steady,
-        }
-    }
-}
-
-/// A kind of fault. Whom it strikes, and for how long, is drawn when it does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Fault {
-    /// Signers are killed, and started again later.
-    Kill,
-    /// Signers are killed, and started again at once.
-    Restart,
-    /// Signers freeze with their links open.
-    Pause,
-    /// Signers come back with an empty disk.
-    Wipe,
-    /// Signers come back with an old disk.
-    Rollback,
-    /// Signers are started a second time, from a copy of their disk.
-    Twin,
-    /// Signers are cut off from the rest, and maybe from the log and the ledger.
-    Partition,
-    /// The same, in one direction only.
-    OneWayPartition,
-    /// All that some signers do takes up to 800 ms longer.
-    Slow,
-    /// Signers' clocks jump ahead, and run fast or slow.
-    ClockSkew,
-    /// Signers' ledger nodes fall some blocks back, and stay there.
-    StaleLedger,
-    /// Corrupt signers tell a few lies each.
-    Lies,
-    /// Every signer is killed, and the log stops too.
-    KillAll,
-    /// The log makes no blocks.
-    LogOutage,
-    /// The log delays, reorders, repeats and spoils entries, and admits junk.
-    LogDisorder,
-    /// The log's clock is ahead or behind.
-    LogClockSkew,
-    /// The log splits in two, and signers are then moved between the branches.
-    Fork,
-    /// The ledger replaces fewer blocks than the confirmation depth.
-    Reorg,
-    /// The ledger replaces settled blocks.
-    DeepReorg,
-    /// The ledger forgets transactions that it had taken.
-    LostMempool,
-    /// Others fill every block at a high fee.
-    FeeSpike,
-    /// Half of the ledger's answers are lost.
-    LostReplies,
-    /// Custodians abort the running ceremony.
-    AbortVote,
-}
-
-impl Fault {
-    /// Every kind.
-    pub const ALL: [Self; 23] = [
-        Self::Kill,
-        Self::Restart,
-        Self::Pause,
-        Self::Wipe,
-        Self::Rollback,
-        Self::Twin,
-        Self::Partition,
-        Self::OneWayPartition,
-        Self::Slow,
-        Self::ClockSkew,
-        Self::StaleLedger,
-        Self::Lies,
-        Self::KillAll,
-        Self::LogOutage,
-        Self::LogDisorder,
-        Self::LogClockSkew,
-        Self::Fork,
-        Self::Reorg,
-        Self::DeepReorg,
-        Self::LostMempool,
-        Self::FeeSpike,
-        Self::LostReplies,
-        Self::AbortVote,
-    ];
-
-    /// Whether it may be drawn at random in this climate. A fork is planned apart.
-    pub(crate) fn suits(self, climate: Climate) -> bool {
-        match self {
-            Self::Fork => false,
-            Self::KillAll | Self::DeepReorg => climate != Climate::Tolerable,
-            _ => true,
-        }
-    }
-}
-
-/// One end of a path that can be cut.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Place {
-    Member(Member),
-    Log,
-    Ledger,
-    Client,
-}
-
-/// The faults that are in force.
-#[derive(Default)]
-pub(crate) struct Faults {
-    phase: Option<Phase>,
-    entered: BTreeMap<Phase, usize>,
-    /// Until when nothing gets from any of these places to any of those.
-    cuts: Vec<(Time, Vec<Place>, Vec<Place>)>,
-    pub outage_until: Time,
-    pub disorder_until: Time,
-    pub lost_replies_until: Time,
-    pub fee_spike: (Time, Rate),
-    log_skew: (Time, i64),
-    pub forked_at: Option<Time>,
-    /// When the last fault that has struck so far ends, of those that end at all.
-    pub calm_from: Time,
-}
-
-impl Faults {
-    pub fn is_cut(&self, now: Time, from: Place, to: Place) -> bool {
-        self.cuts
-            .iter()
-            .any(|(until, these, those)| now < *until && these.contains(&from) && those.contains(&to))
-    }
-
-    pub fn log_skew_ms(&self, now: Time) -> i64 {
-        if now < self.log_skew.0 { self.log_skew.1 } else { 0 }
-    }
-}
 
 impl World {
     /// Sets off the faults of a phase as it is entered.

@@ -1,45 +1,26 @@
 //! TCP between signers: in order and without loss, or closed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use signer::{Input, Lane, LinkId};
 
 use crate::{
-    Trace,
-    faults::Place,
-    scenario::Member,
-    signers::{Brief, Pid, name},
-    world::{Due, Time, World, ms},
+    scenario::{Member, name},
+    time::ms,
+    trace::{Brief, Trace},
+    world::{
+        World,
+        agenda::Due,
+        faults::Place,
+        links::{End, Link},
+        signers::Pid,
+    },
 };
 
 /// A link closes when a message has been held up for this long, as the real sockets are set to.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(5);
 const RETRANSMIT_AFTER: Duration = ms(200);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum End {
-    Dialler,
-    Acceptor,
-}
-
-#[derive(Default)]
-pub(crate) struct Links {
-    open: BTreeMap<LinkId, Link>,
-    made: u64,
-}
-
-/// The arrays are indexed by [`End`].
-struct Link {
-    lane: Lane,
-    pids: [Pid; 2],
-    members: [Member; 2],
-    /// What is on its way to each end, and when it is due.
-    queues: [VecDeque<(Time, Input)>; 2],
-}
 
 impl World {
     /// From now on, this process has links with these members only.

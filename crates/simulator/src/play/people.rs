@@ -1,122 +1,28 @@
 //! Depositors, custodians and operators. They act on what the log shows, and try again until it has effect.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use bitcoin::{Network, TxOut};
+use bitcoin::TxOut;
 use federation::{
-    Amount, Card, Committee, Digest, Genesis, Height, Key, Request, RequestId, State, Statement,
-    accounts::Accounts,
-    genesis::{BalancesFile, Charter, Replica},
+    Amount, Height, Key, Request, State, Statement,
     governance::{Action, Motion},
     settlement::Memo,
 };
-use lab::{
-    Depositors,
-    load::{Order, Profile, Schedule},
-};
-use rand::{CryptoRng, Rng, seq::IteratorRandom};
-use threshold::Secret;
+use lab::load::{Order, Profile, Schedule};
+use rand::{Rng, seq::IteratorRandom};
 
 use crate::{
-    Scenario,
-    faults::Place,
-    scenario::{Lineup, Member},
-    signers::name,
-    world::{Due, Time, World, ms},
+    scenario::Member,
+    time::ms,
+    world::{World, agenda::Due, faults::Place},
 };
 
-const DEPOSITORS: u64 = 10;
-const OPENING_BALANCE: Amount = Amount::from_sat(5_000_000);
 /// The coins hold this much more than depositors are owed, to pay the ledger's fees.
 const RESERVE: Amount = Amount::from_sat(20_000_000);
 /// So that each payment fits the smallest block.
 const COINS_PER_PAYMENT: usize = 40;
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 const MOTION_LIFETIME_MS: u64 = 60_000;
-
-pub(crate) struct People {
-    pub operators: Vec<Operator>,
-    depositors: Depositors,
-    is_funded: bool,
-    schedule: Option<Schedule>,
-    orders: usize,
-    /// The ledger's tip when the last order was carried out.
-    pub last_order_tip: Height,
-    /// The requests that the log has not decided, each with its entry and when it was last sent.
-    pub undecided: BTreeMap<RequestId, (Request, Vec<u8>, Time)>,
-    /// Custodians put no motion before this.
-    next_vote: Time,
-}
-
-/// One member's keys, and its newest card.
-pub(crate) struct Operator {
-    pub card: Card,
-    pub identity: Arc<Secret>,
-    /// The key file, which only grows.
-    pub encryption: Vec<Arc<Secret>>,
-    custodian: Secret,
-}
-
-impl Operator {
-    fn new(member: Member, rng: &mut (impl Rng + CryptoRng)) -> Self {
-        let [identity, encryption, custodian] = [(); 3].map(|()| Secret::generate(rng));
-        let card = Card::new(&name(member), "host:1", &identity, &encryption, &custodian);
-        Self { card, identity: Arc::new(identity), encryption: vec![Arc::new(encryption)], custodian }
-    }
-
-    fn renew_card(&mut self, rng: &mut (impl Rng + CryptoRng)) {
-        let encryption = Secret::generate(rng);
-        self.card = Card::new(&self.card.name, "host:1", &self.identity, &encryption, &self.custodian);
-        self.encryption.push(Arc::new(encryption));
-    }
-}
-
-impl People {
-    pub fn new(scenario: &Scenario, rng: &mut (impl Rng + CryptoRng)) -> Self {
-        Self {
-            operators: (0..scenario.signers()).map(|member| Operator::new(member, rng)).collect(),
-            depositors: Depositors { seed: Digest(*Secret::generate(rng).to_bytes()), count: DEPOSITORS },
-            is_funded: false,
-            schedule: None,
-            orders: 0,
-            last_order_tip: Height(0),
-            undecided: BTreeMap::new(),
-            next_vote: Time::ZERO,
-        }
-    }
-
-    /// The genesis file, and the opening balances.
-    pub fn found(&self, scenario: &Scenario) -> (Genesis, Accounts) {
-        let balances = (0..DEPOSITORS).map(|index| (self.depositors.account(index), OPENING_BALANCE));
-        let (balances, file) =
-            BalancesFile::encode("balances", balances.collect()).expect("they are distinct");
-        let opening = Accounts::opening(&balances, &file[..]).expect("it was just encoded");
-        let replica = Replica {
-            name: "b1".into(),
-            key: [1; 32],
-            peer_address: "b1:1".into(),
-            client_address: "b1:2".into(),
-        };
-        let charter = Charter {
-            network: Network::Regtest,
-            params: scenario.params.clone(),
-            balances: Some(balances),
-            replicas: vec![replica],
-            committee: self.committee(&scenario.committees[0]),
-        };
-        (Genesis::parse(&charter.to_toml()).expect("a scenario is valid"), opening)
-    }
-
-    pub fn member(&self, identity: &Key) -> Member {
-        self.operators.iter().position(|it| it.card.identity == *identity).expect("all cards are ours")
-    }
-
-    fn committee(&self, lineup: &Lineup) -> Committee {
-        let cards = lineup.members.iter().map(|member| self.operators[*member].card.clone());
-        let threshold = Some(lineup.threshold as u16);
-        Committee::new(cards.collect(), threshold, threshold.filter(|_| lineup.lenient))
-    }
-}
 
 impl World {
     /// Whether every handover has been made, and its old key has retired.

@@ -1,100 +1,32 @@
-//! Hosts, their disks, and the signer processes on them. This takes the place of the signer's shell.
+//! Signers start, step and die. This takes the place of the signer's shell and of its follower.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use bitcoin::BlockHash;
-use follower::anchor::{Anchor, Guard, Step};
+use follower::anchor::{Guard, Step};
 use lab::history::NonceUse;
 use signer::{
     Action, Input, Job, Lane, Signer,
-    misbehave::{Evidence, Liar, Lie},
+    misbehave::{Evidence, Liar},
 };
 
 use crate::{
-    Trace,
-    faults::Place,
-    links::End,
-    scenario::Member,
-    world::{Due, NEVER, Time, World, ms},
+    scenario::{Member, name},
+    time::{NEVER, Time, ms},
+    trace::{Brief, Trace},
+    world::{
+        World,
+        agenda::Due,
+        faults::Place,
+        links::End,
+        signers::{Host, HostId, Pid, Process, Signers},
+    },
 };
-
-/// A member's own host has the member's number. Hosts of second copies come after those.
-pub(crate) type HostId = usize;
-/// Names one run of a signer. What was on its way to a process that has died is lost.
-pub(crate) type Pid = usize;
 
 /// A follower applies this many blocks at a time.
 const RUN_BLOCKS: usize = 64;
 /// A follower whose last block is older than this does not count as caught up.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 const CURVE_MULTIPLICATION: Duration = Duration::from_micros(40);
-
-pub(crate) struct Signers {
-    pub hosts: Vec<Host>,
-    processes: Vec<Option<Process>>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Host {
-    pub member: Member,
-    pub pid: Option<Pid>,
-    /// Every anchor that was made durable. The last is what the disk holds; a backup may hold any other.
-    pub disk: Vec<Anchor>,
-    pub lies: BTreeSet<Lie>,
-    /// The branch of the log that it is shown.
-    pub branch: usize,
-    /// Whether its operator has it in service.
-    pub in_service: bool,
-    pub down_until: Time,
-    pub paused_until: Time,
-    pub slow_until: Time,
-    /// Until when its ledger node is stuck at which block.
-    pub stale_ledger: Option<(Time, BlockHash)>,
-    /// Until when its clock runs at which speed.
-    pub drift: (Time, f64),
-}
-
-pub(crate) struct Process {
-    pub host: HostId,
-    pub signer: Signer,
-    liar: Option<Liar>,
-    guard: Guard,
-    /// The last block of the log that it has applied.
-    pub position: usize,
-    pub is_reading: bool,
-    /// The members that it keeps links with.
-    pub peers: BTreeSet<Member>,
-    pub is_dialling: bool,
-    /// What has arrived while it was paused.
-    inbox: Vec<Input>,
-    /// Its own clock, and when that was last read.
-    pub clock: (Duration, Time),
-    alarm: Time,
-}
-
-impl Signers {
-    pub fn new(members: usize) -> Self {
-        let hosts = (0..members).map(|member| Host { member, ..Host::default() });
-        Self { hosts: hosts.collect(), processes: Vec::new() }
-    }
-
-    pub fn process(&mut self, pid: Pid) -> Option<&mut Process> {
-        self.processes[pid].as_mut()
-    }
-
-    /// The host of a process that is still running.
-    pub fn host_of(&self, pid: Pid) -> Option<&Host> {
-        Some(&self.hosts[self.processes[pid].as_ref()?.host])
-    }
-
-    pub fn running(&self) -> Vec<Pid> {
-        self.hosts.iter().filter_map(|host| host.pid).collect()
-    }
-}
-
-pub(crate) fn name(member: Member) -> String {
-    format!("s{}", member + 1)
-}
 
 impl World {
     pub fn start(&mut self, id: HostId) {
@@ -293,14 +225,5 @@ impl World {
         if is_behind {
             self.offer_blocks(pid);
         }
-    }
-}
-
-/// Prints no more of a value than fits a line.
-pub(crate) struct Brief<'a, T>(pub &'a T);
-
-impl<T: std::fmt::Debug> std::fmt::Display for Brief<'_, T> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:.220}", format!("{:?}", self.0))
     }
 }

@@ -5,67 +5,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulletin::{Class, Hash};
-use federation::{Entry, Event, Position, State, Timestamp};
+use bulletin::Class;
+use federation::{Entry, Event, Position, Timestamp};
 use lab::history::LogBlock;
 use rand::{Rng, seq::SliceRandom};
 
 use crate::{
-    Climate,
-    faults::Place,
-    signers::Brief,
-    world::{Due, Time, World, ms},
+    scenario::Climate,
+    time::ms,
+    trace::Brief,
+    world::{World, agenda::Due, faults::Place, log::Block},
 };
 
 /// The time between empty blocks, while something waits on the log's clock and while nothing does.
 const URGENT_PACE: Duration = ms(150);
 const IDLE_PACE: Duration = ms(400);
-
-pub(crate) struct Log {
-    /// One, until the bulletin forks. Clients and the judge go by the first.
-    pub branches: Vec<Branch>,
-    /// Every entry so far, for a corrupt leader to repeat.
-    seen: Vec<Vec<u8>>,
-}
-
-#[derive(Clone)]
-pub(crate) struct Branch {
-    /// By position. The first holds the state at genesis.
-    pub blocks: Vec<Arc<Block>>,
-    waiting: Vec<Vec<u8>>,
-    is_hurried: bool,
-}
-
-pub(crate) struct Block {
-    pub hash: Hash,
-    pub made_at: Time,
-    pub timestamp: Timestamp,
-    pub state: Arc<State>,
-    pub record: LogBlock,
-}
-
-impl Log {
-    pub fn new(state: State) -> Self {
-        let record = LogBlock { position: Position(0), time_us: 0, entries: Vec::new(), events: Vec::new() };
-        let (hash, state) = (state.id().0, Arc::new(state));
-        let genesis = Arc::new(Block { hash, made_at: Time::ZERO, timestamp: Timestamp(0), state, record });
-        Self {
-            branches: vec![Branch { blocks: vec![genesis], waiting: Vec::new(), is_hurried: false }],
-            seen: Vec::new(),
-        }
-    }
-
-    /// The newest state.
-    pub fn state(&self) -> Arc<State> {
-        Arc::clone(&self.branches[0].head().state)
-    }
-}
-
-impl Branch {
-    pub fn head(&self) -> &Block {
-        self.blocks.last().expect("there is genesis")
-    }
-}
 
 impl World {
     /// Sends an entry on its way to the log.

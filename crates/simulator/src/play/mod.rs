@@ -1,0 +1,66 @@
+//! What happens. Each file adds to [`World`] the methods for one of its parts, and `happen` gives each thing on the
+//! agenda to one of them, until the judge says that the run is over.
+
+mod chain;
+mod faults;
+mod judge;
+mod links;
+mod log;
+mod people;
+mod signers;
+
+pub use judge::Outcome;
+
+use std::time::Duration;
+
+use crate::{
+    time::ms,
+    world::{World, agenda::Due},
+};
+
+impl World {
+    pub fn run(mut self) -> Outcome {
+        self.note(format_args!("{:?}", self.scenario));
+        if self.scenario.has_born_liars {
+            self.corrupt_from_the_start();
+        }
+        for founder in self.scenario.committees[0].members.clone() {
+            let delay = self.up_to(ms(300));
+            self.after(delay, Due::Start(founder));
+        }
+        for due in [Due::LogBlock, Due::Mine, Due::Round] {
+            self.after(Duration::ZERO, due);
+        }
+        while !self.findings.is_over {
+            let due = self.advance();
+            self.happen(due);
+        }
+        self.judge()
+    }
+
+    fn happen(&mut self, due: Due) {
+        match due {
+            Due::Start(host) => self.start(host),
+            Due::Mend(host) => self.mend(host),
+            Due::Input(pid, input) => self.give(pid, *input),
+            Due::Wake(pid) => self.wake(pid),
+            Due::Run(pid, job) => self.run_job(pid, *job),
+            Due::ReadLog(pid) => self.read_log(pid),
+            Due::Dial(pid) => self.dial(pid),
+            Due::Deliver(link, end) => self.deliver(link, end),
+            Due::Append(branch, entry) => self.append(branch, entry),
+            Due::LogBlock => self.grow_log(),
+            Due::Ask(pid, question) => self.answer(pid, *question),
+            Due::TipTimeout(number) => self.time_out_tip(number),
+            Due::Mine => self.mine(),
+            Due::Order(order) => self.carry_out(*order),
+            Due::Round => {
+                self.look_after_money();
+                self.govern();
+                self.watch_progress();
+                self.after(ms(250), Due::Round);
+            }
+            Due::Strike(fault) => self.strike(fault),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The faults that are in force.
+
+use ledger::model::Rate;
+use std::collections::BTreeMap;
+
+use crate::{
+    scenario::{Member, Phase},
+    time::Time,
+};
+
+/// One end of a path that can be cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    Member(Member),
+    Log,
+    Ledger,
+    Client,
+}
+
+/// The faults that are in force.
+#[derive(Default)]
+pub(crate) struct Faults {
+    pub phase: Option<Phase>,
+    pub entered: BTreeMap<Phase, usize>,
+    /// Until when nothing gets from any of these places to any of those.
+    pub cuts: Vec<(Time, Vec<Place>, Vec<Place>)>,
+    pub outage_until: Time,
+    pub disorder_until: Time,
+    pub lost_replies_until: Time,
+    pub fee_spike: (Time, Rate),
+    pub log_skew: (Time, i64),
+    pub forked_at: Option<Time>,
+    /// When the last fault that has struck so far ends, of those that end at all.
+    pub calm_from: Time,
+}
+
+impl Faults {
+    pub fn is_cut(&self, now: Time, from: Place, to: Place) -> bool {
+        self.cuts
+            .iter()
+            .any(|(until, these, those)| now < *until && these.contains(&from) && those.contains(&to))
+    }
+
+    pub fn log_skew_ms(&self, now: Time) -> i64 {
+        if now < self.log_skew.0 { self.log_skew.1 } else { 0 }
+    }
+}
