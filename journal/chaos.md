@@ -5,10 +5,10 @@ scheduler, and those are where restarts go wrong. [`custody chaos`](../docs/test
 
 ## Choices
 
-**Relays in the test's own process, not packet filters.** Filters and network namespaces need privileges that a
+**Relays of our own, not packet filters.** Filters and network namespaces need privileges that a
 contributor or a CI runner may lack. The price is that a cut looks like a silent peer, and that every link costs file
 descriptors: all pairs of 67 signers would need 22,000, and our hosts allow 20,000. So at most 16 signers are exposed to
-faults of the network. Signers gained `endpoints`, a table of addresses to dial instead, as replicas already had.
+faults of the network. The relays began in the test's own process, and [have since left it](#clients-without-a-cap). Signers gained `endpoints`, a table of addresses to dial instead, as replicas already had.
 
 **Faults wait for the log to show their phase.** Healthy members finish a whole ceremony in about a second, so faults at
 random times would seldom meet one. Even a trigger needs time to kill a process, so entries are delayed by up to 400 ms
@@ -40,11 +40,27 @@ aborted 52 ceremonies, which were then tried again. The longest wait was 66 s, i
 | a first campaign, not counted above | many nodes could not listen | these hosts give outgoing connections ports from 16384, and we reserved ours up to 32767 | ports stay below the kernel's own range (98fa72d) |
 | medium 103 | a gateway "stopped by itself", and then logged on | `spawn` returns before the child has a command line, by which the devnet knows its nodes. A look straight after missed 101 of 300 processes | the devnet waits for it (56c3cb1) |
 | full 3 | a restarted signer found its folder locked | most likely its killed predecessor, whose low-priority threads must run in order to end; the node waited 1 s | it waits 5 s, and the devnet waits for the last thread (8e2d193) |
-| full 15 | the test ran out of file descriptors | in a long outage each waiting request held up to six | its clients keep 500 requests open and queue the rest, which counts toward their wait (8e2d193) |
+| full 15 | the test ran out of file descriptors | in a long outage each waiting request held up to six | its clients kept 500 requests open (8e2d193), which weakened the test; see [below](#clients-without-a-cap) |
 | full 39 and 42 | the old key had not retired 180 s after the last fault | see below | **open** |
 
 Medium 103 and full 3 and 15 have passed since. `.ci/run` repeats medium 103 and full 39 and 42, and
 `tests/cluster/devnet.rs` starts and kills a node as 103 and 3 did.
+
+## Clients without a cap
+
+The [last check](final-check.md) found the cap of 500 open requests weaker than the 7,500 before it, and proposed moving the
+relays to a process of their own. One would not have done: 7,500 requests at two gateways are 30,000 descriptors in a relay,
+and during a cut it also holds every connection that a client has given up on. So eight processes listen on every route, with
+`SO_REUSEPORT`, and the kernel deals the connections. A fault counts as struck once all eight have confirmed it. A relay
+that runs out of descriptors now fails the run, where it used to drop the connection in silence.
+
+Clients have their 7,500 again, and a run also fails if a withdrawal takes two minutes from its *scheduled* send. Scripts are
+drawn as before, so each seed has the faults that it had. We tried both ends by hand, on 32 vCPUs at a load average of 40 to 100:
+
+| Run | Result |
+|---|---|
+| `--signers 4 --replace 1 --coins 5000 --depositors 20000 --set block_interval_ms=500 --handovers 1 --rate 800 --faults partition,pause --seed 5` | passes. The clients' process held up to 11,872 descriptors and the relays 25,134. Gateways said `busy` 106 times, which 500 requests could never make them do |
+| 5 requests a second, with both gateways frozen from outside for 125 s | fails, for the wait of 125.2 s and nothing else: counted from acceptance, P4 held. The capped test ran out of descriptors here too, so the cap had not even cured that |
 
 ## Liars on a busy host
 

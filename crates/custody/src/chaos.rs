@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    // For its file descriptors: every link between two nodes passes through this process.
+    // For its file descriptors: in an outage, every request that falls due holds a connection.
     service::harden();
     let plan = Plan { lies: lies(), ..args.plan };
     let say = timed_progress();
@@ -42,6 +42,12 @@ pub fn run(args: Args) -> Result<()> {
     report.failures.iter().for_each(|failure| eprintln!("{failure}"));
     ensure!(report.ok, "the run with seed {} has failed", report.seed);
     Ok(())
+}
+
+/// One of the processes that a run's links pass through.
+pub fn relay() -> Result<()> {
+    service::harden();
+    lab::network::relay()
 }
 
 fn summary(report: &Report) -> String {

@@ -76,6 +76,9 @@ enum Command {
     Audit(audit::Args),
     /// Hand over under load while nodes, disks and links fail, and check every promise.
     Chaos(chaos::Args),
+    /// Carry the links of `chaos`, which starts this.
+    #[command(hide = true)]
+    Relay,
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Command),
@@ -104,6 +107,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Log(command) => log::run(command),
         Command::Audit(args) => audit::run(args),
         Command::Chaos(args) => chaos::run(args),
+        Command::Relay => chaos::relay(),
         Command::Bench(command) => bench::run(command),
         Command::Completions(args) => completions::run(args),
     }

@@ -25,6 +25,7 @@ pub mod devnet;
 pub mod evidence;
 pub mod history;
 pub mod load;
+pub mod network;
 pub mod probes;
 mod recorder;
 

@@ -12,7 +12,7 @@ use bitcoin::{
 };
 use federation::{State, epochs::EpochRecord};
 use k256::{Scalar, elliptic_curve::PrimeField};
-use lab::{Devnet, Options, Recorder, Rotation, chaos::Wiretap, evidence, load::Profile};
+use lab::{Devnet, Options, Recorder, Rotation, evidence, load::Profile, network::Wiretap};
 use rayon::prelude::*;
 
 use crate::{

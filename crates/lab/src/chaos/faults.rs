@@ -7,12 +7,16 @@ use rustix::process::Signal;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    CLIENTS, LEDGER, World,
+    World,
     machines::{TWIN, signal},
-    network::Effect,
     script::{Fault, Kind},
 };
-use crate::{Role, patiently};
+use crate::{
+    Role,
+    devnet::LEDGER,
+    network::{CLIENTS, Effect},
+    patiently,
+};
 
 /// The time between two blows of a fault that repeats.
 const BEAT: Duration = Duration::from_millis(1_200);
@@ -65,7 +69,7 @@ impl World {
             }
             Kind::Twin => self.run_twin(nodes, begin).await?,
             Kind::Partition => {
-                let _cuts = [network.impose(nodes, others, cut), network.impose(others, nodes, cut)];
+                let _cuts = [network.impose(nodes, others, cut)?, network.impose(others, nodes, cut)?];
                 sleep_until(begin()).await;
             }
             Kind::Mute | Kind::Deaf | Kind::Lag | Kind::LostReplies => {
@@ -76,7 +80,7 @@ impl World {
                         network.impose(nodes, others, Effect::Delay(Duration::from_millis(fault.size as u64)))
                     }
                     _ => network.impose(nodes, others, Effect::Lose(REPLIES_LOST)),
-                };
+                }?;
                 sleep_until(begin()).await;
             }
             Kind::ClockSkew => {
@@ -109,11 +113,11 @@ impl World {
     async fn run_twin(&self, original: &[String], begin: impl FnOnce() -> Instant) -> Result<()> {
         let address = self.machines.hands().await.start_twin(&original[0])?;
         let peers = self.machines.devnet.names(Role::Signer);
-        let _divert = self.network.impose(&peers, original, Effect::Divert(address));
+        let _divert = self.network.impose(&peers, original, Effect::Divert(address))?;
         let end = begin() + BEAT;
         // Peers choose between the copies only when they dial, so their links are broken now and then.
         while next_beat(end).await {
-            let _redial = self.network.impose(&peers, original, Effect::Lose(0.5));
+            let _redial = self.network.impose(&peers, original, Effect::Lose(0.5))?;
             sleep(BEAT / 6).await;
         }
         self.machines.hands().await.kill(&[TWIN.into()])

@@ -8,10 +8,9 @@ use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     Blow, World,
-    network::Effect,
     script::{Fault, Kind, Phase},
 };
-use crate::{Role, bench::replacement, lock};
+use crate::{Role, bench::replacement, lock, network::Effect};
 
 /// Healthy members end a phase sooner than a process can be killed. During a ceremony their entries therefore
 /// take this much longer to reach the log.
@@ -52,7 +51,7 @@ impl Handover {
         let (devnet, state) = (&world.machines.devnet, world.recorder.catch_up().await?);
         let id = CeremonyId(state.newest_ceremony().id.0 + 1);
         let (signers, replicas) = (devnet.names(Role::Signer), devnet.names(Role::Bulletin));
-        let _lag = world.network.impose(&signers, &replicas, Effect::Delay(CEREMONY_LAG));
+        let _lag = world.network.impose(&signers, &replicas, Effect::Delay(CEREMONY_LAG))?;
         self.let_loose(Phase::Voting);
         let rotation = replacement(devnet, &state, replace)?;
         let (_, state) = tokio::try_join!(devnet.rotate(&rotation), self.accompany(id))?;

@@ -1,18 +1,18 @@
 //! Chaos: handovers under load, on real processes, while a seeded script of faults strikes in every phase.
 //!
-//! A run passes if the history keeps every promise, the audit passes, no node stops by itself, and once the faults
-//! have ended every handover completes, every request is decided and every node is ready again.
+//! A run passes if the history keeps every promise, the audit passes, no node stops by itself, no withdrawal waits
+//! two minutes from its scheduled send, and once the faults have ended every handover completes, every request is
+//! decided and every node is ready again.
 //! A seed fixes the faults, the liars and the load. It cannot fix the system's timing.
 
 mod faults;
 mod handover;
 mod machines;
-mod network;
 mod script;
-mod wiring;
 
 use std::{
     collections::BTreeMap,
+    fs,
     path::Path,
     sync::{Arc, Mutex},
     time::Duration,
@@ -24,14 +24,13 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use script::{Fault, Kind, Phase};
 use serde::Serialize;
-pub use wiring::Wiretap;
 
-use self::{handover::Handover, machines::Machines, network::Network, script::Script};
-use crate::{Answer, Devnet, History, Options, Recorder, Role, Violation, evidence, load::Profile, lock};
+use self::{handover::Handover, machines::Machines, script::Script};
+use crate::{
+    Answer, Devnet, History, Options, Recorder, Role, Violation, evidence, history::MAX_WAIT_MS,
+    load::Profile, lock, network::Network,
+};
 
-const LEDGER: &str = "ledger";
-/// The load's name on the network.
-const CLIENTS: &str = "clients";
 const WARM_UP: Duration = Duration::from_secs(2);
 
 /// What a run does.
@@ -93,7 +92,9 @@ pub struct Report {
     pub sent: usize,
     /// Those of them that were accepted.
     pub accepted: usize,
-    /// The longest wait of those, from the scheduled send to the ledger.
+    /// Answers by which a gateway said that it had no room for another undecided request.
+    pub busy: usize,
+    /// The longest wait of an accepted request, from the scheduled send to the ledger.
     pub wait_max_ms: f64,
     /// Partial signatures whose nonces were traced.
     pub nonces_traced: usize,
@@ -121,10 +122,12 @@ pub async fn run(
     plan: &Plan,
     say: impl Fn(String) + Send + Sync + 'static,
 ) -> Result<Report> {
-    let (devnet, mut network) =
-        (Devnet::scratch(binary, &with_defaults(options, plan))?, Network::new(None)?);
+    let devnet = Devnet::scratch(binary, &with_defaults(options, plan))?;
     let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
-    let gateways = wiring::wire(&devnet, &mut network, &script.exposed)?;
+    let (network, gateways) = Network::install(binary, &devnet, &script.exposed)?;
+    for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
+        fs::write(devnet.clock_file(&node.name), 0_i64.to_le_bytes())?;
+    }
     // They have a generator of their own, so that a seed's faults are the same in a build that cannot lie.
     let liars = Script::new(&devnet, ChaCha8Rng::seed_from_u64(!plan.seed), &[]).liars(&plan.lies);
     for name in devnet.names(Role::Signer).iter().filter(|_| !plan.lies.is_empty()) {
@@ -143,7 +146,7 @@ pub async fn run(
     };
     (world.say)("checking the promises".into());
     let judged = world.judge(&mut report, endured.is_ok()).await;
-    let errors = [endured, judged].into_iter().filter_map(Result::err);
+    let errors = [endured, judged, world.network.confirm()].into_iter().filter_map(Result::err);
     report.failures.extend(errors.map(|error| format!("{error:#}")));
     report.faults = lock(&world.blows).clone();
     report.ok = report.violations.is_empty() && report.failures.is_empty();
@@ -194,6 +197,12 @@ impl World {
         if let count @ 1.. = undecided.count() {
             report.failures.push(format!("{count} requests were never decided"));
         }
+        // P4 counts from acceptance. A depositor also waits for that, and so does a request that our clients queued.
+        if report.wait_max_ms > MAX_WAIT_MS as f64 {
+            report
+                .failures
+                .push(format!("a withdrawal waited {:.0} ms from its scheduled send", report.wait_max_ms));
+        }
         let audit = follower::audit::live(devnet.federation()).await.context("the audit")?;
         report.failures.extend(audit.failure.map(|failure| format!("the audit: {failure}")));
         Ok(())
@@ -207,6 +216,8 @@ impl Report {
         self.aborted_ceremonies = count(|event| matches!(event, Event::CeremonyAborted { .. }));
         self.accepted = count(|event| matches!(event, Event::Accepted { .. }));
         self.sent = history.exchanges.len();
+        let answers = history.exchanges.iter().flat_map(|exchange| &exchange.answers);
+        self.busy = answers.filter(|it| matches!(it, Answer::Undecided(code) if code == "busy")).count();
         self.nonces_traced = history.nonce_uses.len();
         self.nonces_of_twins = history.nonce_uses.iter().filter(|it| it.signer == machines::TWIN).count();
         let waits = crate::bench::waits(history).into_iter().filter(|wait| wait.sequence.is_some());

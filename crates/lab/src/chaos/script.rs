@@ -9,10 +9,10 @@ use rand::{Rng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use crate::{Devnet, Role};
+use crate::{Devnet, Role, devnet::LEDGER};
 
 const FAULTS_PER_PHASE: usize = 2;
-/// Each relayed pair of signers costs us ten file descriptors, and 20,000 is a common limit.
+/// Every relay process listens on every route, and each pair of signers with an exposed one has two.
 const MAX_EXPOSED_SIGNERS: usize = 16;
 const CLOCK_ERRORS_MS: [i64; 4] = [700, 5_000, 3_600_000, 172_800_000];
 
@@ -206,7 +206,7 @@ impl Script {
     }
 
     fn victims(&mut self, kind: Kind) -> Vec<String> {
-        let (rng, ledger) = (&mut self.rng, vec![super::LEDGER.to_string()]);
+        let (rng, ledger) = (&mut self.rng, vec![LEDGER.to_string()]);
         let replicas = match kind {
             Kind::KillAll => return [&ledger[..], &self.gateways, &self.replicas, &self.signers].concat(),
             Kind::Reorganisation | Kind::LostMempool => return ledger,

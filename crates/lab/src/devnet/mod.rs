@@ -37,6 +37,8 @@ pub use votes::{Carried, Rotation};
 
 use crate::{Depositors, PATIENCE, probes};
 
+/// The ledger node's name.
+pub(crate) const LEDGER: &str = "ledger";
 const GENESIS: &str = "genesis.toml";
 const BALANCES: &str = "balances.bin";
 const CARDS: &str = "cards.json";

@@ -42,10 +42,9 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    /// They may use `percent` of this process's file descriptors.
-    pub(crate) fn new(urls: &[String], percent: u64) -> Self {
-        // A request may hold a connection to every gateway.
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 100 * percent;
+    pub(crate) fn new(urls: &[String]) -> Self {
+        // A request may hold a connection to every gateway, and the rest of the process needs descriptors too.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let slots = (descriptors / urls.len().max(1) as u64).clamp(1, MAX_UNDECIDED);
         Self {
             gateways: urls.iter().map(|url| gateway::Client::new([url])).collect(),

@@ -48,16 +48,11 @@ pub struct Recorder {
 impl Recorder {
     /// Returns once it has caught up with the log, and a key is active. It needs a multi-threaded runtime.
     pub async fn start(devnet: &Devnet) -> Result<Self> {
-        Self::with_clients(devnet, Clients::new(&devnet.manifest().gateways, 75)).await
+        Self::through(devnet, &devnet.manifest().gateways).await
     }
 
-    /// The same, with clients that reach the gateways through relays in this process, at these URLs.
-    pub async fn through(devnet: &Devnet, relays: &[String]) -> Result<Self> {
-        // Each connection then takes three file descriptors, and the nodes' own relays need most of the rest.
-        Self::with_clients(devnet, Clients::new(relays, 5)).await
-    }
-
-    async fn with_clients(devnet: &Devnet, clients: Clients) -> Result<Self> {
+    /// The same, with clients that reach the gateways at these URLs.
+    pub async fn through(devnet: &Devnet, gateways: &[String]) -> Result<Self> {
         let (federation, kept) = (devnet.federation().clone(), Arc::default());
         let state = federation.opening_state()?;
         let opening = state.accounts().clone();
@@ -67,7 +62,7 @@ impl Recorder {
             opening,
             depositors: devnet.depositors()?,
             depositor: Arc::new(Depositor {
-                clients,
+                clients: Clients::new(gateways),
                 ledger: devnet.ledger().clone(),
                 state: states.clone(),
                 exchanges: Mutex::default(),

@@ -1,55 +1,40 @@
 //! Changes a devnet's configs, before it starts, so that its nodes reach each other only through our network.
 
-use std::{fs, net::SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
-use super::{
-    CLIENTS, LEDGER,
-    network::{Network, Tape},
+use super::relay::Route;
+use crate::{
+    Devnet, Role,
+    devnet::{LEDGER, Node},
 };
-use crate::{Devnet, Role, devnet::Node, lock};
 
-/// Records every byte that passes between a devnet's nodes, and between its gateways and their clients.
-pub struct Wiretap {
-    /// The URLs at which clients are recorded.
-    pub gateways: Vec<String>,
-    tape: Tape,
-    _network: Network,
-}
+/// The load's name on the network.
+pub(crate) const CLIENTS: &str = "clients";
+/// Each route has a loopback address of its own, so that its relay knows who is calling.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 
-impl Wiretap {
-    /// The devnet must not have started, and cannot run once this is dropped.
-    pub fn install(devnet: &Devnet) -> Result<Self> {
-        let tape = Tape::default();
-        let mut network = Network::new(Some(tape.clone()))?;
-        let gateways = wire(devnet, &mut network, &devnet.names(Role::Signer))?;
-        Ok(Self { gateways, tape, _network: network })
-    }
-
-    /// Each direction of each connection so far.
-    pub fn streams(&self) -> Vec<Vec<u8>> {
-        lock(&self.tape).values().cloned().collect()
-    }
-}
-
-/// Returns the URLs at which clients reach the gateways. Two signers are linked directly unless one is `exposed`.
-pub(super) fn wire(devnet: &Devnet, network: &mut Network, exposed: &[String]) -> Result<Vec<String>> {
+/// Returns the routes, which all use `port`, and the URLs at which clients reach the gateways.
+/// Two signers are linked directly unless one is `exposed`.
+pub(super) fn wire(devnet: &Devnet, port: u16, exposed: &[String]) -> Result<(Vec<Route>, Vec<String>)> {
+    let mut wires = Wires { devnet, exposed, port, caller: CLIENTS, routes: Vec::new() };
+    let gateways = devnet.with_role(Role::Gateway).map(|node| Ok(format!("http://{}", wires.to(node, 0)?)));
+    let gateways = gateways.collect::<Result<_>>()?;
     for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
-        let mut wires = Wires { devnet, network, exposed, caller: &node.name };
+        wires.caller = &node.name;
         devnet.configure(&node.name, |config| wires.connect(node.role, config))?;
-        fs::write(devnet.clock_file(&node.name), 0_i64.to_le_bytes())?;
     }
-    let mut clients = Wires { devnet, network, exposed, caller: CLIENTS };
-    devnet.with_role(Role::Gateway).map(|node| Ok(format!("http://{}", clients.to(node, 0)?))).collect()
+    Ok((wires.routes, gateways))
 }
 
 struct Wires<'a> {
     devnet: &'a Devnet,
-    network: &'a mut Network,
     exposed: &'a [String],
+    port: u16,
     caller: &'a str,
+    routes: Vec<Route>,
 }
 
 impl Wires<'_> {
@@ -90,6 +75,9 @@ impl Wires<'_> {
 
     fn to(&mut self, node: &Node, port: usize) -> Result<SocketAddr> {
         let target = node.address(node.ports[port]).parse().context("chaos runs on one machine")?;
-        Ok(self.network.route(self.caller, &node.name, target)?)
+        let host = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.routes.len() as u32);
+        let address = SocketAddr::from((host, self.port));
+        self.routes.push(Route { caller: self.caller.into(), callee: node.name.clone(), address, target });
+        Ok(address)
     }
 }

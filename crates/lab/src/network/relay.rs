@@ -1,20 +1,22 @@
-//! A network that can be cut, slowed and made lossy without privileges: every link runs through a relay of ours.
+//! Carries bytes between nodes, and does to them what the rules in force say.
 //!
-//! Each pair of nodes gets a loopback address of its own, so a relay knows who is calling. To a node, a cut looks
-//! like a peer that has gone silent. What it sent meanwhile arrives late, or its connection breaks.
+//! To a node, a cut looks like a peer that has gone silent. What it sent meanwhile arrives late, or its connection
+//! breaks.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
-        TcpListener, TcpStream,
+        TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
     sync::watch,
@@ -24,12 +26,12 @@ use tokio::{
 
 use crate::lock;
 
-const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+const BACKLOG: u32 = 4_096;
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// What happens to bytes on their way.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Effect {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Effect {
     /// Nothing passes. If it `breaks`, what was waiting is lost with its connection when the cut ends.
     Cut { breaks: bool },
     /// They arrive up to this much later.
@@ -40,76 +42,79 @@ pub(super) enum Effect {
     Divert(SocketAddr),
 }
 
-struct Rule {
+/// It affects all that any of `from` sends to any of `to`, whichever of them dialled.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Rule {
     from: BTreeSet<String>,
     to: BTreeSet<String>,
     effect: Effect,
 }
 
-type Rules = watch::Sender<Vec<Arc<Rule>>>;
+impl Rule {
+    pub(super) fn new(from: &[String], to: &[String], effect: Effect) -> Self {
+        Self { from: from.iter().cloned().collect(), to: to.iter().cloned().collect(), effect }
+    }
+}
+
+/// `caller` dials `address` to reach `callee`, which listens on `target`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Route {
+    pub(super) caller: String,
+    pub(super) callee: String,
+    pub(super) address: SocketAddr,
+    pub(super) target: SocketAddr,
+}
+
+/// The rules in force with their ids, oldest first.
+type Rules = watch::Sender<Vec<(u64, Rule)>>;
 
 /// All that has passed, by the two ends of the socket on which it came in.
 pub(super) type Tape = Arc<Mutex<BTreeMap<[SocketAddr; 2], Vec<u8>>>>;
 
-/// The relays. They end when it is dropped.
-pub(super) struct Network {
+/// One process's relays. They end when it is dropped.
+pub(super) struct Relays {
     rules: Rules,
     tape: Option<Tape>,
-    port: service::Ports,
-    relays: JoinSet<()>,
+    tasks: JoinSet<()>,
 }
 
-/// A rule holds until this is dropped.
-pub(super) struct InForce(Rules, Arc<Rule>);
-
-impl Drop for InForce {
-    fn drop(&mut self) {
-        self.0.send_modify(|rules| rules.retain(|rule| !Arc::ptr_eq(rule, &self.1)));
-    }
-}
-
-impl Network {
-    pub(super) fn new(tape: Option<Tape>) -> io::Result<Self> {
-        Ok(Self { rules: Rules::default(), tape, port: service::free_ports(1)?, relays: JoinSet::new() })
+impl Relays {
+    pub(super) fn new(tape: Option<Tape>) -> Self {
+        Self { rules: Rules::default(), tape, tasks: JoinSet::new() }
     }
 
-    /// The address at which `caller` reaches `callee`, which listens on `target`.
-    pub(super) fn route(&mut self, caller: &str, callee: &str, target: SocketAddr) -> io::Result<SocketAddr> {
-        let host = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.relays.len() as u32);
-        let address = SocketAddr::from((host, self.port.base()));
-        let route = Route {
-            rules: self.rules.clone(),
-            tape: self.tape.clone(),
-            caller: caller.into(),
-            callee: callee.into(),
-            target,
-        };
-        self.relays.spawn(Arc::new(route).serve(service::bind(address)?));
-        Ok(address)
+    /// Other processes may open the same route, and then share its connections.
+    pub(super) fn open(&mut self, route: Route) -> io::Result<()> {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.set_reuseport(true)?;
+        socket.set_nodelay(true)?;
+        socket.bind(route.address)?;
+        let relay = Relay { route, rules: self.rules.clone(), tape: self.tape.clone() };
+        self.tasks.spawn(Arc::new(relay).serve(socket.listen(BACKLOG)?));
+        Ok(())
     }
 
-    /// Affects all that any of `from` sends to any of `to`, whichever of them dialled.
-    pub(super) fn impose(&self, from: &[String], to: &[String], effect: Effect) -> InForce {
-        let set = |names: &[String]| names.iter().cloned().collect();
-        let rule = Arc::new(Rule { from: set(from), to: set(to), effect });
-        self.rules.send_modify(|rules| rules.push(Arc::clone(&rule)));
-        InForce(self.rules.clone(), rule)
+    pub(super) fn impose(&self, id: u64, rule: Rule) {
+        self.rules.send_modify(|rules| rules.push((id, rule)));
+    }
+
+    pub(super) fn lift(&self, id: u64) {
+        self.rules.send_modify(|rules| rules.retain(|(other, _)| *other != id));
     }
 }
 
-struct Route {
+struct Relay {
+    route: Route,
     rules: Rules,
     tape: Option<Tape>,
-    caller: String,
-    callee: String,
-    target: SocketAddr,
 }
 
-impl Route {
+impl Relay {
     async fn serve(self: Arc<Self>, listener: TcpListener) {
         let mut connections = JoinSet::new();
         loop {
-            match listener.accept().await {
+            match listener.accept().await.inspect_err(assert_descriptors_suffice) {
                 Ok((near, _)) => drop(connections.spawn(Arc::clone(&self).relay(near))),
                 Err(_) => sleep(Duration::from_millis(25)).await,
             }
@@ -118,15 +123,17 @@ impl Route {
     }
 
     async fn relay(self: Arc<Self>, mut near: TcpStream) -> io::Result<()> {
-        let diverted = self.effects(&self.caller, &self.callee).into_iter().find_map(|effect| match effect {
+        let Route { caller, callee, target, .. } = &self.route;
+        let diverted = self.effects(caller, callee).into_iter().find_map(|effect| match effect {
             Effect::Divert(address) if rand::random() => Some(address),
             _ => None,
         });
-        let mut far = TcpStream::connect(diverted.unwrap_or(self.target)).await?;
+        let far = TcpStream::connect(diverted.unwrap_or(*target)).await;
+        let mut far = far.inspect_err(assert_descriptors_suffice)?;
         far.set_nodelay(true)?;
         let (near, far) = (near.split(), far.split());
-        let there = self.carry(&self.caller, &self.callee, near.0, far.1);
-        let back = self.carry(&self.callee, &self.caller, far.0, near.1);
+        let there = self.carry(caller, callee, near.0, far.1);
+        let back = self.carry(callee, caller, far.0, near.1);
         tokio::try_join!(there, back).map(drop)
     }
 
@@ -176,10 +183,15 @@ impl Route {
         let rules = self.rules.borrow();
         rules
             .iter()
-            .filter(|rule| rule.from.contains(from) && rule.to.contains(to))
-            .map(|it| it.effect)
+            .filter(|(_, rule)| rule.from.contains(from) && rule.to.contains(to))
+            .map(|(_, rule)| rule.effect)
             .collect()
     }
+}
+
+/// A relay that dropped connections for lack of them would be a fault that no script asked for.
+fn assert_descriptors_suffice(error: &io::Error) {
+    assert_ne!(Errno::from_io_error(error), Some(Errno::MFILE), "a relay is out of file descriptors");
 }
 
 #[cfg(test)]
@@ -190,21 +202,23 @@ mod tests {
 
     #[tokio::test]
     async fn a_cut_holds_one_direction_until_it_ends_and_a_loss_breaks_the_connection() {
-        let (mut network, server) =
-            (Network::new(None).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let address = network.route("a", "b", server.local_addr().unwrap()).unwrap();
+        let (port, server) =
+            (service::free_ports(1).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (mut relays, address, target) =
+            (Relays::new(None), port.address(0), server.local_addr().unwrap());
+        relays.open(Route { caller: "a".into(), callee: "b".into(), address, target }).unwrap();
         let mut a = TcpStream::connect(address).await.unwrap();
         let mut b = server.accept().await.unwrap().0;
 
-        let cut = network.impose(&["a".into()], &["b".into()], Effect::Cut { breaks: false });
+        relays.impose(1, Rule::new(&["a".into()], &["b".into()], Effect::Cut { breaks: false }));
         a.write_u8(1).await.unwrap();
         b.write_u8(2).await.unwrap();
         assert_eq!(a.read_u8().await.unwrap(), 2);
         assert!(timeout(Duration::from_millis(200), b.read_u8()).await.is_err());
-        drop(cut);
+        relays.lift(1);
         assert_eq!(b.read_u8().await.unwrap(), 1);
 
-        let _loss = network.impose(&["b".into()], &["a".into()], Effect::Lose(1.0));
+        relays.impose(2, Rule::new(&["b".into()], &["a".into()], Effect::Lose(1.0)));
         b.write_u8(3).await.unwrap();
         assert!(a.read_u8().await.is_err());
     }
