@@ -5,9 +5,9 @@ mod absences;
 mod committees;
 mod deposits;
 mod ledger;
+mod lying_gateway;
+mod lying_replica;
 mod vaults;
-
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut};
@@ -18,28 +18,14 @@ use gateway::api::{Ceremony, CeremonyPhase, Deposit, SignedRequest, Status, With
 use lab::{
     Answer, Devnet, History, Options, Recorder,
     load::{Load, Profile},
-    patiently,
 };
 use serde_json::Value;
 use threshold::Secret;
 
-use crate::{CUSTODY, json};
+use crate::{CUSTODY, eventually, json};
 
 const BLOCK_INTERVAL_MS: u64 = 250;
 const DEPOSIT: Amount = Amount::from_sat(5_000_000);
-
-/// Polls until `look` finds something.
-async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
-    let poll = async {
-        loop {
-            match look().await? {
-                Some(found) => return Ok(found),
-                None => tokio::time::sleep(Duration::from_millis(50)).await,
-            }
-        }
-    };
-    patiently(what, poll).await
-}
 
 fn steady() -> Profile {
     Profile { rate: 20.0, ..Profile::default() }
@@ -71,8 +57,12 @@ impl Scenario {
     }
 
     async fn idle(devnet: Devnet) -> Result<Self> {
-        let (recorder, api) = (Recorder::start(&devnet).await?, devnet.gateway(0));
-        Ok(Self { load: None, recorder, api, devnet, customer: Secret::generate(&mut rand::thread_rng()) })
+        Ok(Self::recorded_by(Recorder::start(&devnet).await?, devnet))
+    }
+
+    fn recorded_by(recorder: Recorder, devnet: Devnet) -> Self {
+        let customer = Secret::generate(&mut rand::thread_rng());
+        Self { load: None, recorder, api: devnet.gateway(0), devnet, customer }
     }
 
     async fn open_for_business(&mut self) -> Result<()> {
