@@ -4,7 +4,11 @@
 //! taken from a source. The node reads the *certified log*, learns from it who was active when ([`Succession`]),
 //! and asks the sources only for bytes whose hash it already knows.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bulletin::Reader;
 use federation::{Checkpoint, Position, State, Timestamp, succession::Succession};
@@ -69,7 +73,7 @@ async fn believed(federation: &Federation, trust: Trust, limit: Position) -> Res
     };
     let mut succession = Succession::new(&federation.genesis);
     let mut reader = Reader::new(federation.cluster.clone(), None);
-    let mut signed = VecDeque::new();
+    let (started, mut signed) = (Instant::now(), VecDeque::new());
     while !reader.is_caught_up() {
         let block = reader.next().await?;
         succession.apply(Timestamp(block.timestamp_ms), &block.entries);
@@ -79,6 +83,7 @@ async fn believed(federation: &Federation, trust: Trust, limit: Position) -> Res
             signed.truncate(CANDIDATES);
         }
     }
+    tracing::info!(took = ?started.elapsed(), "read the whole log, to learn whose checkpoints count");
     let since = pinned.map_or(Some(Position(0)), |key| succession.activation_of(&key));
     Ok(signed.into_iter().filter(|signed| since.is_some_and(|since| signed.position >= since)).collect())
 }
