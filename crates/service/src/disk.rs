@@ -98,4 +98,15 @@ mod tests {
         drop(first);
         assert_eq!(fs::read(DataDir::lock(&path).unwrap().join("state")).unwrap(), b"new");
     }
+
+    #[test]
+    fn a_node_waits_for_a_predecessor_that_takes_seconds_to_end() {
+        let scratch = tempfile::tempdir().unwrap();
+        let predecessor = DataDir::lock(scratch.path()).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_secs(2));
+            drop(predecessor);
+        });
+        DataDir::lock(scratch.path()).unwrap();
+    }
 }

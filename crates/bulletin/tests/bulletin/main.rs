@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
 mod crashes;
+mod dialling;
 mod exports;
 mod frames;
 mod hostile_clients;

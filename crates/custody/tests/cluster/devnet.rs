@@ -165,3 +165,14 @@ async fn a_node_is_seen_as_soon_as_it_is_started_and_its_folder_is_free_once_it_
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_node_can_dump_its_core() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    for node in devnet.nodes() {
+        let limits = fs::read_to_string(format!("/proc/{}/limits", devnet.pid(&node.name).unwrap()))?;
+        let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+        assert_eq!(Vec::from_iter(core.split_whitespace()), ["0", "0", "bytes"], "{}", node.name);
+    }
+    Ok(())
+}

@@ -1,12 +1,14 @@
 //! Nodes that lose or damage their disks, under load; and the audit of all that.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, os::fd::AsRawFd, path::PathBuf};
 
 use anyhow::{Context, Result};
-use federation::{Position, State};
-use lab::{Devnet, Options, Recorder, Rotation, load::Profile, patiently, probes::Metrics};
+use federation::{Amount, Event, Position, State};
+use gateway::api::SignedRequest;
+use lab::{Answer, Devnet, Options, Recorder, Rotation, load::Profile, probes::Metrics};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 
-use crate::{CUSTODY, json, run};
+use crate::{CUSTODY, eventually, json, run};
 
 fn options() -> Options {
     Options::quick().with("snapshot_interval", 300)
@@ -22,6 +24,12 @@ async fn start(devnet: &Devnet, name: &str) -> Result<Position> {
     devnet.await_ready(name).await?;
     let position = Metrics::of(devnet.node(name)?).await?.value("follower_start_position");
     Ok(Position(position.context("no such metric")? as u64))
+}
+
+/// Waits until a node has stopped by itself, and gives its last words.
+async fn await_exit(devnet: &Devnet, name: &str) -> Result<String> {
+    eventually("a node to stop", async || Ok(devnet.pid(name).is_none().then_some(()))).await?;
+    Ok(devnet.log_tail(devnet.node(name)?))
 }
 
 /// Waits for a payout and a checkpoint that are both newer than the present.
@@ -113,20 +121,55 @@ async fn a_full_disk_stops_a_signer_which_returns_once_there_is_room() -> Result
     let _ = fs::remove_file(&draft);
     std::os::unix::fs::symlink("/dev/full", draft)?;
     devnet.start("s1").await?;
-    let stopped = async {
-        while devnet.pid("s1").is_some() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-        Ok(())
-    };
-    patiently("s1 to stop", stopped).await?;
-    let last_words = devnet.log_tail(devnet.node("s1")?);
+    let last_words = await_exit(&devnet, "s1").await?;
     assert!(last_words.contains("No space left") && !last_words.contains("panic"), "{last_words}");
 
     devnet.kill("s2").await?;
     start(&devnet, "s1").await?;
     carries_on(&recorder).await?;
     load.stop().await;
+    assert_eq!(lab::check(&recorder.finish().await?), []);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_signer_that_cannot_write_its_anchor_stops_and_the_payout_stays_unsigned() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let recorder = Recorder::start(&devnet).await?;
+    let (federation, account) = (devnet.federation().genesis.id, devnet.depositors()?.secret(0));
+    let withdraw = async || {
+        let request =
+            SignedRequest::new(&federation, &account, &chain::sim::nobody(), Amount::from_sat(10_000));
+        assert!(matches!(recorder.withdraw(&request).await, Answer::Accepted(_)));
+    };
+    // Every signature now needs s1, whose anchor is a file that can be sealed against writes while it is open.
+    devnet.kill_together(&["s1".into(), "s4".into()])?;
+    let (anchor, file) =
+        (data(&devnet, "s1")?.join("anchor"), memfd_create("anchor", MemfdFlags::ALLOW_SEALING)?);
+    ftruncate(&file, fs::metadata(&anchor)?.len())?;
+    fs::remove_file(&anchor)?;
+    std::os::unix::fs::symlink(format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()), &anchor)?;
+    start(&devnet, "s1").await?;
+    withdraw().await;
+    recorder.finish().await?;
+
+    fcntl_add_seals(&file, SealFlags::WRITE)?;
+    let sealed_at = recorder.catch_up().await?.position();
+    withdraw().await;
+    let last_words = await_exit(&devnet, "s1").await?;
+    assert!(
+        last_words.contains("anchor: Operation not permitted") && !last_words.contains("panic"),
+        "{last_words}"
+    );
+    let history = recorder.history().await?;
+    for (_, event) in history.events().filter(|(block, _)| block.position > sealed_at) {
+        if let Event::Planned { transaction } = event {
+            assert!(history.submissions.iter().all(|it| it.transaction.compute_txid() != transaction.txid));
+        }
+    }
+
+    fs::remove_file(anchor)?;
+    start(&devnet, "s1").await?;
     assert_eq!(lab::check(&recorder.finish().await?), []);
     Ok(())
 }

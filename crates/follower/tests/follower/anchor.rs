@@ -1,13 +1,14 @@
 //! A signer that meets a bulletin with another history than the one that it signed for.
 
-use std::fs;
+use std::{fs, os::fd::AsRawFd};
 
 use federation::{Event, Position};
 use follower::{
-    Error, Follower, Options, Trust,
+    Error, Follower, Options, Trust, Update,
     anchor::{Anchor, AnchorFile},
     snapshots::Snapshot,
 };
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 
 use crate::{
     site::{Site, until},
@@ -22,12 +23,15 @@ fn on_disk(site: &Site) -> Anchor {
     AnchorFile::open(&site.path("signer/anchor")).unwrap().1.unwrap()
 }
 
+fn opens_proving(update: &Update) -> bool {
+    update.events.iter().any(|event| matches!(event, Event::ProvingOpened { .. }))
+}
+
 /// Founds the federation, and leaves a signer's folder that holds an anchor and no snapshot.
 async fn anchored(site: &Site) -> Anchor {
     let mut follower = site.follow(signer(site)).await;
     let proving = async {
-        let opens = |event: &Event| matches!(event, Event::ProvingOpened { .. });
-        let update = until(&mut follower, |update| update.events.iter().any(opens)).await.unwrap();
+        let update = until(&mut follower, opens_proving).await.unwrap();
         assert!(update.may_sign && on_disk(site).position >= update.state.position());
     };
     tokio::join!(site.make_key(&site.founder), proving);
@@ -65,4 +69,22 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
     // The snapshot is on its disk now, and must not be believed for that.
     assert!(forks_there(Follower::start(&site.federation, signer(&site)).await.err()));
     assert_eq!(on_disk(&site), anchor);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn work_whose_anchor_cannot_be_written_never_reaches_the_signer() {
+    let site = Site::new();
+    site.start_replica();
+    // A file that can be sealed against writes while it is open.
+    let (options, file) = (signer(&site), memfd_create("anchor", MemfdFlags::ALLOW_SEALING).unwrap());
+    ftruncate(&file, 8192).unwrap();
+    std::os::unix::fs::symlink(format!("/proc/self/fd/{}", file.as_raw_fd()), site.path("signer/anchor"))
+        .unwrap();
+    let mut follower = site.follow(options).await;
+    until(&mut follower, |update| update.may_sign).await.unwrap();
+
+    fcntl_add_seals(&file, SealFlags::WRITE).unwrap();
+    let (_, work) = tokio::join!(site.make_key(&site.founder), until(&mut follower, opens_proving));
+    assert!(matches!(work, Err(Error::File { file, .. }) if file.ends_with("anchor")));
+    assert!(follower.next().await.is_err());
 }

@@ -48,15 +48,15 @@ impl Route {
     /// Replaces `address` by one that leads there over this route.
     pub fn divert(&self, address: &mut String) {
         let (route, target) = (self.clone(), address.clone());
-        *address = listen(move |near| {
-            let (route, target) = (route.clone(), target.clone());
-            async move {
-                let far = TcpStream::connect(target).await?;
-                far.set_nodelay(true)?;
-                let (near, far) = (near.into_split(), far.into_split());
-                tokio::try_join!(route.carry(near.0, far.1), route.carry(far.0, near.1)).map(drop)
-            }
-        });
+        *address = listen(move |near| route.clone().connect(near, target.clone()));
+    }
+
+    /// Carries one connection to `target`, until it ends.
+    pub async fn connect(self, near: TcpStream, target: String) -> io::Result<()> {
+        let far = TcpStream::connect(target).await?;
+        far.set_nodelay(true)?;
+        let (near, far) = (near.into_split(), far.into_split());
+        tokio::try_join!(self.carry(near.0, far.1), self.carry(far.0, near.1)).map(drop)
     }
 
     async fn carry(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> io::Result<()> {
