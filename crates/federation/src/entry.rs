@@ -1,5 +1,5 @@
 //! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`. A request's body starts with
-//! 64 bytes of [`Hints`], which nobody signs.
+//! 64 bytes of [`Hints`], which follow from the author and the signature.
 //!
 //! The bulletin is trusted for order and rough time only, so every node checks every signature itself. An
 //! [`Entry`] can only be had from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
@@ -153,8 +153,13 @@ impl Entry {
             Kind::Request => {
                 let (key_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
                 let (nonce_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
+                let hints = Hints([*key_y, *nonce_y]);
+                // So nobody can alter an entry, nor make every follower take the square roots after all.
+                if !hints.fit(&author.0, &signature) {
+                    return Err(BadEntry::Signature);
+                }
                 let request = Request::from_body(author, body).ok_or(BadEntry::Malformed)?;
-                (request.message(federation), Hints([*key_y, *nonce_y]), Body::Request(request))
+                (request.message(federation), hints, Body::Request(request))
             }
             Kind::Statement => {
                 let Ok((statement, [])) = postcard::take_from_bytes(body) else {

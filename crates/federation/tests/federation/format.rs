@@ -6,8 +6,8 @@ use bitcoin::{
     secp256k1::{PublicKey, schnorr::Signature},
 };
 use federation::{
-    CeremonyId, Digest, Entry, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId,
-    Statement, Timestamp,
+    CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId, Statement,
+    Timestamp,
     governance::{Action, Motion},
     settlement::{Chunk, Memo, Observation, Output, Report, Summary},
 };
@@ -56,7 +56,7 @@ fn statements_are_encoded_as_documented() {
 }
 
 #[test]
-fn a_request_is_encoded_as_documented_and_counts_whatever_its_hints_hold() {
+fn a_request_is_encoded_as_documented() {
     let (federation, author) = (Digest([0; 32]), threshold::Secret::from_bytes(&[1; 32]).unwrap());
     let (account, id) = (author.public().into(), RequestId::new(Timestamp(2), [0xff; 10]));
     let request = Request { account, id, amount: sats(258), script: vec![0x51].into() };
@@ -67,12 +67,5 @@ fn a_request_is_encoded_as_documented_and_counts_whatever_its_hints_hold() {
     let hints = hex::encode([y(&account.0), y(&signature.serialize()[..32])].concat());
     let expected =
         format!("00 {account} {signature} {hints} 0000000000027fffbfffffffffffffff 0000000000000102 51");
-    let mut entry = request.seal(&signature);
-    assert_eq!(hex::encode(&entry), expected.replace(' ', ""));
-
-    let opened = Entry::open(&entry, &federation).unwrap();
-    entry[97..161].fill(4);
-    for count in [1, 100] {
-        assert_eq!(Entry::open_all(&vec![&entry[..]; count], &federation), vec![Ok(opened.clone()); count]);
-    }
+    assert_eq!(hex::encode(request.seal(&signature)), expected.replace(' ', ""));
 }

@@ -35,8 +35,12 @@ impl Hints {
 
     /// The right hints, as far as the key and the nonce are on the curve.
     pub fn of(key: &[u8; 32], signature: &Signature) -> Self {
-        let nonce = *signature.serialize().first_chunk().expect("a signature has 64 bytes");
-        Self([key, &nonce].map(|x| lift(x).map_or([0; 32], |point| point.y().into())))
+        Self([key, &nonce_of(signature)].map(|x| lift(x).map_or([0; 32], |point| point.y().into())))
+    }
+
+    /// Whether the key and the nonce are on the curve, and these are their hints.
+    pub fn fit(&self, key: &[u8; 32], signature: &Signature) -> bool {
+        hinted(key, &self.0[0]).is_some() && hinted(&nonce_of(signature), &self.0[1]).is_some()
     }
 }
 
@@ -69,19 +73,23 @@ fn holds(claims: &[Claim], weights: impl Iterator<Item = Scalar>) -> Option<bool
         let challenge = challenges.clone().with(nonce).with(claim.key).with(claim.message).scalar();
         total += weight * s.0;
         let [key_y, nonce_y] = &claim.hints.0;
-        terms.push((lift_with(nonce, nonce_y)?, weight));
+        terms.push((hinted(nonce, nonce_y).or_else(|| lift(nonce))?, weight));
         keys.entry(&claim.key).or_insert((key_y, Scalar::ZERO)).1 += weight * challenge;
     }
     for (key, (y, factor)) in keys {
-        terms.push((lift_with(key, y)?, factor));
+        terms.push((hinted(key, y).or_else(|| lift(key))?, factor));
     }
     Some(sum_of_products(&terms) == ProjectivePoint::mul_by_generator(&total))
 }
 
-/// What [`lift`] gives, whatever the hint: an x has only one y that is even, in the field and on the curve.
-fn lift_with(x: &[u8; 32], hint: &[u8; 32]) -> Option<AffinePoint> {
-    let hinted = AffinePoint::from_coordinates(&(*x).into(), &(*hint).into()).into_option();
-    hinted.filter(|_| hint[31].is_multiple_of(2)).or_else(|| lift(x))
+fn nonce_of(signature: &Signature) -> [u8; 32] {
+    *signature.serialize().first_chunk().expect("a signature has 64 bytes")
+}
+
+/// What [`lift`] gives, or nothing: an x has only one y that is even, in the field and on the curve.
+fn hinted(x: &[u8; 32], hint: &[u8; 32]) -> Option<AffinePoint> {
+    let point = AffinePoint::from_coordinates(&(*x).into(), &(*hint).into()).into_option();
+    point.filter(|_| hint[31].is_multiple_of(2))
 }
 
 /// The point with this x and an even y.
