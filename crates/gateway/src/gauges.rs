@@ -8,9 +8,9 @@ use metrics::{counter, describe_counter, describe_gauge, describe_histogram, gau
 use metrics_exporter_prometheus::PrometheusBuilder;
 
 use crate::{
+    answers::{alarms, members, rotation},
     api::{Accepted, Problem},
-    node::Gateway,
-    views::{alarms, members, rotation},
+    shared::Gateway,
 };
 
 pub(crate) fn describe() {

@@ -10,7 +10,8 @@ use tokio::{runtime::Handle, task::JoinHandle};
 use crate::{
     Error,
     index::{Decision, Index},
-    node::{Gateway, View},
+    shared::Gateway,
+    view::View,
     waiters::News,
 };
 
@@ -48,7 +49,7 @@ impl Indexer {
         let (position, time) = (state.position(), state.now());
         self.index.add(position, time, *hash, events)?;
         let started = self.gateway.view().started || (*caught_up && position == self.index.position());
-        self.gateway.waits().take(time, events, started);
+        self.gateway.waits.lock().take(time, events, started);
         let view = View { state: Arc::clone(state), index: self.index.snapshot(), started };
         self.gateway.views.send_replace(Arc::new(view));
 

@@ -1,7 +1,7 @@
 //! The federation's HTTP API, and a [`Client`] for it. A gateway holds no key, and any number may be lost.
 //!
 //! ```text
-//!  log ─► follower ─► indexer ─► index ─► View ─► reads, events, metrics, dashboard
+//!  log ─► follower ─► indexer ─► index ─► view ─► answers ─► http
 //!   ▲                    └─► waiters ─┐
 //!   └──────────────── POST /v1/withdrawals
 //! ```
@@ -12,20 +12,24 @@
 //! **Restart.** The index is a function of the log, written one whole block at a time. Whatever a crash leaves
 //! of it is a prefix, and the gateway replays the rest before it answers. No answer waits for a disk to sync.
 
+mod answers;
 pub mod api;
 pub mod client;
 mod config;
+mod error;
 mod gauges;
 mod http;
 mod index;
 mod indexer;
 mod node;
 mod problem;
+mod shared;
 mod submit;
-mod views;
+mod view;
 mod waiters;
 mod waits;
 
 pub use client::Client;
 pub use config::Config;
-pub use node::{Error, run};
+pub use error::Error;
+pub use node::run;

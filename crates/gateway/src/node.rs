@@ -1,76 +1,20 @@
-//! Starts a gateway, and holds what its parts share.
+//! Starts a gateway: the index, the follower, the indexer, and then the HTTP server.
 
-use std::{
-    path::Path,
-    sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use federation::State;
-use follower::{Follower, Options, Progress, Writer};
+use follower::{Follower, Options};
+use parking_lot::Mutex;
 use service::{DataDir, Probes, http::Limits};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    Config, gauges, http,
-    index::{self, Index, Snapshot},
-    indexer::Indexer,
+    Config, Error, gauges, http, index::Index, indexer::Indexer, shared::Gateway, view::View,
     waiters::Waiters,
-    waits::WaitHistory,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
 const CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 const READINESS_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Why a gateway did not start, or had to stop.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each says it in its own words")]
-pub enum Error {
-    #[error(transparent)]
-    Config(#[from] service::config::Error),
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
-    #[error(transparent)]
-    Follower(#[from] follower::Error),
-    #[error(transparent)]
-    Index(#[from] index::Error),
-}
-
-/// The federation at one position of the log. Each answer is made from one view.
-pub(crate) struct View {
-    pub state: Arc<State>,
-    /// Never behind `state`, and level with it once `started`.
-    pub index: Snapshot,
-    /// Whether the gateway has caught up since it started. Until then, a read could go back on an earlier answer.
-    pub started: bool,
-}
-
-/// What the HTTP handlers and the indexer share.
-pub(crate) struct Gateway {
-    pub views: watch::Sender<Arc<View>>,
-    pub waiters: Waiters,
-    pub writer: Writer,
-    pub decision_timeout: Duration,
-    pub event_streams: Arc<Semaphore>,
-    progress: Progress,
-    waits: Mutex<WaitHistory>,
-}
-
-impl Gateway {
-    pub fn view(&self) -> Arc<View> {
-        Arc::clone(&self.views.borrow())
-    }
-
-    /// Whether the newest view is recent. It stops being so by itself when the log is out of reach.
-    pub fn is_caught_up(&self) -> bool {
-        self.views.borrow().started && self.progress.is_caught_up()
-    }
-
-    pub fn waits(&self) -> MutexGuard<'_, WaitHistory> {
-        self.waits.lock().expect("a panic ends the process")
-    }
-}
 
 /// Runs the gateway that this file configures, until SIGINT or SIGTERM.
 pub async fn run(file: &Path) -> Result<(), Error> {

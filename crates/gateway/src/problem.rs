@@ -12,7 +12,7 @@ use federation::{
 };
 use serde::Serialize;
 
-use crate::{api::Problem, node::Gateway};
+use crate::api::Problem;
 
 pub(crate) const CONTENT_TYPE: &str = "application/problem+json";
 
@@ -68,12 +68,6 @@ impl Fault {
         };
         let title = status_code(status).canonical_reason().unwrap_or_default().into();
         Problem { kind: "about:blank".into(), title, status, code, detail: self.to_string(), position }
-    }
-}
-
-impl Gateway {
-    pub fn problem(&self, fault: Fault) -> Problem {
-        fault.at(self.view().state.position())
     }
 }
 

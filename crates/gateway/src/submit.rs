@@ -13,8 +13,9 @@ use tokio::time::timeout;
 use crate::{
     api::{Accepted, Problem, SignedRequest, WithdrawalStatus},
     index::{Decision, Outcome},
-    node::{Gateway, View},
     problem::Fault,
+    shared::Gateway,
+    view::View,
     waiters::News,
 };
 

@@ -1,11 +1,9 @@
 //! The requests that this gateway has passed on, and that wait to hear from the log.
 
-use std::{
-    collections::HashMap,
-    sync::{Mutex, MutexGuard},
-};
+use std::collections::HashMap;
 
 use federation::{Key, Request, RequestId, withdrawals::Deferral};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use crate::index::Decision;
@@ -35,12 +33,12 @@ impl Waiters {
     /// Starts listening for a request, unless too many wait already.
     pub fn join(&self, request: &Request) -> Option<Waiter<'_>> {
         let (name, place) = ((request.account, request.id), self.places.try_acquire().ok()?);
-        let news = self.channels().entry(name).or_default().subscribe();
+        let news = self.channels.lock().entry(name).or_default().subscribe();
         Some(Waiter { waiters: self, name, news: Some(news), _place: place })
     }
 
     pub fn tell(&self, request: &Request, news: News) {
-        if let Some(channel) = self.channels().get(&(request.account, request.id)) {
+        if let Some(channel) = self.channels.lock().get(&(request.account, request.id)) {
             channel.send_replace(Some(news));
         }
     }
@@ -51,10 +49,6 @@ impl Waiters {
 
     pub fn count(&self) -> usize {
         self.capacity - self.places.available_permits()
-    }
-
-    fn channels(&self) -> MutexGuard<'_, Channels> {
-        self.channels.lock().expect("a panic ends the process")
     }
 }
 
@@ -77,7 +71,7 @@ impl Waiter<'_> {
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         // Under the lock, so that exactly one of several waiters sees that it was the last.
-        let mut channels = self.waiters.channels();
+        let mut channels = self.waiters.channels.lock();
         self.news = None;
         if channels.get(&self.name).is_some_and(watch::Sender::is_closed) {
             channels.remove(&self.name);
@@ -105,6 +99,6 @@ mod tests {
         assert!(first.news().now_or_never().is_some());
         assert!(second.news().now_or_never().is_none());
         drop((first, second));
-        assert_eq!((waiters.count(), waiters.channels().len()), (0, 0));
+        assert_eq!((waiters.count(), waiters.channels.lock().len()), (0, 0));
     }
 }

@@ -20,8 +20,8 @@ use super::{
 };
 use crate::{
     api::{Event, Problem},
-    node::View,
     problem::Fault,
+    view::View,
 };
 
 const PAGE_BYTES: usize = 64 * 1024;

@@ -9,7 +9,7 @@ use axum::{
 use serde::de::DeserializeOwned;
 
 use super::Shared;
-use crate::{api::Problem, node::View, problem::Fault};
+use crate::{api::Problem, problem::Fault, view::View};
 
 /// A request is about 400 bytes.
 const MAX_BODY_BYTES: usize = 16 * 1024;

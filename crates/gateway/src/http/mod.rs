@@ -15,7 +15,7 @@ use axum::{Json, Router, extract::State, routing::get};
 use service::Probes;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{gauges, node::Gateway, problem::Fault};
+use crate::{gauges, problem::Fault, shared::Gateway};
 
 type Shared = Arc<Gateway>;
 

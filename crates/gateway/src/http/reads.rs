@@ -8,16 +8,16 @@ use super::{
     extract::{Current, MAX_PAGE, Query, Segments, cursor, page_size},
 };
 use crate::{
+    answers::{self, funds, rotation},
     api::*,
-    node::View,
     problem::Fault,
-    views::{self, funds, rotation},
+    view::View,
 };
 
 /// The federation at a glance.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
 pub(super) async fn status(State(gateway): State<Shared>, Current(view): Current) -> Json<Status> {
-    Json(view.status(gateway.is_caught_up()))
+    Json(answers::status::status(&view, gateway.is_caught_up()))
 }
 
 /// Every activated epoch, oldest first.
@@ -73,7 +73,7 @@ pub(super) async fn reserves(Current(view): Current) -> Json<Reserves> {
 /// Every signer's health, and every key's margin.
 #[utoipa::path(get, path = "/v1/members", responses((status = 200, body = Members)))]
 pub(super) async fn members(Current(view): Current) -> Json<Members> {
-    Json(view.read(|view| views::members::members(&view.state)).await)
+    Json(view.read(|view| answers::members::members(&view.state)).await)
 }
 
 /// One signer, and whether it may be switched off. A gateway that is not caught up does not say.
@@ -91,7 +91,7 @@ pub(super) async fn member(
     if !gateway.is_caught_up() {
         return Err(gateway.problem(Fault::CatchingUp));
     }
-    views::members::find(&view.state, &name)
+    answers::members::find(&view.state, &name)
         .map(Json)
         .ok_or_else(|| gateway.problem(Fault::NotFound("member")))
 }
@@ -106,7 +106,7 @@ pub(super) async fn motions(Current(view): Current) -> Json<List<Motion>> {
 #[utoipa::path(get, path = "/v1/alarms", responses((status = 200, body = List<Alarm>)))]
 pub(super) async fn alarms(State(gateway): State<Shared>, Current(view): Current) -> Json<List<Alarm>> {
     let caught_up = gateway.is_caught_up();
-    Json(view.read(move |view| view.list(views::alarms::raised(&view.state, caught_up))).await)
+    Json(view.read(move |view| view.list(answers::alarms::raised(&view.state, caught_up))).await)
 }
 
 /// The oldest thousand transactions that are planned and not settled.
@@ -122,5 +122,5 @@ pub(super) async fn transactions(Current(view): Current) -> Json<List<Transactio
 /// How long recent withdrawals waited.
 #[utoipa::path(get, path = "/v1/waits", responses((status = 200, body = Waits)))]
 pub(super) async fn waits(State(gateway): State<Shared>, Current(view): Current) -> Json<Waits> {
-    Json(gateway.waits().show(&view.state))
+    Json(gateway.waits.lock().show(&view.state))
 }

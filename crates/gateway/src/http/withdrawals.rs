@@ -9,7 +9,7 @@ use super::{
     Shared,
     extract::{Body, Current, Query, Segments, cursor, page_size},
 };
-use crate::{api::*, gauges, node::View, problem::Fault, views::funds};
+use crate::{answers::funds, api::*, gauges, problem::Fault, view::View};
 
 const DEFAULT_PAGE: u32 = 100;
 

@@ -77,7 +77,7 @@ impl Index {
         assert_eq!(position, self.position() + 1, "the index would have a hole");
         let mut batch = Batch::new(&self.keyspace, Head { position, hash, ..Head::clone(&self.head) }, time);
         for (index, event) in (0..).zip(events) {
-            batch.take(index, event)?;
+            batch.add(index, event)?;
         }
         self.head = Arc::new(batch.commit(&self.database)?);
         Ok(())

@@ -22,7 +22,7 @@ impl<'a> Batch<'a> {
         Self { keyspace, head, time, changes: BTreeMap::new() }
     }
 
-    pub fn take(&mut self, index: u32, event: &Event) -> Result<()> {
+    pub fn add(&mut self, index: u32, event: &Event) -> Result<()> {
         let position = self.head.position;
         self.changes
             .insert(event_key(position, index), Some(events::to_json(position, index, self.time, event)));
@@ -30,19 +30,25 @@ impl<'a> Batch<'a> {
             self.decide(&decision);
         }
         match event {
-            Event::Planned { transaction } => self.advance(transaction, WithdrawalStatus::Accepted, None)?,
+            Event::Planned { transaction } => {
+                self.advance_payout(transaction, WithdrawalStatus::Accepted, None)?
+            }
             Event::Broadcast { transaction } => {
-                self.advance(transaction, WithdrawalStatus::Broadcast, None)?
+                self.advance_payout(transaction, WithdrawalStatus::Broadcast, None)?
             }
             Event::Settled { transaction, height } => {
-                self.advance(transaction, WithdrawalStatus::Settled, Some(*height))?;
+                self.advance_payout(transaction, WithdrawalStatus::Settled, Some(*height))?;
                 self.count_swept(transaction);
             }
             Event::DepositCredited { deposit } => {
-                self.list(DepositRecord { deposit: deposit.clone(), held: None, released: false });
+                self.add_deposit(DepositRecord { deposit: deposit.clone(), held: None, released: false });
             }
             Event::DepositHeld { deposit, reason } => {
-                self.list(DepositRecord { deposit: deposit.clone(), held: Some(*reason), released: false });
+                self.add_deposit(DepositRecord {
+                    deposit: deposit.clone(),
+                    held: Some(*reason),
+                    released: false,
+                });
             }
             Event::DepositReleased { deposit, account } => self.release(deposit, *account)?,
             _ => {}
@@ -59,7 +65,12 @@ impl<'a> Batch<'a> {
         self.put(key, decision);
     }
 
-    fn advance(&mut self, planned: &Planned, status: WithdrawalStatus, height: Option<Height>) -> Result<()> {
+    fn advance_payout(
+        &mut self,
+        planned: &Planned,
+        status: WithdrawalStatus,
+        height: Option<Height>,
+    ) -> Result<()> {
         let (Some(first), Some(last)) = (planned.payments.first(), planned.payments.last()) else {
             return Ok(());
         };
@@ -84,7 +95,7 @@ impl<'a> Batch<'a> {
         }
     }
 
-    fn list(&mut self, record: DepositRecord) {
+    fn add_deposit(&mut self, record: DepositRecord) {
         self.head.deposits += 1;
         let number = self.head.deposits;
         if record.held.is_some() {

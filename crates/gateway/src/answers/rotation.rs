@@ -11,7 +11,7 @@ use federation::{
 };
 
 use super::{members, names};
-use crate::{api::*, node::View};
+use crate::{api::*, view::View};
 
 /// A ceremony outranks a motion, so that no lone custodian can hide a handover behind a proposal.
 pub(crate) fn rotation(state: &State) -> Option<Rotation> {

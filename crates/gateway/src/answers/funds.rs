@@ -6,7 +6,7 @@ use federation::{FeeRate, Purpose, State, vault::Flight};
 use crate::{
     api::*,
     index::{Decision, DepositRecord, Outcome},
-    node::View,
+    view::View,
 };
 
 pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {

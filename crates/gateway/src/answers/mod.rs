@@ -1,0 +1,14 @@
+//! Turns a [`View`](crate::view::View) into the API's answers.
+
+pub(crate) mod alarms;
+pub(crate) mod funds;
+pub(crate) mod members;
+pub(crate) mod rotation;
+pub(crate) mod status;
+
+use federation::{Committee, MemberIndex};
+
+/// The names of the members that pass a test, in the committee's order.
+fn names(committee: &Committee, test: impl Fn(MemberIndex) -> bool) -> Vec<String> {
+    committee.iter().filter(|(member, _)| test(*member)).map(|(_, card)| card.name.clone()).collect()
+}

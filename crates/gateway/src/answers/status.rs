@@ -1,0 +1,28 @@
+//! The federation at a glance.
+
+use super::rotation;
+use crate::{api::Status, view::View};
+
+pub(crate) fn status(view: &View, caught_up: bool) -> Status {
+    let state = &view.state;
+    Status {
+        federation_id: *state.id(),
+        position: state.position(),
+        time: state.now(),
+        caught_up,
+        network: state.network(),
+        epoch: state.active().map(|active| active.epoch),
+        deposit_address: state.active().map(|active| state.address(&active.group_key).to_string()),
+        settled_height: state.settled_height(),
+        tip: state.tip(),
+        fee_rate: state.market_fee_rate(),
+        withdrawal_fee: state.params().withdrawal_fee,
+        halted: state.is_halted(),
+        deferral: state.deferral(),
+        next_sequence: state.next_sequence(),
+        ceremony: state.newest_ceremony().id,
+        rotation: rotation::rotation(state),
+        sweeps: rotation::sweeps(view),
+        params: state.params().clone(),
+    }
+}
