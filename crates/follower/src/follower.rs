@@ -9,14 +9,15 @@ use std::{
     thread,
 };
 
-use bulletin::{Hash, Reader};
-use federation::{Event, Position, State};
+use bulletin::Reader;
+use federation::{Position, State};
 use threshold::Secret;
 use tokio::sync::mpsc;
 
 use crate::{
-    Error, Federation,
+    Error, Federation, Update,
     anchor::{Anchor, AnchorFile, Guard},
+    genesis::patiently,
     machine::Machine,
     snapshots::{self, Snapshot, Store, Taker},
 };
@@ -37,21 +38,6 @@ pub struct Options {
     pub no_later_than: Option<Position>,
 }
 
-/// One block, applied.
-#[derive(Clone)]
-pub struct Update {
-    /// The state after it.
-    pub state: Arc<State>,
-    /// The block's hash.
-    pub hash: Hash,
-    /// What it caused.
-    pub events: Vec<Event>,
-    /// Whether this is the present, and not history. Until it is, a node must not vote, report or answer.
-    pub caught_up: bool,
-    /// Whether a durable anchor covers all that this state has to sign. Never true without an anchor.
-    pub may_sign: bool,
-}
-
 /// How far a [`Follower`] is, for other tasks to ask.
 #[derive(Clone, Debug)]
 pub struct Progress {
@@ -63,11 +49,6 @@ impl Progress {
     /// Whether the last update was the present, and still is. It turns false by itself when the node is cut off.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Relaxed) && self.reader.is_caught_up()
-    }
-
-    /// The last position known to be final.
-    pub fn head(&self) -> Position {
-        Position(self.reader.head())
     }
 }
 
@@ -138,6 +119,19 @@ impl Follower {
     /// A handle for other tasks.
     pub fn progress(&self) -> Progress {
         self.progress.clone()
+    }
+}
+
+impl Federation {
+    /// A state that reflects all that was final when this was called.
+    pub async fn current_state(&self) -> Result<Arc<State>, Error> {
+        let mut follower = Follower::start(self, Options::default()).await?;
+        loop {
+            let update = patiently(follower.next()).await??;
+            if update.caught_up {
+                return Ok(update.state);
+            }
+        }
     }
 }
 

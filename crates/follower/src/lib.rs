@@ -12,20 +12,26 @@
 pub mod anchor;
 pub mod audit;
 mod config;
+mod epoch_view;
 mod error;
 mod export;
 mod follower;
+mod genesis;
 mod machine;
 mod open;
+mod recovery;
 pub mod replica;
 pub mod snapshots;
-mod view;
+mod update;
 
 pub use bulletin::{Fork, Hash, Refused, Writer};
 
 pub use crate::{
-    config::{Config, Federation, Recovery, Trust},
+    config::Config,
+    epoch_view::EpochView,
     error::Error,
-    follower::{Follower, Options, Progress, Update},
-    view::EpochView,
+    follower::{Follower, Options, Progress},
+    genesis::Federation,
+    recovery::{Recovery, Trust},
+    update::Update,
 };

@@ -7,7 +7,10 @@ use federation::{Checkpoint, Entry, Epoch, Event, Key, Position, State, Timestam
 use serde::Serialize;
 use threshold::keygen::GroupKey;
 
-use super::{Check, Failure, require, spending::Spending};
+use super::{
+    failure::{Check, Failure, require},
+    spending::Spending,
+};
 use crate::snapshots::Snapshot;
 
 /// What a log holds.

@@ -4,6 +4,7 @@
 //! [`Auditor`] then checks what the state machine did, from the outside.
 
 mod auditor;
+mod failure;
 mod spending;
 
 use std::path::Path;
@@ -12,8 +13,11 @@ use bulletin::{Block, Reader, export};
 use federation::{Digest, Position, books::Books};
 use serde::Serialize;
 
-pub use self::auditor::{Auditor, Counts};
-use crate::{EpochView, Error, Federation, config::patiently, open::Run};
+pub use self::{
+    auditor::{Auditor, Counts},
+    failure::Failure,
+};
+use crate::{EpochView, Error, Federation, genesis::patiently, open::Run};
 
 /// What an audit found. All but `failure` describes the log up to `position`.
 #[derive(Clone, Debug, Serialize)]
@@ -32,28 +36,6 @@ pub struct Report {
     pub counts: Counts,
     /// Coins against debts.
     pub books: Books,
-}
-
-/// Where a log fails, and why.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
-#[error("the log fails at position {position}: {reason}")]
-pub struct Failure {
-    /// All before it passed.
-    pub position: Position,
-    /// What is wrong there.
-    pub reason: String,
-}
-
-impl Failure {
-    fn at(position: u64, reason: impl ToString) -> Self {
-        Self { position: Position(position), reason: reason.to_string() }
-    }
-}
-
-type Check = Result<(), String>;
-
-fn require(holds: bool, problem: impl FnOnce() -> String) -> Check {
-    if holds { Ok(()) } else { Err(problem()) }
 }
 
 /// Audits the live log, as far as it goes now.

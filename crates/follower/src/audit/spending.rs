@@ -5,7 +5,7 @@ use std::collections::{HashSet, VecDeque};
 use bitcoin::{Amount, OutPoint};
 use federation::{Planned, transaction::Payment};
 
-use super::{Check, require};
+use super::failure::{Check, require};
 
 /// Every coin that was planned, and every withdrawal that is accepted but in no payout yet.
 #[derive(Default)]

@@ -1,13 +1,14 @@
 //! Takes snapshots on a low-priority thread, and signs them on the log. The follower never waits for it.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, mpsc},
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
 
 use bulletin::{Cluster, Writer};
 use federation::{Checkpoint, Event, State, Statement};
+use parking_lot::Mutex;
 use threshold::Secret;
 use tokio::{runtime::Handle, sync::mpsc::WeakSender, time::timeout};
 
@@ -22,10 +23,6 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 struct Inbox {
     due: Option<Snapshot>,
     signed: Option<Checkpoint>,
-}
-
-fn lock(inbox: &Mutex<Inbox>) -> MutexGuard<'_, Inbox> {
-    inbox.lock().expect("nothing panics while it holds the inbox")
 }
 
 /// The follower's end. Dropping it ends the thread.
@@ -50,7 +47,7 @@ impl Taker {
         thread::Builder::new().name("snapshots".into()).spawn(move || {
             service::lower_thread_priority();
             let outcome = rings.iter().try_for_each(|()| {
-                let work = std::mem::take(&mut *lock(&inbox));
+                let work = std::mem::take(&mut *inbox.lock());
                 worker.handle(work)
             });
             if let (Err(error), Some(failures)) = (outcome, failures.upgrade()) {
@@ -62,11 +59,11 @@ impl Taker {
 
     pub fn observe(&self, update: &Update) {
         if update.state.is_snapshot_due() {
-            lock(&self.inbox).due = Some(Snapshot { state: Arc::clone(&update.state), hash: update.hash });
+            self.inbox.lock().due = Some(Snapshot { state: Arc::clone(&update.state), hash: update.hash });
             let _ = self.bell.try_send(());
         }
         if update.events.iter().any(|event| matches!(event, Event::CheckpointSigned { .. })) {
-            lock(&self.inbox).signed = update.state.signed_checkpoint();
+            self.inbox.lock().signed = update.state.signed_checkpoint();
             let _ = self.bell.try_send(());
         }
     }
