@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader},
     ops::RangeInclusive,
     path::Path,
 };
@@ -16,7 +16,7 @@ use crate::{
     certificate::Verifier,
     chain::Chain,
     reader::{Reader, Scrutiny},
-    wire::{MAX_RESPONSE_BYTES, Response},
+    wire::read_record,
 };
 
 const MAGIC: &[u8; 16] = b"bulletin-log-v1\n";
@@ -107,11 +107,6 @@ impl<R: BufRead> Blocks<R> {
         Ok(Self { input, heights: first..=last, chain, verified: Vec::new().into_iter(), ended: false })
     }
 
-    /// The heights that the header promises. A file that holds fewer ends in an error.
-    pub fn heights(&self) -> RangeInclusive<u64> {
-        self.heights.clone()
-    }
-
     /// Reads up to the next certificate, or makes sure that the file ends where it should.
     fn advance(&mut self) -> io::Result<()> {
         if self.chain.height() >= *self.heights.end() {
@@ -143,21 +138,5 @@ impl<R: BufRead> Iterator for Blocks<R> {
             }
         }
         None
-    }
-}
-
-/// Reads one frame that holds a record.
-pub(crate) fn read_record(input: &mut impl Read) -> io::Result<Record> {
-    let mut length = [0; 4];
-    input.read_exact(&mut length)?;
-    let length = u32::from_be_bytes(length) as usize;
-    if length > MAX_RESPONSE_BYTES {
-        return Err(Malformed("an oversized record").into());
-    }
-    let mut frame = vec![0; length];
-    input.read_exact(&mut frame)?;
-    match Response::parse(frame.into())? {
-        Response::Record(record) => Ok(*record),
-        _ => Err(Malformed("not a record").into()),
     }
 }

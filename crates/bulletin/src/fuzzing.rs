@@ -6,9 +6,8 @@ use crate::{
     Cluster, Refusal,
     block::Tagged,
     certificate::Verifier,
-    export::read_record,
     head::Head,
-    wire::{Request, Response},
+    wire::{Request, Response, read_record},
 };
 
 /// A frame of every kind, without its length. `records` is an export's body.

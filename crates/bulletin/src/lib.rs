@@ -9,6 +9,7 @@
 //!
 //! `docs/bulletin.md` gives the formats.
 
+mod admission;
 mod block;
 mod certificate;
 mod chain;
@@ -23,14 +24,12 @@ mod survey;
 mod wire;
 mod writer;
 
+pub use admission::{Admission, AdmitAll, Admitted, Class, Refusal};
 pub use block::{Block, Hash, MAX_ENTRY_BYTES};
 pub use chain::Fork;
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey};
 pub use reader::{Progress, Reader, block_at};
-pub use replica::{
-    Admission, AdmitAll, Admitted, Class, Config, Limits, Preset, Refusal, Replica, ReplicaError, Status,
-    Timing,
-};
+pub use replica::{Config, Limits, Preset, Replica, ReplicaError, Status, Timing};
 pub use survey::Sighting;
 pub use writer::{Refused, Writer};
 

@@ -209,6 +209,22 @@ fn printable(reason: &[u8]) -> String {
     String::from_utf8_lossy(clip(reason)).replace(char::is_control, " ")
 }
 
+/// Reads one frame that holds a record, from a file.
+pub(crate) fn read_record(input: &mut impl io::Read) -> io::Result<Record> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length)?;
+    let length = u32::from_be_bytes(length) as usize;
+    if length > MAX_RESPONSE_BYTES {
+        return Err(Malformed("an oversized record").into());
+    }
+    let mut frame = vec![0; length];
+    input.read_exact(&mut frame)?;
+    match Response::parse(frame.into())? {
+        Response::Record(record) => Ok(*record),
+        _ => Err(Malformed("not a record").into()),
+    }
+}
+
 pub(crate) type Frames = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
 pub(crate) type Connection = (Frames, OwnedWriteHalf);
 

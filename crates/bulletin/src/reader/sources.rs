@@ -8,15 +8,16 @@ use tokio::time::Instant;
 const PATIENCE: Duration = Duration::from_millis(100);
 /// Patience doubles with each source that fails in a row: the trouble may be our own link or processor.
 const MAX_DOUBLINGS: u32 = 5;
-/// A source that delivers this much within our patience is not slow: we are far behind.
-const BRISK_BYTES: usize = 512 << 10;
+/// A source that delivers this much before its deadline is not slow, although it still owes blocks: we are far behind.
+const FAST_ENOUGH_BYTES: usize = 512 << 10;
 /// Round trips within this of each other count as equally near.
 const NEAR: Duration = Duration::from_millis(20);
 /// How long a source that was left is a last resort.
-const DISGRACE: Duration = Duration::from_secs(10);
+const SHUN_FOR: Duration = Duration::from_secs(10);
 /// An answer older than this no longer shows that a replica is up.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(2);
 
+/// What is known of one replica.
 #[derive(Clone, Default)]
 struct Standing {
     /// When it was last asked for an answer that it gave. Cleared when it is left.
@@ -87,7 +88,7 @@ impl Sources {
         debt.due += held_up;
         if height >= debt.height {
             (self.debt, self.failures) = (None, 0);
-        } else if debt.paid_bytes >= BRISK_BYTES {
+        } else if debt.paid_bytes >= FAST_ENOUGH_BYTES {
             self.debt = None;
         }
     }
@@ -118,16 +119,16 @@ impl Sources {
         let within = |time: Option<Instant>, span| time.is_some_and(|time| now < time + span);
         let distance = |index: usize| self.replicas[index].round_trip.unwrap_or_default();
         let up = (0..self.replicas.len()).filter(|&i| within(self.replicas[i].heard_at, ANSWER_LIFETIME));
-        let disgrace = |i: usize| self.replicas[i].left_at.filter(|&at| within(Some(at), DISGRACE));
+        let shunned_since = |i: usize| self.replicas[i].left_at.filter(|&at| within(Some(at), SHUN_FOR));
         let best = match self.current {
             None => up.min_by_key(|&i| {
                 let turn = (i + self.favourite) % self.replicas.len();
                 let lacks_next =
                     self.replicas[i].height <= self.delivered && self.replicas[i].live_at.is_none();
-                (lacks_next, disgrace(i), distance(i).as_millis() / NEAR.as_millis(), turn)
+                (lacks_next, shunned_since(i), distance(i).as_millis() / NEAR.as_millis(), turn)
             }),
             Some(source) => up
-                .filter(|&i| disgrace(i).is_none() && self.replicas[i].live_at.is_some())
+                .filter(|&i| shunned_since(i).is_none() && self.replicas[i].live_at.is_some())
                 .filter(|&i| distance(i) + NEAR < distance(source))
                 .min_by_key(|&i| distance(i)),
         }?;
@@ -167,7 +168,7 @@ mod tests {
         sources.deadline(now);
         sources.delivered(1, 1000, 9 * PATIENCE);
         assert_eq!(sources.deadline(now), Some(now + 10 * PATIENCE));
-        sources.delivered(2, BRISK_BYTES, Duration::ZERO);
+        sources.delivered(2, FAST_ENOUGH_BYTES, Duration::ZERO);
         assert_eq!(sources.deadline(now + 10 * PATIENCE), Some(now + 11 * PATIENCE));
     }
 
@@ -179,7 +180,7 @@ mod tests {
         sources.leave(now);
         hear_all(&mut sources, 10, now);
         assert_eq!([sources.choose(now), sources.choose(now)], [Some(0), None]);
-        hear_all(&mut sources, 20, now + DISGRACE);
-        assert_eq!(sources.choose(now + DISGRACE), Some(2));
+        hear_all(&mut sources, 20, now + SHUN_FOR);
+        assert_eq!(sources.choose(now + SHUN_FOR), Some(2));
     }
 }

@@ -12,7 +12,10 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{block::Record, export::read_record, wire::MAX_RESPONSE_BYTES};
+use crate::{
+    block::Record,
+    wire::{MAX_RESPONSE_BYTES, read_record},
+};
 
 const INDEX_ENTRY_BYTES: u64 = 8;
 /// The most records in one append, which is all that a power cut can tear.

@@ -33,9 +33,9 @@ use super::{
     network::{self, Channel, Network},
     node::Node,
     observer::Observer,
-    patience::Patience,
     proposer::Proposer,
     rejoin,
+    slow_clock::SlowClock,
     slow_runtime::SlowRuntime,
 };
 use crate::{
@@ -92,8 +92,8 @@ async fn take_part(
         };
         let proposer = Proposer::new(node.clone());
         let inline = Inline::new(runtime.child("inline"), proposer.clone(), mailbox, marshal::one_epoch());
-        let patience =
-            Arc::new(Mutex::new(Patience::new(node.cluster.max_faulty(), tokio::time::Instant::now())));
+        let clock =
+            Arc::new(Mutex::new(SlowClock::new(node.cluster.max_faulty(), tokio::time::Instant::now())));
         let timing = node.config.timing();
         let view_timeout = Duration::from_millis(timing.view_timeout_ms);
         let config = simplex::Config {
@@ -102,7 +102,7 @@ async fn take_part(
             blocker: peers,
             automaton: inline.clone(),
             relay: inline.clone(),
-            reporter: Observer { store: inline, node: node.clone(), proposer, patience: patience.clone() },
+            reporter: Observer { store: inline, node: node.clone(), proposer, clock: clock.clone() },
             strategy: Sequential,
             partition: "votes".into(),
             mailbox_size: NZUsize!(1024),
@@ -127,7 +127,7 @@ async fn take_part(
         };
         tracing::info!(height = node.log.height(), "voting");
         node.status.set_voting(true);
-        let engine = simplex::Engine::new(SlowRuntime { inner: runtime.child("simplex"), patience }, config);
+        let engine = simplex::Engine::new(SlowRuntime { inner: runtime.child("simplex"), clock }, config);
         let _ = engine.start(votes, certificates, missing_certificates).await;
         Err(ReplicaError::EngineStopped)
     };

@@ -10,95 +10,43 @@
 //! that is the [`observer`]'s short cut past the marshal.) On a restart the replica serves what it has
 //! at once, and [`rejoin`] decides when it votes. A failed write is fatal.
 
-mod admission;
 mod archive;
 mod config;
 mod engine;
+mod error;
 mod log;
 mod marshal;
 mod network;
 mod node;
 mod observer;
-mod patience;
 mod pool;
 mod proposer;
 mod rejoin;
 mod server;
+mod slow_clock;
 mod slow_runtime;
+mod status;
 
 use std::{
     convert::Infallible,
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex},
     thread,
 };
 
-pub use admission::{Admission, AdmitAll, Admitted, Class, Refusal};
 pub use config::{Config, Limits, Preset, Timing};
+pub use error::ReplicaError;
 use log::Log;
 use node::Node;
 use pool::Pool;
+pub use status::Status;
 use tokio::{net::TcpListener, sync::Notify};
-use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Cluster, Fork, InvalidCluster, Reader, ReplicaKey, certificate::Verifier, cluster::split_address,
-    reader::Scrutiny,
+    Admission, Cluster, Fork, InvalidCluster, Reader, ReplicaKey, certificate::Verifier,
+    cluster::split_address, reader::Scrutiny,
 };
-
-/// Why a replica could not start, or has stopped.
-#[derive(Debug, thiserror::Error)]
-pub enum ReplicaError {
-    /// The cluster is unusable.
-    #[error(transparent)]
-    Cluster(#[from] InvalidCluster),
-    /// The cluster does not list this replica's key.
-    #[error("the replica's key is not one of the cluster's")]
-    NotInCluster,
-    /// The timing is out of order.
-    #[error("timing must have 0 < pace_ms < idle_interval_ms < leader_timeout_ms < view_timeout_ms")]
-    Timing,
-    /// A port could not be opened.
-    #[error(transparent)]
-    Listen(io::Error),
-    /// The disk failed, or holds something else.
-    #[error("the replica's data: {0}")]
-    Disk(#[from] io::Error),
-    /// More than `f` replicas are faulty.
-    #[error(transparent)]
-    Fork(#[from] Fork),
-    /// The engine has logged why.
-    #[error("the consensus engine has stopped")]
-    EngineStopped,
-}
-
-/// Lets other threads watch and stop a replica.
-#[derive(Clone, Debug, Default)]
-pub struct Status {
-    voting: Arc<AtomicBool>,
-    stop: CancellationToken,
-}
-
-impl Status {
-    /// Whether the replica has caught up since it started, and takes part in consensus.
-    pub fn is_voting(&self) -> bool {
-        self.voting.load(Ordering::Relaxed)
-    }
-
-    /// Makes the replica stop. Killing its process instead loses nothing either.
-    pub fn stop(&self) {
-        self.stop.cancel();
-    }
-
-    fn set_voting(&self, voting: bool) {
-        self.voting.store(voting, Ordering::Relaxed);
-        metrics::gauge!("bulletin_voting").set(u8::from(voting));
-    }
-}
 
 /// A running replica, on threads of its own. Dropping it stops it.
 pub struct Replica {

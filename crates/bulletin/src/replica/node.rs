@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex};
 use commonware_cryptography::ed25519;
 use tokio::sync::Notify;
 
-use super::{Admission, Config, Status, log::Log, pool::Pool};
+use super::{Config, Status, log::Log, pool::Pool};
 use crate::{
-    Cluster, Fork,
+    Admission, Cluster, Fork,
     block::Record,
     certificate::Verifier,
     head::{Challenge, Head},

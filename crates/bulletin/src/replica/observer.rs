@@ -11,7 +11,7 @@ use commonware_consensus::{
 use commonware_cryptography::sha256::Digest;
 use tokio::time::Instant;
 
-use super::{node::Node, patience::Patience, proposer::Proposer};
+use super::{node::Node, proposer::Proposer, slow_clock::SlowClock};
 use crate::{block::Record, certificate::Finalization, lock};
 
 #[derive(Clone)]
@@ -19,7 +19,7 @@ pub(super) struct Observer<R> {
     pub store: R,
     pub node: Arc<Node>,
     pub proposer: Proposer,
-    pub patience: Arc<Mutex<Patience>>,
+    pub clock: Arc<Mutex<SlowClock>>,
 }
 
 impl<R> Observer<R> {
@@ -40,13 +40,13 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Observer<R> 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match &activity {
             Activity::Notarization(_) | Activity::Nullification(_) => {
-                let mut patience = lock(&self.patience);
-                patience.view_ended(activity.view().get(), Instant::now());
-                metrics::gauge!("bulletin_timeout_stretch").set(patience.stretch());
+                let mut clock = lock(&self.clock);
+                clock.view_ended(activity.view().get(), Instant::now());
+                metrics::gauge!("bulletin_timeout_stretch").set(clock.stretch());
             }
             Activity::Finalization(finalization) => {
                 self.publish(finalization);
-                lock(&self.patience).view_finalized(Instant::now());
+                lock(&self.clock).view_finalized(Instant::now());
             }
             _ => {}
         }

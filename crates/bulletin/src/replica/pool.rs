@@ -8,7 +8,8 @@ use std::{
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
-use super::{Admitted, Class, Limits, Refusal};
+use super::Limits;
+use crate::admission::{Admitted, Class, Refusal};
 use crate::block::{AppendId, MAX_BODY_BYTES, RawBlock, Tagged};
 
 /// What an entry counts as at least, since its bookkeeping takes about that much.

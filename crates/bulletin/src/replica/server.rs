@@ -19,8 +19,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Admitted, Class, Refusal, node::Node, pool::Waiter};
+use super::{node::Node, pool::Waiter};
 use crate::{
+    Admitted, Class, Refusal,
     block::{AppendId, Malformed, Tagged},
     lock,
     wire::{self, Frames, MAX_REQUEST_BYTES, Request, Response},

@@ -1,4 +1,4 @@
-//! The engine's runtime, with its clock replaced by [`Patience`]'s. All else is passed through.
+//! The engine's runtime, with its clock replaced by the [`SlowClock`]. All else is passed through.
 
 use std::{
     convert::Infallible,
@@ -17,22 +17,22 @@ use commonware_runtime::{
 use rand_core::{TryCryptoRng, TryRng};
 use tokio::time::Instant;
 
-use super::patience::Patience;
+use super::slow_clock::SlowClock;
 use crate::lock;
 
 pub(super) struct SlowRuntime {
     pub inner: Runtime,
-    pub patience: Arc<Mutex<Patience>>,
+    pub clock: Arc<Mutex<SlowClock>>,
 }
 
 impl Clock for SlowRuntime {
     fn current(&self) -> SystemTime {
         // The engine only ever compares readings, so any origin will do.
-        SystemTime::UNIX_EPOCH + Duration::from_hours(24) + lock(&self.patience).elapsed(Instant::now())
+        SystemTime::UNIX_EPOCH + Duration::from_hours(24) + lock(&self.clock).elapsed(Instant::now())
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
-        tokio::time::sleep(duration.saturating_mul(lock(&self.patience).stretch()))
+        tokio::time::sleep(duration.saturating_mul(lock(&self.clock).stretch()))
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -56,7 +56,7 @@ impl Supervisor for SlowRuntime {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), patience: self.patience.clone() }
+        Self { inner: self.inner.child(label), clock: self.clock.clone() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -79,8 +79,8 @@ impl Spawner for SlowRuntime {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, patience } = self;
-        inner.spawn(move |inner| task(Self { inner, patience }))
+        let Self { inner, clock } = self;
+        inner.spawn(move |inner| task(Self { inner, clock }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+pub use tally::Refused;
 use tally::{Outcome, Tally, Word};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -24,16 +25,9 @@ use crate::{Cluster, MAX_ENTRY_BYTES, block::Tagged, lock, wire::Request};
 
 /// A live connection loses nothing, so this only covers an answer that a replica had to drop.
 const RESEND_AFTER: Duration = Duration::from_secs(2);
-/// The first and the longest pause before asking again a replica that said "later".
-const RETRY_PAUSE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
-
-/// The entry is not welcome, and sending it again will not help.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the bulletin refused the entry: {reason}")]
-pub struct Refused {
-    /// As the replicas put it.
-    pub reason: String,
-}
+/// The pause before asking again a replica that said "later". It doubles each time.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Appends entries. Clones share its connections.
 #[derive(Clone)]
@@ -119,7 +113,7 @@ impl Writer {
     /// Sends the entry under one tag, until there is an outcome or the replicas dispute its height.
     async fn attempt(&self, entry: Bytes) -> Option<Outcome> {
         let (ticket, mut outcome) = self.shared.open(entry);
-        let (mut pause, mut waited) = (RETRY_PAUSE.0, Duration::ZERO);
+        let (mut pause, mut waited) = (FIRST_PAUSE, Duration::ZERO);
         loop {
             if let Ok(outcome) = timeout(pause, &mut outcome).await {
                 return outcome.ok();
@@ -133,7 +127,7 @@ impl Writer {
                 waited = Duration::ZERO;
             }
             self.shared.resend(ticket.tag, overdue);
-            pause = (pause * 2).min(RETRY_PAUSE.1);
+            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 }

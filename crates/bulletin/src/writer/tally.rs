@@ -1,6 +1,12 @@
 //! What the replicas have said of one append. Among `f + 1` that agree, one is honest.
 
-use super::Refused;
+/// The entry is not welcome, and sending it again will not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bulletin refused the entry: {reason}")]
+pub struct Refused {
+    /// As the replicas put it.
+    pub reason: String,
+}
 
 pub(super) type Outcome = Result<u64, Refused>;
 

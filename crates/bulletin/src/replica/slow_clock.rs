@@ -12,7 +12,7 @@ const MAX_STRETCH: u32 = 32;
 /// After this many final views at one stretch, half of it is tried.
 const RECOVERY_VIEWS: u32 = 32;
 
-pub(super) struct Patience {
+pub(super) struct SlowClock {
     /// How many times slower than real time the clock runs.
     stretch: u32,
     /// A real time, and what the clock showed then.
@@ -24,7 +24,7 @@ pub(super) struct Patience {
     final_views: u32,
 }
 
-impl Patience {
+impl SlowClock {
     pub fn new(max_faulty: usize, now: Instant) -> Self {
         let excusable_views = max_faulty as u32 + 2;
         let set_at = (now, Duration::ZERO);
@@ -73,23 +73,23 @@ mod tests {
     #[test]
     fn a_dead_leader_stretches_nothing() {
         let now = Instant::now();
-        let mut patience = Patience::new(1, now);
+        let mut clock = SlowClock::new(1, now);
         for view in 1..100 {
-            patience.view_ended(view, now);
+            clock.view_ended(view, now);
             if view % 4 != 0 {
-                patience.view_finalized(now);
+                clock.view_finalized(now);
             }
-            assert_eq!(patience.stretch(), 1);
+            assert_eq!(clock.stretch(), 1);
         }
     }
 
     #[test]
     fn failed_views_slow_the_clock_and_final_ones_restore_it() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
-        let mut patience = Patience::new(1, start);
-        (1..=8).for_each(|view| patience.view_ended(view, start + second));
-        assert_eq!(patience.elapsed(start + 5 * second), 2 * second);
-        (0..2 * RECOVERY_VIEWS).for_each(|_| patience.view_finalized(start + 5 * second));
-        assert_eq!(patience.elapsed(start + 6 * second), 3 * second);
+        let mut clock = SlowClock::new(1, start);
+        (1..=8).for_each(|view| clock.view_ended(view, start + second));
+        assert_eq!(clock.elapsed(start + 5 * second), 2 * second);
+        (0..2 * RECOVERY_VIEWS).for_each(|_| clock.view_finalized(start + 5 * second));
+        assert_eq!(clock.elapsed(start + 6 * second), 3 * second);
     }
 }

@@ -1,0 +1,32 @@
+//! What other threads can see of a replica, and do to it.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use tokio_util::sync::CancellationToken;
+
+/// Lets other threads watch and stop a replica.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    voting: Arc<AtomicBool>,
+    pub(super) stop: CancellationToken,
+}
+
+impl Status {
+    /// Whether the replica has caught up since it started, and takes part in consensus.
+    pub fn is_voting(&self) -> bool {
+        self.voting.load(Ordering::Relaxed)
+    }
+
+    /// Makes the replica stop. Killing its process instead loses nothing either.
+    pub fn stop(&self) {
+        self.stop.cancel();
+    }
+
+    pub(super) fn set_voting(&self, voting: bool) {
+        self.voting.store(voting, Ordering::Relaxed);
+        metrics::gauge!("bulletin_voting").set(u8::from(voting));
+    }
+}
