@@ -19,6 +19,29 @@ pub struct Complaint {
     proof: Proof,
 }
 
+impl Dealing {
+    /// Checks `me`'s share against the commitments, and complains if it is bad.
+    ///
+    /// # Panics
+    /// If `secret` is not `me`'s encryption key in this context.
+    #[allow(clippy::result_large_err, reason = "a member inspects each dealing once")]
+    pub fn inspect(
+        &self,
+        context: &Context,
+        me: MemberIndex,
+        secret: &Secret,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Result<(), Complaint> {
+        let key = context.encryption_keys.get(usize::from(me));
+        assert_eq!(key, Some(&secret.public()), "a member inspects with its own encryption key");
+        let shared_point = self.shared_point(secret);
+        if self.has_good_share(me, shared_point) {
+            return Ok(());
+        }
+        Err(Complaint::new(self, me, secret, rng))
+    }
+}
+
 impl Complaint {
     pub(super) fn new(
         dealing: &Dealing,
@@ -54,6 +77,7 @@ fn claim<'a>(dealing: &Dealing, key: Point, shared_point: Point, message: &'a [u
     Claim { g: Point::generator(), a: key, b: dealing.body.ephemeral_key, c: shared_point, message }
 }
 
+/// Binds a complaint to its ceremony, its dealer and its author.
 fn message(dealing: &Dealing, author: MemberIndex) -> [u8; 32] {
     let parts: [&[u8]; 3] = [&dealing.body.context_hash, &dealing.dealer().to_bytes(), &author.to_bytes()];
     tagged_hash("ledgerline/keygen/complaint/v1", &parts)

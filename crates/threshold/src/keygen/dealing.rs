@@ -5,8 +5,8 @@ use rand::{CryptoRng, RngCore};
 use secp256k1::schnorr;
 use serde::{Deserialize, Serialize};
 
+use super::Context;
 use super::polynomial::{Polynomial, PublicPolynomial};
-use super::{Complaint, Context};
 use crate::curve::{Point, PublicScalar, SecretScalar};
 use crate::hash::{Hasher, tagged_hash};
 use crate::{MemberIndex, Secret, verify};
@@ -101,32 +101,12 @@ impl Dealing {
         self.body.dealer
     }
 
-    /// Checks `me`'s share against the commitments, and complains if it is bad.
-    ///
-    /// # Panics
-    /// If `secret` is not `me`'s encryption key in this context.
-    #[allow(clippy::result_large_err)]
-    pub fn inspect(
-        &self,
-        context: &Context,
-        me: MemberIndex,
-        secret: &Secret,
-        rng: &mut (impl RngCore + CryptoRng),
-    ) -> Result<(), Complaint> {
-        let key = context.encryption_keys.get(usize::from(me));
-        assert_eq!(key, Some(&secret.public()), "a member inspects with its own encryption key");
-        let shared_point = self.shared_point(secret);
-        if self.has_good_share(me, shared_point) {
-            return Ok(());
-        }
-        Err(Complaint::new(self, me, secret, rng))
-    }
-
     /// The Diffie-Hellman point of the dealer's ephemeral key and this encryption key.
     pub(super) fn shared_point(&self, secret: &Secret) -> Point {
         secret.scalar().times(self.body.ephemeral_key).expect("a key is not zero")
     }
 
+    /// `member`'s share, if `shared_point` is the right one. `None` for an index beyond the committee.
     pub(super) fn decrypt(&self, member: MemberIndex, shared_point: Point) -> Option<SecretScalar> {
         let encrypted = self.body.encrypted_shares.get(usize::from(member))?;
         Some(SecretScalar::new(encrypted.0 - self.body.pad(member, shared_point)))
@@ -176,6 +156,7 @@ impl Dealing {
 }
 
 impl Body {
+    /// Commits to the polynomial, and encrypts each member's share under the ephemeral key.
     pub fn new(
         context: &Context,
         dealer: MemberIndex,
@@ -197,6 +178,7 @@ impl Body {
         body
     }
 
+    /// Signs the body with both secrets, which proves possession of them and binds them to this dealing.
     pub fn prove(
         self,
         constant_term: &SecretScalar,

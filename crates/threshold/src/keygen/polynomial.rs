@@ -42,6 +42,7 @@ impl PublicPolynomial {
         self.0.iter().rev().fold(ProjectivePoint::IDENTITY, |sum, next| times_small(sum, x) + next)
     }
 
+    /// Feldman's check: whether `share` is the committed polynomial's value for this member.
     pub fn commits_to(&self, member: MemberIndex, share: &SecretScalar) -> bool {
         self.image_of(member) == share.public().map_or(ProjectivePoint::IDENTITY, Point::to_projective)
     }
