@@ -49,18 +49,18 @@ groups:
           summary: "A payout has waited {{ $value | humanizeDuration }} to reach the ledger."
           runbook: docs/runbook.md#payouts-are-behind
       - alert: CustodyReserveLow
-        expr: min without (instance) (federation_reserve_sats - federation_reserve_floor_sats) < 0
+        expr: max without (instance) (federation_alarm{code="reserve_low"}) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The reserve is below its floor, so withdrawals are refused."
+          summary: "The reserve cannot pay for a payout, so withdrawals are refused."
           runbook: docs/runbook.md#stuck-fees
       - alert: CustodyCoinsOrphaned
-        expr: max without (instance) (federation_orphaned_coins) > 0
+        expr: max without (instance) (federation_orphaned_transactions) > 0
         for: 2h
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} coins from lost blocks have not come back."
+          summary: "{{ $value }} transactions from lost blocks have not come back."
           runbook: docs/runbook.md#deep-reorganisation
 
   # These can wait for working hours.
@@ -73,6 +73,20 @@ groups:
         annotations:
           summary: "Epoch {{ $labels.epoch }} cannot stand another failure."
           runbook: docs/runbook.md#a-member-is-absent
+      - alert: CustodyReserveShort
+        expr: max without (instance) (federation_alarm{code="reserve_short"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The reserve cannot pay for a handover at today's fees."
+          runbook: docs/runbook.md#stuck-fees
+      - alert: CustodyReserveDraining
+        expr: min without (instance) (predict_linear(federation_reserve_sats[6h], 3 * 86400) - federation_reserve_floor_sats) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "At this rate, ledger fees take the reserve to its floor within three days."
+          runbook: docs/runbook.md#stuck-fees
       - alert: CustodyMemberAbsent
         expr: max without (instance) (federation_member_present) == 0
         for: 15m

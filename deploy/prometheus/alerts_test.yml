@@ -70,8 +70,7 @@ tests:
     interval: 1m
     input_series:
       - { series: federation_position, values: 1x12 }
-      - { series: 'federation_reserve_sats{job="custody-x",instance="a"}', values: 1000x9 999x2 }
-      - { series: 'federation_reserve_floor_sats{job="custody-x",instance="a"}', values: 1000x9 1000x2 }
+      - { series: 'federation_alarm{code="reserve_low",job="custody-x",instance="a"}', values: 0x9 1x2 }
     promql_expr_test:
       - { expr: *firing, eval_time: 10m, exp_samples: [] }
       - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyReserveLow"}', value: 1 }] }
@@ -80,7 +79,7 @@ tests:
     interval: 1m
     input_series:
       - { series: federation_position, values: 1x131 }
-      - { series: 'federation_orphaned_coins{job="custody-x",instance="a"}', values: 0x9 2x121 }
+      - { series: 'federation_orphaned_transactions{job="custody-x",instance="a"}', values: 0x9 2x121 }
     promql_expr_test:
       - { expr: *firing, eval_time: 129m, exp_samples: [] }
       - { expr: *firing, eval_time: 130m, exp_samples: [{ labels: '{alertname="CustodyCoinsOrphaned"}', value: 1 }] }
@@ -93,6 +92,25 @@ tests:
     promql_expr_test:
       - { expr: *firing, eval_time: 14m, exp_samples: [] }
       - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="CustodyNoMargin"}', value: 1 }] }
+
+  - name: CustodyReserveShort
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x26 }
+      - { series: 'federation_alarm{code="reserve_short",job="custody-x",instance="a"}', values: 0x9 1x16 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyReserveShort"}', value: 1 }] }
+
+  - name: CustodyReserveDraining
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x120 }
+      - { series: 'federation_reserve_sats{job="custody-x",instance="a"}', values: 5400-1x120 }
+      - { series: 'federation_reserve_floor_sats{job="custody-x",instance="a"}', values: 1000x120 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 105m, exp_samples: [] }
+      - { expr: *firing, eval_time: 115m, exp_samples: [{ labels: '{alertname="CustodyReserveDraining"}', value: 1 }] }
 
   - name: CustodyMemberAbsent
     interval: 1m

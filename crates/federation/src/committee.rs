@@ -124,6 +124,12 @@ impl Committee {
 
     /// Checks the numbers and every card.
     pub fn check(&self) -> Result<(), BadCommittee> {
+        self.check_form()?;
+        self.members.iter().try_for_each(Card::check)
+    }
+
+    /// Checks all but the cards' signatures, which are costly.
+    pub(crate) fn check_form(&self) -> Result<(), BadCommittee> {
         let size = self.members.len();
         if !(1..=MAX_MEMBERS).contains(&size) {
             return Err(BadCommittee::Size(size));
@@ -137,7 +143,7 @@ impl Committee {
         }
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
         for card in &self.members {
-            card.check()?;
+            Card::check_form(&card.name, &card.endpoint)?;
             if !names.insert(&card.name) || !card.keys().into_iter().all(|key| keys.insert(key)) {
                 return Err(BadCommittee::Repeated(card.name.clone()));
             }

@@ -123,7 +123,9 @@ impl State {
     /// never return, so it does not count.
     pub(crate) fn must_move(&self, key: KeyId) -> bool {
         let mut stranded = self.held.stranded.iter().filter_map(|deposit| self.held.get(deposit));
-        stranded.any(|held| held.key == key && self.is_on_ledger(held) && !held.is_best_effort())
+        let is_due = |held: &Held| held.coin.is_some_and(|coin| self.is_due_to_move(coin));
+        stranded
+            .any(|held| held.key == key && self.is_on_ledger(held) && !held.is_best_effort() && is_due(held))
     }
 
     fn is_on_ledger(&self, held: &Held) -> bool {

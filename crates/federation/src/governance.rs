@@ -124,7 +124,7 @@ impl State {
         self.motions.open.iter().map(|(id, open)| (id, &**open))
     }
 
-    /// Says why a motion could not be proposed now.
+    /// Says why a motion could not be carried now.
     pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
         self.check_applies(motion)?;
         match &motion.action {
@@ -133,7 +133,8 @@ impl State {
         }
     }
 
-    /// The checks whose answer can change while a motion is open.
+    /// All but the cards' signatures. Those wait for the last approval, or one custodian, and anyone who copies its
+    /// entry, could keep every node checking them.
     fn check_applies(&self, motion: &Motion) -> Result<(), Objection> {
         let require = |holds: bool, objection| if holds { Ok(()) } else { Err(objection) };
         let newest = self.newest_ceremony().id;
@@ -141,7 +142,8 @@ impl State {
         require(motion.expires >= self.now, Objection::Expired)?;
         require(motion.expires <= self.now + MAX_MOTION_LIFETIME_MS, Objection::TooLong)?;
         match &motion.action {
-            Action::Rotate { parent, .. } => {
+            Action::Rotate { parent, committee } => {
+                committee.check_form()?;
                 require(
                     self.active().is_some_and(|active| active.epoch == *parent),
                     Objection::Parent(*parent),
@@ -176,7 +178,7 @@ impl State {
             let open = self.motions.open.values();
             let open = open.filter(|open| open.proposer == proposer && alike(&open.motion.action)).count();
             let verdict = if open < MAX_OPEN_PER_CUSTODIAN {
-                self.check_motion(motion)
+                self.check_applies(motion)
             } else {
                 Err(Objection::TooMany)
             };
@@ -206,7 +208,7 @@ impl State {
     }
 
     fn carry(&mut self, id: Digest, motion: Motion) {
-        if let Err(objection) = self.check_applies(&motion) {
+        if let Err(objection) = self.check_motion(&motion) {
             return self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
         }
         self.emit(Event::MotionCarried { motion: id });

@@ -138,7 +138,12 @@ impl Vault {
         self.next_number
     }
 
-    /// The coins that a deep reorganisation took off the ledger, and that have not come back.
+    /// The transactions that a deep reorganisation took off the ledger, and that have not come back.
+    pub fn orphans(&self) -> impl Iterator<Item = &Txid> {
+        self.orphans.keys()
+    }
+
+    /// Those of their coins that were still free. The others are held, or spent by a transaction that now waits.
     pub fn orphaned_coins(&self) -> impl Iterator<Item = &(Epoch, Coin)> {
         self.orphans.values().flatten()
     }

@@ -15,6 +15,7 @@ use crate::{
     decided::Decided,
     planner::{Funding, Unfunded},
     settlement::scan::output_key,
+    transaction::Size,
 };
 
 /// How far an id's time may be ahead of the log's clock.
@@ -148,10 +149,20 @@ impl State {
             Unfunded::ForNow if patient => Rejection::Deferred(Deferral::CoinsInFlight),
             _ => Refusal::InsufficientLiquidity.into(),
         })?;
-        if !self.can_afford(funding.fees.checked_sub(self.params.withdrawal_fee).unwrap_or_default()) {
+        if !self.can_pay_out_at(funding.fees) {
             return Err(Refusal::ReserveLow.into());
         }
         Ok(funding)
+    }
+
+    /// Whether the reserve, with one more withdrawal fee, can pay these ledger fees.
+    fn can_pay_out_at(&self, fees: Amount) -> bool {
+        self.can_afford(fees.checked_sub(self.params.withdrawal_fee).unwrap_or_default())
+    }
+
+    /// Whether the reserve allows a payout of one coin to one recipient. Refusals begin above its floor.
+    pub fn can_afford_a_payout(&self) -> bool {
+        self.can_pay_out_at(self.payout_fee_rate().of(Size::of(1, 2).vbytes()))
     }
 
     fn is_payable(&self, script: &Script) -> bool {

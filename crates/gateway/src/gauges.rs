@@ -171,9 +171,9 @@ fn record_books(state: &State, books: &Books) {
         books.unsettled.count as f64,
     );
     set(
-        "federation_orphaned_coins",
-        "Coins from lost blocks that are not back.",
-        state.vault().orphaned_coins().count() as f64,
+        "federation_orphaned_transactions",
+        "Transactions from lost blocks that are not back.",
+        state.vault().orphans().count() as f64,
     );
 }
 

@@ -13,9 +13,15 @@ use crate::card::{self, Summary};
 use crate::files::{self, Readers};
 use crate::words::sat;
 
-/// The defaults of these suit a devnet, whose blocks come every second, and would do harm on a real network.
-const CHOSEN_OFF_REGTEST: [&str; 4] =
-    ["start_height", "block_interval_ms", "grace_blocks", "phase_deadline_ms"];
+/// The defaults of these suit a devnet, whose blocks are quick and cheap, and would do harm on a real network.
+const CHOSEN_OFF_REGTEST: [&str; 6] = [
+    "start_height",
+    "block_interval_ms",
+    "grace_blocks",
+    "phase_deadline_ms",
+    "withdrawal_fee",
+    "min_deposit",
+];
 
 /// What the founders have agreed on.
 pub struct Founding {

@@ -52,8 +52,15 @@ pub enum Phase {
     Dealing { deadline: Option<Uptime> },
     /// Waits for each member's verdict on its shares.
     Verdicts { deadline: Uptime, answered: BTreeSet<MemberIndex> },
-    /// Waits for members' proofs, and until the committee has `signed` with the key.
-    Proving { deadline: Uptime, key_id: KeyId, key: Arc<GroupKey>, signed: bool },
+    /// Waits for members' proofs, and until the committee has `signed` with the key. The `excused` proved an
+    /// earlier key, which a late complaint undid.
+    Proving {
+        deadline: Uptime,
+        key_id: KeyId,
+        key: Arc<GroupKey>,
+        signed: bool,
+        excused: BTreeSet<MemberIndex>,
+    },
     /// Its key was activated. Members `without_share` proved afterwards that they were dealt a bad one.
     Activated { key: Arc<GroupKey>, without_share: BTreeSet<MemberIndex> },
     /// It ended without a key, because of the members that `failed`.

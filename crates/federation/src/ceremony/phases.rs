@@ -81,7 +81,7 @@ impl State {
         for complaint in complaints {
             self.judge(id, member, complaint);
         }
-        let deadline = self.next_deadline();
+        let deadline = self.proving_deadline();
         let ceremony = self.ceremony_mut(id);
         match &mut ceremony.phase {
             Phase::Verdicts { answered, .. } => {
@@ -141,8 +141,11 @@ impl State {
         let epoch = ceremony.epoch;
         let key_id = self.epochs.watch(key.output_key().into(), epoch);
         let ceremony = self.ceremony_mut(id);
-        ceremony.ready.clear();
-        ceremony.phase = Phase::Proving { deadline, key_id, key: Arc::new(key), signed: false };
+        let mut excused: BTreeSet<_> = std::mem::take(&mut ceremony.ready).into_keys().collect();
+        if let Phase::Proving { excused: earlier, .. } = &mut ceremony.phase {
+            excused.append(earlier);
+        }
+        ceremony.phase = Phase::Proving { deadline, key_id, key: Arc::new(key), signed: false, excused };
         self.emit(Event::ProvingOpened { ceremony: id });
     }
 
@@ -199,7 +202,7 @@ impl State {
         let all_ready = ceremony.ready.len() >= ceremony.committee.min_ready.into();
         match ceremony.phase {
             Phase::Dealing { .. } => self.end_dealing(ceremony.id),
-            Phase::Verdicts { .. } => self.open_proving(ceremony.id, self.next_deadline()),
+            Phase::Verdicts { .. } => self.open_proving(ceremony.id, self.proving_deadline()),
             _ if all_ready => self.abort_ceremony(AbortReason::Unsigned),
             _ => self.abort_ceremony(AbortReason::TooFewReady),
         }
@@ -207,8 +210,15 @@ impl State {
 
     pub(crate) fn abort_ceremony(&mut self, reason: AbortReason) {
         let ceremony = Arc::clone(self.newest_ceremony());
-        let failed: Vec<MemberIndex> = match reason {
-            AbortReason::TooFewDealers => ceremony.excluded.keys().copied().collect(),
+        let failed: Vec<MemberIndex> = match (reason, &ceremony.phase) {
+            (AbortReason::TooFewDealers, _) => ceremony.excluded.keys().copied().collect(),
+            // A complaint at the last moment leaves nobody the time to prove again. Its dealer is to blame for that.
+            (_, Phase::Proving { excused, .. }) if !excused.is_empty() => {
+                let cheated = |member| ceremony.excluded.get(&member) == Some(&Exclusion::BadShare);
+                let withheld = |member| ceremony.awaits(member) && !excused.contains(&member);
+                let members = ceremony.committee.iter().map(|(member, _)| member);
+                members.filter(|member| cheated(*member) || withheld(*member)).collect()
+            }
             _ => ceremony.awaited().collect(),
         };
         let names = failed.iter().map(|member| ceremony.name(*member)).collect();
@@ -223,6 +233,13 @@ impl State {
 
     fn next_deadline(&self) -> Uptime {
         self.uptime + self.params.phase_deadline_ms
+    }
+
+    /// Founding starts again by itself, and every attempt is kept. So each waits twice as long for its proofs,
+    /// which delays nothing: the last proof activates the key at once.
+    fn proving_deadline(&self) -> Uptime {
+        let failed_foundings = if self.active().is_none() { self.newest_ceremony().id.0 } else { 0 };
+        self.uptime + (self.params.phase_deadline_ms << failed_foundings.min(20))
     }
 
     fn ceremony_mut(&mut self, id: CeremonyId) -> &mut Ceremony {

@@ -7,7 +7,7 @@ use bitcoin::{Amount, OutPoint};
 
 use super::Draft;
 use crate::{
-    Epoch, Purpose, State,
+    Epoch, FeeRate, Purpose, State,
     transaction::{DUST, Size},
     vault::Coin,
 };
@@ -16,10 +16,23 @@ const MAX_INPUTS: u64 = 100;
 /// The reserve pays for moves. A coin must be worth this many times its fee, or spam would drain it cheaply.
 const MIN_WORTH: u64 = 4;
 
+/// Each coin pays for a whole transaction of its own, so any number of them pay for theirs.
+fn fee_at(rate: FeeRate) -> Amount {
+    rate.of(Size::of(1, 1).vbytes())
+}
+
+fn is_worth_moving(coin: Coin, rate: FeeRate) -> bool {
+    coin.amount >= fee_at(rate) * MIN_WORTH + DUST
+}
+
 impl State {
+    /// Whether this coin is worth its fee now, or may be once a spike has passed.
+    pub(crate) fn is_due_to_move(&self, coin: Coin) -> bool {
+        is_worth_moving(coin, self.sweep_fee_rate()) || self.is_fee_spike()
+    }
+
     pub(super) fn plan_moves(&mut self) {
-        // Each coin pays for a whole transaction of its own, so any number of them pay for theirs.
-        let fee = self.sweep_fee_rate().of(Size::of(1, 1).vbytes());
+        let fee = fee_at(self.sweep_fee_rate());
         let max_inputs = MAX_INPUTS.min(self.max_vbytes() / Size::of(1, 1).vbytes()) as usize;
         for ((signer, best_effort), coins) in self.take_stranded(fee) {
             for group in coins.chunks(max_inputs) {
@@ -43,12 +56,13 @@ impl State {
                 .map(|record| record.epoch)
                 .filter(|epoch| *epoch < self.active_epoch());
             let (Some(epoch), Some(coin)) = (old, held.coin) else { continue };
-            if coin.amount < fee * MIN_WORTH + DUST {
+            if !is_worth_moving(coin, self.params.min_fee_rate) {
                 continue;
             }
             // Anyone can pay an old address, for ever. That must not spend depositors' money.
             let unaffordable = held.is_best_effort() && !self.can_afford(fees + fee);
             if unaffordable
+                || !is_worth_moving(coin, self.sweep_fee_rate())
                 || !held.is_mature(self.settled_height())
                 || self.vault.is_orphan(&coin.outpoint.txid)
             {

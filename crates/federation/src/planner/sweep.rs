@@ -111,6 +111,10 @@ impl State {
                 }
                 return;
             };
+            // Fees beyond the reserve are depositors' money. If they stay this high, a handover must still end.
+            if self.is_fee_spike() && !self.can_afford(value - change.iter().copied().sum()) {
+                return;
+            }
             self.vault.take(epoch, &inputs);
             self.launch(Draft {
                 purpose: Purpose::Sweep,
@@ -131,9 +135,9 @@ impl State {
             .fold((0, 0), |(coins, vbytes), sweep| (coins + sweep.inputs.len() as u64, vbytes + sweep.vbytes))
     }
 
-    /// Writes off coins that are not worth their fee, but only in the final pass: fees may yet fall.
+    /// Writes off coins that are not worth their fee, but only in the final pass and in no spike: fees may yet fall.
     fn leave_the_rest(&mut self, epoch: Epoch) {
-        if self.epoch_state(self.record(epoch)) == EpochState::Grace {
+        if self.epoch_state(self.record(epoch)) == EpochState::Grace || self.is_fee_spike() {
             return;
         }
         let coins: Vec<Coin> =

@@ -8,7 +8,7 @@ mod reorg;
 mod reports;
 pub(crate) mod scan;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{BlockHash, Txid};
 use imbl::{OrdMap, Vector};
@@ -29,6 +29,8 @@ pub(crate) struct Settlement {
     has_news: bool,
     tip: Height,
     fee_rate: FeeRate,
+    /// The market's rates while the last `grace_blocks` blocks settled, each with the last of those blocks.
+    recent_rates: BTreeMap<FeeRate, Height>,
     height: Height,
     /// The last settled blocks, oldest first: as far as a vote can rewind.
     recent: Vector<Arc<SettledBlock>>,
@@ -54,6 +56,7 @@ impl Settlement {
             has_news: false,
             tip: params.start_height,
             fee_rate: params.min_fee_rate,
+            recent_rates: BTreeMap::new(),
             height: params.start_height,
             recent: Vector::new(),
             agreed: Vector::new(),
@@ -110,6 +113,13 @@ impl State {
         self.settlement.fee_rate
     }
 
+    /// Whether fees have more than doubled within the last `grace_blocks` blocks. A handover waits that out
+    /// rather than lose money for good. If fees stay that high for as long again, they are the usual ones.
+    pub(crate) fn is_fee_spike(&self) -> bool {
+        let lowest = self.settlement.recent_rates.keys().next();
+        lowest.is_some_and(|lowest| self.market_fee_rate().0 > 2 * lowest.0)
+    }
+
     /// Whether a deep reorganisation has stopped crediting and acceptance.
     pub fn is_halted(&self) -> bool {
         self.settlement.halted
@@ -164,6 +174,8 @@ impl State {
 
     fn settle_block(&mut self, &Summary { height, hash, .. }: &Summary, outputs: &[Output]) {
         self.settlement.height = height;
+        self.settlement.recent_rates.insert(self.settlement.fee_rate, height);
+        self.settlement.recent_rates.retain(|_, last| height.since(*last) <= self.params.grace_blocks);
         self.emit(Event::BlockSettled { height, hash });
         let by_transaction = outputs.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid);
         let transactions: Vec<_> =

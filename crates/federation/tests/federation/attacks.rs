@@ -131,3 +131,19 @@ fn a_huge_length_anywhere_in_a_snapshot_allocates_nothing() {
         assert!(state.restore(&[&snapshot[..cut], &two_to_the_49].concat()).is_err());
     }
 }
+
+/// No free coin is set aside here, and that was all that the alarm looked at.
+#[test]
+fn a_lost_deposit_that_a_payout_has_already_spent_is_reported() {
+    let mut world = World::funded(Params::default(), &[150_000; 4]);
+    let fork = world.tip();
+    world.pay(&world.address(0), &[190_000], Some(Memo::Account(world.account())));
+    world.settle();
+    world.unsigned.insert(Epoch(0));
+    world.withdraw(160_000);
+    assert_eq!(world.planned().last().unwrap().inputs[0].amount.to_sat(), 190_000);
+    world.reorganise(6);
+    world.advance(8);
+    world.vote(Action::Resume { height: fork });
+    assert_eq!((world.state.vault().orphaned_coins().count(), world.state.vault().orphans().count()), (0, 1));
+}

@@ -195,3 +195,29 @@ fn founding_waits_for_its_members_and_tries_again() {
     world.finish_ceremony();
     assert_eq!(active(&world), Epoch(0));
 }
+
+/// Each attempt's dealings and key are kept for ever.
+#[test]
+fn a_founder_that_withholds_its_proof_causes_ever_fewer_attempts() {
+    let mut world = World::unfounded(Params { phase_deadline_ms: 1_000, ..Params::default() }, 0);
+    world.members[3].up = false;
+    while world.state.uptime().0 < 600_000 {
+        world.finish_ceremony();
+    }
+    assert!(world.state.ceremonies().count() < 12, "{}", world.state.ceremonies().count());
+}
+
+#[test]
+fn a_complaint_at_the_last_moment_does_not_hide_who_withheld_a_proof() {
+    let mut world = dealing();
+    deal_bad_share(&mut world, 1, 6);
+    world.play_phase();
+    world.members[6].up = false;
+    world.play_phase();
+    (0..5).for_each(|seat| world.prove(MemberIndex(seat), seat.into()));
+    world.wait(9_500);
+    world.give_verdict(MemberIndex(6), 6);
+    world.wait(1_000);
+    let Phase::Aborted { failed, .. } = &world.ceremony().phase else { panic!("nobody had the time") };
+    assert_eq!(failed[..], [1, 5, 6].map(MemberIndex));
+}

@@ -85,3 +85,19 @@ fn unsound_committees_cannot_be_proposed() {
         assert_eq!(world.state.check_motion(&motion), Err(fault.into()));
     }
 }
+
+/// Checking 128 cards takes 384 signatures. One custodian, or anyone who copied its entry, could ask that without end.
+#[test]
+fn a_proposal_with_a_forged_card_is_checked_once_and_only_if_it_is_carried() {
+    let mut world = World::small();
+    let mut cards: Vec<_> = world.members[4..8].iter().map(|member| member.card.clone()).collect();
+    cards[3].encryption = world.members[0].card.encryption;
+    let committee = Arc::new(Committee::new(cards, None, None));
+    let proposal = Statement::Propose(world.motion(Action::Rotate { parent: Epoch(0), committee }));
+    for (custodians, checks) in [([0, 0, 0], 0), ([0, 1, 2], 1), ([1, 2, 3], 1)] {
+        custodians.into_iter().for_each(|member| world.custodian_says(member, proposal.clone()));
+        world.step();
+        assert_eq!(world.count(|event| matches!(event, Event::MotionFailed { .. })), checks);
+    }
+    assert!(world.state.running_ceremony().is_none());
+}

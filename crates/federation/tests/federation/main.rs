@@ -7,6 +7,7 @@ mod attacks;
 mod ceremony;
 mod chaos;
 mod deposits;
+mod fees;
 mod format;
 mod governance;
 mod members;

@@ -1,6 +1,6 @@
 //! What an operator should look at. Each alarm is a fact about the present state, so it clears by itself.
 
-use federation::{Amount, State, books::Books, ceremony::Phase, withdrawals::Deferral};
+use federation::{State, books::Books, ceremony::Phase, withdrawals::Deferral};
 
 use super::{members, names};
 use crate::api::{
@@ -24,8 +24,10 @@ pub(crate) fn check(
     };
     let when = |raised: bool, message: &str| raised.then(|| message.to_owned());
     let (orphans, lag, held) =
-        (state.vault().orphaned_coins().count(), settlement_lag_blocks(state), books.held.count);
+        (state.vault().orphans().count(), settlement_lag_blocks(state), books.held.count);
     let behind = state.deferral() == Some(Deferral::Overloaded);
+    let sweep_cost = state.sweep_cost();
+    let short = format!("The reserve cannot pay for a handover, about {} sat today.", sweep_cost.to_sat());
     vec![
         ("log_stalled", Critical, when(!caught_up, "This gateway lags, or hears nothing from the log.")),
         (
@@ -47,8 +49,8 @@ pub(crate) fn check(
             "reserve_low",
             Critical,
             when(
-                !state.can_afford(Amount::ZERO),
-                "The reserve is below its floor, so withdrawals are refused.",
+                !state.can_afford_a_payout(),
+                "The reserve cannot pay for a payout and stay at its floor, so withdrawals are refused.",
             ),
         ),
         (
@@ -59,9 +61,19 @@ pub(crate) fn check(
         (
             "coins_orphaned",
             Critical,
-            when(orphans > 0, &format!("Coins from lost blocks that are not back: {orphans}.")),
+            when(
+                orphans > 0,
+                &format!(
+                    "Transactions from lost blocks that are not back: {orphans}. The books still count them."
+                ),
+            ),
         ),
         ("no_margin", Warning, each_key(|key| key.margin == 0, "cannot stand another failure: it lacks")),
+        (
+            "reserve_short",
+            Warning,
+            when(state.can_afford_a_payout() && !state.can_afford(sweep_cost), &short),
+        ),
         (
             "settlement_behind",
             Warning,

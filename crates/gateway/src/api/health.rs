@@ -131,8 +131,8 @@ pub struct KeyMargin {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
     /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `key_frozen`, `rotate_now`, `reserve_low`,
-    /// `payouts_behind`, `coins_orphaned`, `no_margin`, `settlement_behind`, `ceremony_aborted`, `members_absent`
-    /// or `deposits_held`.
+    /// `payouts_behind`, `coins_orphaned`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
+    /// `members_absent` or `deposits_held`.
     pub code: String,
     /// How urgent it is.
     pub severity: Severity,

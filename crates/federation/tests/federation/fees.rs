@@ -1,0 +1,99 @@
+//! Ledger fees that the reserve was not made for: passing spikes, and rates that stay.
+
+use bitcoin::SignedAmount;
+use federation::{Epoch, Event, FeeRate, Params, Purpose, settlement::Memo, withdrawals::Refusal};
+
+use crate::world::{BTC, World};
+
+fn is_retired(world: &World) -> bool {
+    world.state.epoch(Epoch(0)).unwrap().retired_time.is_some()
+}
+
+/// Rotates, and pays the old address in its last grace block. Fees jump just before that block settles.
+fn spike_in_the_final_pass(amounts: &[u64], memo: Option<Memo>) -> World {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.advance(7);
+    world.pay(&world.address(0), amounts, memo);
+    world.advance(5);
+    world.market = FeeRate(400);
+    world.advance(4);
+    world
+}
+
+fn coins_left(world: &World) -> usize {
+    world.count(|event| matches!(event, Event::CoinLeft { .. }))
+}
+
+fn moves(world: &World) -> usize {
+    world.planned().filter(|planned| matches!(planned.purpose, Purpose::Move { .. })).count()
+}
+
+#[test]
+fn a_passing_spike_writes_off_no_coin_and_fees_that_stay_hold_up_no_retirement() {
+    for (market, left) in [(FeeRate(1), 0), (FeeRate(400), 50)] {
+        let mut world = spike_in_the_final_pass(&[20_000; 50], Some(Memo::Reserve));
+        world.market = market;
+        world.advance(30);
+        assert_eq!((coins_left(&world), is_retired(&world)), (left, true));
+    }
+}
+
+#[test]
+fn an_epoch_waits_out_a_spike_for_its_held_coins_but_not_fees_that_stay() {
+    for (market, moved) in [(FeeRate(1), 1), (FeeRate(400), 0)] {
+        let mut world = spike_in_the_final_pass(&[100_000], None);
+        world.market = market;
+        world.advance(30);
+        assert_eq!((moves(&world), is_retired(&world)), (moved, true));
+    }
+}
+
+#[test]
+fn a_late_deposit_that_was_not_worth_its_fee_moves_once_it_is() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.advance(30);
+    world.market = FeeRate(400);
+    world.pay(&world.address(0), &[100_000], None);
+    world.advance(30);
+    assert_eq!(moves(&world), 0);
+    world.market = FeeRate(1);
+    world.advance(1);
+    assert_eq!(moves(&world), 1);
+}
+
+/// The reserve is 600,000 sat, and at this rate the sweep costs more than a million.
+#[test]
+fn only_fees_that_stay_make_a_sweep_take_the_reserve_below_zero() {
+    for (market, is_covered) in [(FeeRate(1), true), (FeeRate(499), false)] {
+        let mut world = World::small();
+        world.market = FeeRate(499);
+        world.rotate(4..8);
+        world.advance(4);
+        world.market = market;
+        world.advance(40);
+        assert_eq!(
+            (world.state.books().reserve >= SignedAmount::ZERO, is_retired(&world)),
+            (is_covered, true)
+        );
+    }
+}
+
+/// The withdrawal fee is flat, so this cannot be prevented. It must be seen coming, and end with a top-up.
+#[test]
+fn withdrawals_that_cost_more_than_they_pay_drain_the_reserve_to_its_floor_and_no_further() {
+    let mut world = World::funded(Params { batch_interval_ms: 0, ..Params::default() }, &[150_000; 40]);
+    world.market = FeeRate(100);
+    world.report();
+    let mut warned = 0;
+    while !matches!(world.withdraw(1_000), Event::Refused { reason: Refusal::ReserveLow, .. }) {
+        warned += u64::from(!world.state.can_afford(world.state.sweep_cost()));
+        world.advance(1);
+    }
+    assert!(warned > 10 && world.state.books().reserve > SignedAmount::ZERO);
+    assert!(!world.state.can_afford_a_payout(), "the alarm is raised although the floor is not reached");
+    world.pay(&world.address(0), &[BTC], Some(Memo::Reserve));
+    world.settle();
+    assert!(world.state.can_afford_a_payout());
+}
