@@ -24,6 +24,7 @@ pub mod logging;
 mod ports;
 mod probes;
 mod process;
+mod seats;
 
 pub use disk::{DataDir, folder_of, sync_folder, write_atomically};
 pub use ports::{Ports, bind, free_ports};
@@ -31,6 +32,7 @@ pub use probes::Probes;
 pub use process::{
     CLOCK_ERROR_FILE, harden, lower_thread_priority, now_ms, now_us, set_thread_niceness, shutdown,
 };
+pub use seats::{Seat, Seats};
 
 /// Puts what was being done in front of the system's own words, and keeps the error's kind.
 fn explain(doing: impl std::fmt::Display, error: std::io::Error) -> std::io::Error {

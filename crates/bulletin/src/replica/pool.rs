@@ -1,7 +1,7 @@
 //! The entries that wait for a block, and the writers that wait for them. No I/O, and no clock.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
     net::IpAddr,
 };
 
@@ -24,7 +24,7 @@ pub(super) type Waiter = mpsc::Sender<(u64, u64)>;
 
 struct Pending {
     append: Tagged,
-    class: Class,
+    admitted: Admitted,
     arrival: u64,
     waiters: Vec<Waiter>,
 }
@@ -32,7 +32,33 @@ struct Pending {
 #[derive(Default)]
 struct Queue {
     by_arrival: BTreeMap<u64, AppendId>,
+    /// How many entries each author has here.
+    authors: HashMap<[u8; 32], usize>,
     bytes: usize,
+}
+
+impl Queue {
+    /// The second half is kept for authors that have nothing waiting, so that a few cannot keep the others out.
+    fn has_room(&self, author: &[u8; 32], cost: usize, limit: usize) -> bool {
+        self.bytes + cost <= if self.authors.contains_key(author) { limit / 2 } else { limit }
+    }
+
+    fn push(&mut self, arrival: u64, id: AppendId, author: [u8; 32], cost: usize) {
+        self.by_arrival.insert(arrival, id);
+        *self.authors.entry(author).or_default() += 1;
+        self.bytes += cost;
+    }
+
+    fn remove(&mut self, pending: &Pending) {
+        self.by_arrival.remove(&pending.arrival);
+        if let Entry::Occupied(count) =
+            self.authors.entry(pending.admitted.author).and_modify(|count| *count -= 1)
+            && *count.get() == 0
+        {
+            count.remove();
+        }
+        self.bytes -= cost(&pending.append);
+    }
 }
 
 pub(super) struct Pool {
@@ -76,7 +102,7 @@ impl Pool {
     pub fn insert(
         &mut self,
         (id, append): (AppendId, &Tagged),
-        Admitted { class, author }: Admitted,
+        admitted @ Admitted { class, author }: Admitted,
         from: IpAddr,
         second: u64,
         waiter: &Waiter,
@@ -86,7 +112,7 @@ impl Pool {
             return Ok(());
         }
         let queue = &mut self.queues[class as usize];
-        if queue.bytes + cost(append) > self.limits.queue_bytes {
+        if !queue.has_room(&author, cost(append), self.limits.queue_bytes) {
             return Err(Refusal::retry_later("the queue is full"));
         }
         if std::mem::replace(&mut self.spent_in_second, second) != second {
@@ -99,12 +125,11 @@ impl Pool {
         *spent += cost(append);
 
         self.arrivals += 1;
-        queue.bytes += cost(append);
-        queue.by_arrival.insert(self.arrivals, id);
+        queue.push(self.arrivals, id, author, cost(append));
         // A copy, so that a small entry does not keep a large socket buffer alive.
         let append = Tagged { tag: append.tag, entry: Bytes::copy_from_slice(&append.entry) };
         self.pending
-            .insert(id, Pending { append, class, arrival: self.arrivals, waiters: vec![waiter.clone()] });
+            .insert(id, Pending { append, admitted, arrival: self.arrivals, waiters: vec![waiter.clone()] });
         Ok(())
     }
 
@@ -146,9 +171,7 @@ impl Pool {
             }
             self.done[0].entry(id).or_insert(block.height);
             let Some(pending) = self.pending.remove(&id) else { continue };
-            let queue = &mut self.queues[pending.class as usize];
-            queue.by_arrival.remove(&pending.arrival);
-            queue.bytes -= cost(&append);
+            self.queues[pending.admitted.class as usize].remove(&pending);
             for waiter in pending.waiters {
                 // A writer that does not read its answers loses them, and will ask again.
                 let _ = waiter.try_send((append.tag, block.height));
@@ -214,5 +237,19 @@ mod tests {
         let taken = [1, 2, 3].map(|tag| offer(&mut pool, &tagged(tag, 1), Class::Control, away, &waiter));
         assert_eq!(taken, [true, true, false]);
         assert!(offer(&mut pool, &tagged(4, 1), Class::Control, HOME, &waiter));
+    }
+
+    /// Anyone can send markers, which all count as one author's, and a member can sign any amount of junk.
+    #[test]
+    fn one_author_at_many_addresses_leaves_room_for_the_others() {
+        let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
+        for tag in 0..100_000 {
+            offer(&mut pool, &tagged(tag, 0), Class::Background, [10, 0, 0, tag as u8].into(), &waiter);
+        }
+        let admitted = Admitted { class: Class::Background, author: [2; 32] };
+        for heartbeat in [tagged(1, 200), tagged(2, 200)] {
+            assert_eq!(pool.insert((heartbeat.id(), &heartbeat), admitted, HOME, 0, &waiter), Ok(()));
+            pool.finalize(&RawBlock::new(heartbeat.tag, 0, [0; 32], &[heartbeat]));
+        }
     }
 }

@@ -11,6 +11,7 @@ use std::{
 use bytes::BytesMut;
 use futures::{FutureExt, StreamExt, future::try_join_all};
 use rustix::process::{Resource, getrlimit};
+use service::{Seat, Seats};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
@@ -47,17 +48,17 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
     let limits = node.config.limits;
     let admission_threads = Semaphore::new(limits.admission_threads.max(1));
     let server = Arc::new(Server { node, admission_threads, started: Instant::now() });
-    let places = Arc::new(Semaphore::new(limits.connections.min(spare_descriptors())));
+    let mut seats = Seats::new(limits.connections.min(spare_descriptors()));
     loop {
-        match (listener.accept().await, places.clone().try_acquire_owned()) {
-            (Ok((stream, from)), Ok(place)) => {
-                tokio::spawn(Session::run(server.clone(), stream, from.ip()).map(|_| drop(place)));
+        match listener.accept().await {
+            Ok((stream, from)) if seats.make_room(from.ip()).await => {
+                seats.seat(from.ip(), |seat| Session::run(server.clone(), stream, from.ip(), seat));
             }
-            (Ok((stream, _)), Err(_)) => {
+            Ok((stream, _)) => {
                 let frame = Response::Error("too many connections".to_owned()).frame();
                 let _ = stream.into_std().and_then(|mut stream| io::Write::write(&mut stream, &frame));
             }
-            (Err(error), _) => {
+            Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
                 sleep(Duration::from_millis(100)).await;
             }
@@ -80,11 +81,11 @@ struct Session {
 }
 
 impl Session {
-    async fn run(server: Arc<Server>, stream: TcpStream, from: IpAddr) -> io::Result<()> {
+    async fn run(server: Arc<Server>, stream: TcpStream, from: IpAddr, seat: Seat) -> io::Result<()> {
         let (frames, write) = wire::split(stream, MAX_REQUEST_BYTES)?;
         let (waiter, finals) = mpsc::channel(QUEUED_ANSWERS);
         let mut session = Self { server, from, frames, write, waiter };
-        match session.converse(finals).await {
+        match session.converse(seat, finals).await {
             // An error frame must not land in the middle of a record, so a feed just closes.
             Ok(from) => session.feed(from).await,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -96,11 +97,12 @@ impl Session {
     }
 
     /// Answers requests until one asks for a feed, and returns its first height.
-    async fn converse(&mut self, mut finals: mpsc::Receiver<(u64, u64)>) -> io::Result<u64> {
+    async fn converse(&mut self, seat: Seat, mut finals: mpsc::Receiver<(u64, u64)>) -> io::Result<u64> {
         let hello = parse(timeout(HELLO_TIMEOUT, self.frames.next()).await?)?;
         if hello != (Request::Hello { namespace: self.server.node.cluster.namespace }) {
             return Err(Malformed(wire::OTHER_NAMESPACE).into());
         }
+        seat.set_in_use();
         let mut answers = Vec::new();
         loop {
             tokio::select! {

@@ -12,9 +12,9 @@ use tokio::{
 };
 
 use crate::{
-    frames::{self, APPEND, ASK_HEAD, ERROR, FOLLOW, REFUSED, append, framed, hello},
+    frames::{self, APPEND, ASK_HEAD, ERROR, FOLLOW, HEAD, REFUSED, append, framed, hello},
     load::{eventually, read, started},
-    testnet::Testnet,
+    testnet::{NOWHERE, Testnet},
 };
 
 async fn connect(net: &Testnet, index: usize) -> TcpStream {
@@ -73,17 +73,55 @@ async fn malformed_requests_get_an_error_and_harm_nothing() {
     load.check(&net).await;
 }
 
+/// Asks for the head, which a replica that has seated the client always answers.
+async fn is_served(net: &Testnet, stream: &mut TcpStream) -> bool {
+    let _ = stream.write_all(&[hello(&net.cluster.namespace), framed(&[ASK_HEAD; 17])].concat()).await;
+    eventually("an answer", frames::receive(stream)).await.is_ok_and(|frame| frame[0] == HEAD)
+}
+
+/// A replica with 32 seats, and the connections from 127.0.0.1 that have taken all of them.
+async fn filled() -> (Testnet, Vec<TcpStream>) {
+    let (mut net, mut held) = (Testnet::new(4), Vec::new());
+    net.setups[0].config.limits.connections = 32;
+    // Its own reader would take seats too.
+    net.setups[0].cluster.replicas[0].client_address = NOWHERE.into();
+    net.start(0);
+    for _ in 0..32 {
+        held.push(connect(&net, 0).await);
+        assert!(is_served(&net, held.last_mut().unwrap()).await);
+    }
+    (net, held)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_connection_too_many_is_told_so() {
-    let mut net = Testnet::new(4);
-    net.setups[0].config.limits.connections = 8;
-    net.start(0);
-    let mut held = Vec::new();
-    for _ in 0..8 {
-        held.push(connect(&net, 0).await);
-        let _ = held.last_mut().unwrap().write_all(&hello(&net.cluster.namespace)).await;
-    }
+    let (net, _held) = filled().await;
     assert_eq!(error_for(connect(&net, 0).await, &[]).await, "too many connections");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_holds_every_connection_gives_way_to_another_address() {
+    let (net, _held) = filled().await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let mut newcomer = socket.connect(net.setups[0].config.client_listen.unwrap()).await.unwrap();
+    assert!(is_served(&net, &mut newcomer).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn connections_that_say_nothing_keep_nobody_out_and_drive_nobody_out() {
+    let mut net = Testnet::new(4);
+    net.setups[0].config.limits.connections = 32;
+    net.start(0);
+    let (mut seated, mut mute) = (connect(&net, 0).await, Vec::new());
+    assert!(is_served(&net, &mut seated).await);
+    for _ in 0..100 {
+        mute.push(connect(&net, 0).await);
+    }
+    assert!(is_served(&net, &mut connect(&net, 0).await).await);
+    seated.write_all(&framed(&[ASK_HEAD; 17])).await.unwrap();
+    assert_eq!(eventually("a head", frames::receive(&mut seated)).await.unwrap()[0], HEAD);
 }
 
 /// Sends entries by `authors` authors without end, and publishes the reasons that they are refused for.
@@ -130,7 +168,7 @@ async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() 
     }
     assert!(net.peak_memory_mib(0) < 200, "{} MiB", net.peak_memory_mib(0));
 
-    // It is sent after 8 MiB of bulk at each replica, and must overtake nearly all of it.
+    // It is sent after 4 MiB of bulk at each replica, and must overtake nearly all of it.
     for index in 0..2 {
         let mut stream = connect(&net, index).await;
         let requests = [hello(&net.cluster.namespace), append(1, b"ctrl: urgent"), framed(&[ASK_HEAD; 17])];

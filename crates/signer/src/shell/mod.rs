@@ -1,7 +1,8 @@
 //! Sockets, threads and the clock around a [`Signer`]. Nothing here decides anything.
 //!
 //! The duties, their links and their submissions share one thread, so a payout crosses no other. Reading the log and
-//! serving probes happen on a second, reading blocks on a third, and large jobs on the `workers`.
+//! serving probes happen on a second, reading blocks on a third, greeting strangers on a fourth,
+//! and large jobs on the `workers`.
 
 mod gauges;
 mod ledger;
@@ -116,7 +117,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let signer = crate::misbehave::Process::new(signer, config.misbehave.as_ref(), file, &identity, &writer)?;
     let shell = Shell {
         signer,
-        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe()),
+        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe())?,
         endpoints: config.endpoints.clone(),
         health,
         workers: Workers::start(&inputs)?,

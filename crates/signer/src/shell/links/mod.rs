@@ -2,10 +2,11 @@
 //!
 //! A link never drops a message: if its peer falls too far behind, the link is closed and dialled again.
 
+mod door;
 mod secure;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     io,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -19,14 +20,10 @@ use threshold::Secret;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
-    task::AbortHandle,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
-use crate::{
-    Input, Lane, LinkId,
-    checkup::{self, Health},
-};
+use crate::{Input, Lane, LinkId, checkup::Health};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,9 +34,8 @@ const REDIAL_PAUSE: (Duration, Duration) = (Duration::from_millis(25), Duration:
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(5);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
 const MAX_QUEUED_BYTES: usize = 2 << 20;
-/// Beyond these, the oldest gives way. So strangers that say nothing cannot keep members out, and a peer's dead
-/// links cannot keep out its new ones. There is room for both lanes of two copies of a signer.
-const MAX_HANDSHAKES: usize = 512;
+/// Beyond these, the oldest gives way, so a peer's dead links cannot keep out its new ones. There is room for both
+/// lanes of two copies of a signer.
 const MAX_ACCEPTED_PER_PEER: usize = 6;
 
 pub(super) struct Links {
@@ -84,13 +80,13 @@ impl Links {
         identity: Arc<Secret>,
         inputs: mpsc::Sender<Input>,
         health: watch::Receiver<Health>,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let table =
             Mutex::new(Table { peers: BTreeMap::new(), open: BTreeMap::new(), next_link: LinkId::FIRST });
         let shared =
             Arc::new(Shared { credentials: Credentials { federation, identity }, inputs, health, table });
-        tokio::spawn(Arc::clone(&shared).listen(listener));
-        Self { shared }
+        door::open(listener, Arc::clone(&shared))?;
+        Ok(Self { shared })
     }
 
     /// Dials new peers, and drops the links of those that have gone or moved.
@@ -163,36 +159,6 @@ impl Shared {
             let _ = timeout(pause, woken).await;
             pause = REDIAL_PAUSE.1.min(pause * 2);
         }
-    }
-
-    async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes: VecDeque<AbortHandle> = VecDeque::new();
-        loop {
-            match listener.accept().await {
-                Ok((socket, _)) => {
-                    handshakes.push_back(tokio::spawn(Arc::clone(&self).greet(socket)).abort_handle())
-                }
-                // Most likely there are no file descriptors left just now.
-                Err(_) => sleep(REDIAL_PAUSE.0).await,
-            }
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len() > MAX_HANDSHAKES {
-                handshakes.pop_front().inspect(|oldest| oldest.abort());
-            }
-        }
-    }
-
-    async fn greet(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        if timeout(HANDSHAKE_TIMEOUT, checkup::is_call(&socket)).await?? {
-            let health = self.health.borrow().clone();
-            return timeout(HANDSHAKE_TIMEOUT, checkup::answer(socket, health, &self.credentials.identity))
-                .await?;
-        }
-        let is_welcome = |peer: &Key| self.table().peers.contains_key(peer);
-        let stream =
-            timeout(HANDSHAKE_TIMEOUT, self.credentials.accept(tuned(socket)?, is_welcome)).await??;
-        tokio::spawn(async move { self.carry(stream, false, Input::Call).await });
-        Ok(())
     }
 
     /// Carries messages both ways until the link ends.

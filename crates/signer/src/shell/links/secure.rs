@@ -17,6 +17,7 @@ use tokio::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
+    runtime::Handle,
 };
 
 use crate::Lane;
@@ -88,8 +89,7 @@ impl Credentials {
     }
 
     async fn agree_on_keys(&self, socket: TcpStream, dialled: bool) -> io::Result<(Reader, Writer, Vec<u8>)> {
-        let (read_half, mut write_half) = socket.into_split();
-        let mut read_half = BufReader::with_capacity(4 << 10, read_half);
+        let (mut read_half, mut write_half) = split(socket);
         let mut noise = self.handshake(dialled).map_err(invalid)?;
         let mut buffer = [0; MAX_GREETING_BYTES];
         while !noise.is_handshake_finished() {
@@ -135,6 +135,19 @@ impl Credentials {
     }
 }
 
+impl Stream {
+    /// Hands an accepted stream to another runtime. Its dialler has waited for our greeting, so nothing is unread.
+    pub fn move_to(self, runtime: &Handle) -> io::Result<Self> {
+        let Self { reader, writer, peer, lane } = self;
+        let socket = reader.socket.into_inner().reunite(writer.socket).map_err(invalid)?.into_std()?;
+        let _inside = runtime.enter();
+        let (read_half, write_half) = split(TcpStream::from_std(socket)?);
+        let (reader, writer) =
+            (Reader { socket: read_half, ..reader }, Writer { socket: write_half, ..writer });
+        Ok(Self { reader, writer, peer, lane })
+    }
+}
+
 impl Reader {
     pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         self.read_at_most(MAX_MESSAGE_BYTES).await
@@ -174,6 +187,11 @@ impl Writer {
 
 pub(super) fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("our messages always encode")
+}
+
+fn split(socket: TcpStream) -> (BufReader<OwnedReadHalf>, OwnedWriteHalf) {
+    let (read_half, write_half) = socket.into_split();
+    (BufReader::with_capacity(4 << 10, read_half), write_half)
 }
 
 async fn read_frame(socket: &mut BufReader<OwnedReadHalf>, limit: usize) -> io::Result<Vec<u8>> {

@@ -1,0 +1,121 @@
+//! The signer's port. Anyone can knock, and each answer costs a key exchange or a signature. So handshakes and
+//! checkups have a thread of their own, and only a member's finished link reaches the thread that pays.
+
+use std::{io, sync::Arc, thread, time::Duration};
+
+use federation::Key;
+use service::Seats;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::{Builder, Handle},
+    time::{sleep, timeout},
+};
+
+use super::{HANDSHAKE_TIMEOUT, Shared, tuned};
+use crate::{Input, checkup};
+
+/// None counts as in use, so a newcomer always gets in: the oldest from the busiest address gives way.
+const MAX_HANDSHAKES: usize = if cfg!(test) { 64 } else { 512 };
+/// A flood yields to payouts, but a sweep does not hold up new links.
+const NICENESS: i32 = 10;
+
+/// Serves the port for as long as the duties run. Links are carried by the runtime that this is called in.
+pub(super) fn open(listener: TcpListener, shared: Arc<Shared>) -> io::Result<()> {
+    let (duties, runtime) = (Handle::current(), Builder::new_current_thread().enable_all().build()?);
+    let listener = {
+        let (listener, _inside) = (listener.into_std()?, runtime.enter());
+        TcpListener::from_std(listener)?
+    };
+    let serve = async move {
+        service::set_thread_niceness(NICENESS);
+        tokio::select! {
+            () = listen(listener, &shared, &duties) => {}
+            () = shared.inputs.closed() => {}
+        }
+    };
+    thread::Builder::new().name("door".into()).spawn(move || runtime.block_on(serve)).map(drop)
+}
+
+async fn listen(listener: TcpListener, shared: &Arc<Shared>, duties: &Handle) {
+    let mut handshakes = Seats::new(MAX_HANDSHAKES);
+    loop {
+        let Ok((socket, from)) = listener.accept().await else {
+            // Most likely there are no file descriptors left just now.
+            sleep(Duration::from_millis(25)).await;
+            continue;
+        };
+        if handshakes.make_room(from.ip()).await {
+            let greeting = greet(socket, Arc::clone(shared), duties.clone());
+            handshakes.seat(from.ip(), |_| timeout(HANDSHAKE_TIMEOUT, greeting));
+        }
+    }
+}
+
+async fn greet(socket: TcpStream, shared: Arc<Shared>, duties: Handle) -> io::Result<()> {
+    if checkup::is_call(&socket).await? {
+        let health = shared.health.borrow().clone();
+        return checkup::answer(socket, health, &shared.credentials.identity).await;
+    }
+    let is_welcome = |peer: &Key| shared.table().peers.contains_key(peer);
+    let stream = shared.credentials.accept(tuned(socket)?, is_welcome).await?.move_to(&duties)?;
+    duties.spawn(async move { shared.carry(stream, false, Input::Call).await });
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        net::SocketAddr,
+    };
+
+    use federation::Digest;
+    use socket2::{Domain, Socket, Type};
+
+    use threshold::Secret;
+    use tokio::sync::{mpsc, watch};
+
+    use super::{super::Links, *};
+
+    /// A checkup's question.
+    const QUESTION: [u8; 33] = [0xff; 33];
+
+    fn open_port() -> (SocketAddr, impl Sized) {
+        let listener = service::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, (inputs, inbox)) = (listener.local_addr().unwrap(), mpsc::channel(1));
+        let identity = Arc::new(Secret::generate(&mut rand::thread_rng()));
+        let health = watch::channel(checkup::Health::default()).1;
+        (address, (Links::start(listener, Digest::default(), identity, inputs, health).unwrap(), inbox))
+    }
+
+    fn connect(from: [u8; 4], to: SocketAddr) -> Socket {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
+        socket.connect(&to.into()).unwrap();
+        socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT)).unwrap();
+        socket
+    }
+
+    fn is_answered(mut socket: Socket, question: &[u8]) -> bool {
+        socket.write_all(question).and_then(|()| socket.read_exact(&mut [0])).is_ok()
+    }
+
+    /// This test never yields, so nothing runs on its thread, which stands for the one that pays.
+    #[tokio::test]
+    async fn strangers_are_served_without_the_duties_thread() {
+        let (address, _port) = open_port();
+        let first_noise_message = [&[0, 32][..], &[9; 32]].concat();
+        assert!(is_answered(connect([127, 0, 0, 1], address), &QUESTION));
+        assert!(is_answered(connect([127, 0, 0, 1], address), &first_noise_message));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_flood_from_one_address_ends_no_handshake_from_another() {
+        let (address, _port) = open_port();
+        let slow = connect([127, 0, 0, 1], address);
+        let _flood: Vec<_> = (0..MAX_HANDSHAKES).map(|_| connect([127, 0, 0, 2], address)).collect();
+        assert!(is_answered(connect([127, 0, 0, 2], address), &QUESTION));
+        assert!(is_answered(slow, &QUESTION));
+    }
+}
