@@ -2,7 +2,7 @@
 //!
 //! A share signs only the messages of a [`Mandate`], and a mandate can only be had from the signer's own state.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bitcoin::Txid;
 use federation::{
@@ -36,6 +36,8 @@ pub struct Mandate {
     key: Arc<GroupKey>,
     /// None for a key's proof.
     planned: Option<Arc<Planned>>,
+    /// Which of its inputs, or the one proving message.
+    part: Range<usize>,
 }
 
 impl Mandate {
@@ -60,17 +62,27 @@ impl Mandate {
         };
         let ceremony = Arc::clone(ceremony.ok_or(Refusal::NoMandate)?);
         let key = Arc::clone(ceremony.key().ok_or(Refusal::NoMandate)?);
-        Ok(Self { ceremony, key, planned })
+        let part = 0..planned.as_ref().map_or(1, |planned| planned.inputs.len());
+        Ok(Self { ceremony, key, planned, part })
+    }
+
+    /// The mandate for just these of its messages.
+    pub fn part(&self, part: Range<usize>) -> Result<Self, Refusal> {
+        let is_within = !part.is_empty() && self.part.start <= part.start && part.end <= self.part.end;
+        is_within.then(|| Self { part, ..self.clone() }).ok_or(Refusal::BadRequest)
     }
 
     /// The messages to sign.
     pub fn messages(&self) -> Vec<[u8; 32]> {
-        self.planned.as_ref().map_or_else(|| vec![self.key.proving_message()], |planned| planned.sighashes())
+        match &self.planned {
+            Some(planned) => planned.sighashes()[self.part.clone()].to_vec(),
+            None => vec![self.key.proving_message()],
+        }
     }
 
     /// How many messages there are.
     pub fn message_count(&self) -> usize {
-        self.planned.as_ref().map_or(1, |planned| planned.inputs.len())
+        self.part.len()
     }
 
     /// The key to sign them with.

@@ -22,8 +22,9 @@ pub enum Call {
     Ping(Position),
     /// Orders this many nonces. A link's nonces are numbered from 0, in the order in which they are delivered.
     Order(usize),
-    /// Asks for partial signatures on `subject`, made with the nonces from `first_nonce` on.
-    Sign { session: SessionId, subject: Subject, first_nonce: u64, request: Request },
+    /// Asks for partial signatures on `subject`'s messages from `first_message` on, made with the nonces from
+    /// `first_nonce` on. The request says how many.
+    Sign { session: SessionId, subject: Subject, first_message: usize, first_nonce: u64, request: Request },
     /// Shares a transaction's signatures, so that anyone can relay it. The receiver verifies them.
     /// `ledger_ms` is how far the sender is from its ledger node: a receiver that is much nearer submits at once.
     Signed { number: PlanNumber, signatures: Vec<Signature>, ledger_ms: u32 },

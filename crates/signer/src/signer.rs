@@ -79,6 +79,8 @@ pub struct Status {
     pub sessions: u64,
     /// Those of them that it started beside a stalled one.
     pub hedges: u64,
+    /// Signatures that its sessions were for. What exceeds those made was wasted, or is under way.
+    pub asked: u64,
     /// Signatures that its sessions have made.
     pub signatures: u64,
     /// Times that it caught a member sending a bad partial signature.
@@ -182,6 +184,7 @@ impl Signer {
             answers: signing.answers,
             sessions: coordinator.sessions(),
             hedges: coordinator.hedges,
+            asked: coordinator.asked,
             signatures: coordinator.signatures,
             liars: coordinator.liars,
         }

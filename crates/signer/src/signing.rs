@@ -179,10 +179,11 @@ impl Caller {
                 self.supply(step, link, secret, public);
                 None
             }
-            Call::Sign { session, subject, first_nonce, request } => {
+            Call::Sign { session, subject, first_message, first_nonce, request } => {
                 // The nonces go first, so that they are gone whatever comes of the request.
                 let job = self.take_nonces(first_nonce, request.message_count()).and_then(|nonces| {
-                    let mandate = Mandate::find(step.state, subject)?;
+                    let part = first_message..first_message.saturating_add(nonces.len());
+                    let mandate = Mandate::find(step.state, subject)?.part(part)?;
                     let share = ceremonies.share(&mandate)?;
                     Ok(Job::Sign { link, session, mandate, share, request, nonces })
                 });

@@ -1,14 +1,18 @@
 //! Getting one mandate signed, as in ROAST: when a session stalls, start another without the members that it waits
 //! for, and keep the first open. The first session to finish wins.
+//!
+//! A background session may be for only the next few messages (`stake.rs`), so the signatures can come in parts.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use bitcoin::secp256k1::schnorr::Signature;
 use federation::MemberIndex;
 use threshold::signing::Session;
 
 use super::{
-    peers::{Line, Pace, Peer, Peers, WRITE_OFF_AFTER},
-    turn::BACKGROUND_GRACE,
+    pace::Pace,
+    peers::{Peers, WRITE_OFF_AFTER},
+    team::{self, BACKGROUND_GRACE, Candidate},
 };
 use crate::{Action, Job, Lane, LinkId, Mandate, SessionId, Time, io::Step};
 
@@ -24,15 +28,17 @@ pub(super) fn work_time(messages: usize) -> Duration {
 pub(super) struct Attempt {
     pub mandate: Mandate,
     pub sessions: Vec<Open>,
+    /// Those of the mandate's first messages.
+    signatures: Vec<Signature>,
     /// Since when we have been waiting for nonces.
     gathering: Option<Time>,
-    /// Where in the committee the choice of background signers starts, so that all get equal work.
-    offset: usize,
 }
 
 /// A session that may still finish.
 pub(super) struct Open {
     pub id: SessionId,
+    /// Which of the mandate's messages it is for.
+    pub part: Range<usize>,
     pub seats: Vec<Seat>,
     /// None while a job has it.
     pub session: Option<Box<Session>>,
@@ -47,18 +53,14 @@ pub(super) struct Seat {
     pub has_answered: bool,
 }
 
-/// What came of [`Attempt::advance`].
-#[derive(PartialEq, Eq)]
-pub(super) enum Progress {
-    Waiting,
-    Gathering,
-    Started,
-}
-
-struct Candidate<'a> {
-    member: MemberIndex,
-    peer: &'a Peer,
-    line: &'a Line,
+/// What an attempt needs next.
+pub(super) enum Need {
+    /// An answer, or more members.
+    Patience,
+    /// Nonces from these members.
+    Nonces(Vec<Candidate>),
+    /// A session with these, who have the nonces.
+    Session(Vec<Candidate>),
 }
 
 impl Open {
@@ -68,52 +70,53 @@ impl Open {
 }
 
 impl Attempt {
-    pub fn new(mandate: Mandate, number: u64) -> Self {
-        let committee = &mandate.ceremony().committee;
-        // A coordinator's own flights are a committee's size apart, and must not all get the same signers.
-        let size = committee.members.len() as u64;
-        let offset = ((number + number / size * u64::from(committee.threshold)) % size) as usize;
-        Self { mandate, sessions: Vec::new(), gathering: None, offset }
+    pub fn new(mandate: Mandate) -> Self {
+        Self { mandate, sessions: Vec::new(), signatures: Vec::new(), gathering: None }
     }
 
-    /// Starts a session if one is needed and possible, as `id`. Orders nonces for it if it `may_order`.
-    pub fn advance(
-        &mut self,
-        step: &mut Step,
-        peers: &mut Peers,
-        id: SessionId,
-        may_order: bool,
-    ) -> Progress {
+    /// How many messages have no signature yet.
+    pub fn unsigned(&self) -> usize {
+        self.mandate.message_count() - self.signatures.len()
+    }
+
+    pub fn has_begun(&self) -> bool {
+        !self.sessions.is_empty() || !self.signatures.is_empty()
+    }
+
+    /// Drops the sessions that cannot finish, and takes note of who is late in the others.
+    pub fn need(&mut self, step: &mut Step, peers: &mut Peers) -> Need {
         self.sessions.retain(|open| {
             step.since(open.asked_at) < WRITE_OFF_AFTER && open.missing().all(|seat| peers.is_open(seat.link))
         });
         let committee = &self.mandate.ceremony().committee;
-        let (quorum, count, pace) =
-            (committee.quorum(), self.mandate.message_count(), peers.pace(committee, step.now));
+        let (quorum, pace) = (committee.quorum(), Pace::measure(peers, committee, step.now));
         if !self.sessions.iter().all(|open| self.is_stalled(step, open, &pace)) {
-            return Progress::Waiting;
+            return Need::Patience;
         }
         // Ask everyone at once who is still there, so that many stalled members cost one timeout and not one each.
         let stalled_at = self.sessions.last().map_or(Time::ZERO, |open| open.asked_at);
         peers.probe(step, stalled_at);
-        let candidates = self.candidates(step, peers, &pace, stalled_at);
+        let is_awaited =
+            |member| self.sessions.iter().flat_map(Open::missing).any(|seat| seat.member == member);
+        let mut candidates = team::candidates(step, &self.mandate, peers, &pace, stalled_at);
+        candidates.retain(|candidate| !is_awaited(candidate.member));
         if candidates.len() < quorum {
-            return Progress::Waiting;
+            return Need::Patience;
         }
-        let stocked = candidates.iter().filter(|candidate| candidate.line.stock() >= count).take(quorum);
-        let chosen: Vec<_> = stocked.map(|candidate| (candidate.member, candidate.line.link)).collect();
-        if chosen.len() == quorum {
-            self.start(step, peers, id, chosen);
-            return Progress::Started;
+        team::shortlist(&mut candidates, self.mandate.lane(), quorum);
+        let (mut stocked, lacking): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|candidate| candidate.stock >= self.unsigned());
+        if stocked.len() >= quorum {
+            stocked.truncate(quorum);
+            return Need::Session(stocked);
         }
-        if may_order {
-            let since = *self.gathering.get_or_insert(step.now);
-            let asked = self.whom_to_ask(step, &candidates, since);
-            for link in asked.iter().map(|candidate| candidate.line.link).collect::<Vec<_>>() {
-                peers.line(link).expect("a candidate has a line").fill_to(step, count);
-            }
+        let last_at = stocked.iter().map(|candidate| candidate.stocked_at).max().unwrap_or_default();
+        if self.gathering.is_some_and(|since| self.is_straggling(step, since, last_at, lacking.len())) {
+            lacking.iter().for_each(|candidate| peers.note_late(candidate.link, step.now));
+            self.gathering = None;
+            return Need::Nonces(Vec::new());
         }
-        Progress::Gathering
+        Need::Nonces(lacking)
     }
 
     fn is_stalled(&self, step: &Step, open: &Open, pace: &Pace) -> bool {
@@ -121,9 +124,7 @@ impl Attempt {
             return false;
         }
         match self.mandate.lane() {
-            Lane::Urgent => {
-                step.since(open.asked_at) > pace.timeout + work_time(self.mandate.message_count())
-            }
+            Lane::Urgent => step.since(open.asked_at) > pace.timeout + work_time(open.part.len()),
             Lane::Background => {
                 open.missing().any(|seat| pace.is_silent(seat.member, BACKGROUND_GRACE))
                     || self.is_straggling(step, open.asked_at, open.answered_at, open.missing().count())
@@ -134,99 +135,61 @@ impl Attempt {
     /// Whether a few members are far behind the rest. If many are, the host is busy and more work would not help.
     fn is_straggling(&self, step: &Step, asked_at: Time, last_at: Time, missing: usize) -> bool {
         let taken = last_at.saturating_sub(asked_at);
-        missing <= self.mandate.ceremony().committee.slack()
+        self.mandate.lane() == Lane::Background
+            && missing <= self.mandate.ceremony().committee.slack()
             && step.since(last_at.max(asked_at)) > MIN_BACKGROUND_TIMEOUT + 2 * taken
     }
 
-    /// The members that could join a new session, best first.
-    fn candidates<'a>(
-        &self,
-        step: &Step,
-        peers: &'a Peers,
-        pace: &Pace,
-        stalled_at: Time,
-    ) -> Vec<Candidate<'a>> {
-        let (ceremony, lane) = (self.mandate.ceremony(), self.mandate.lane());
-        let is_awaited =
-            |member| self.sessions.iter().flat_map(Open::missing).any(|seat| seat.member == member);
-        let mut candidates: Vec<Candidate> = (ceremony.committee.iter())
-            .filter_map(|(member, card)| {
-                let peer = peers.get(&card.identity)?;
-                let is_free =
-                    !peer.is_shunned(step.now) && peer.heard_at >= stalled_at && !is_awaited(member);
-                is_free.then_some(Candidate { member, peer, line: peer.line(lane)? })
-            })
-            .collect();
-
-        let grace = if lane == Lane::Urgent { Duration::ZERO } else { BACKGROUND_GRACE };
-        let is_sound = |c: &Candidate| !pace.is_silent(c.member, grace) && !c.peer.is_suspect(step.now);
-        if candidates.iter().filter(|candidate| is_sound(candidate)).count() >= ceremony.committee.quorum() {
-            candidates.retain(is_sound);
+    /// Orders enough for all that is unsigned, so that each further part takes one round trip.
+    pub fn order(&mut self, step: &mut Step, peers: &mut Peers, from: Vec<Candidate>) {
+        for candidate in from {
+            self.gathering.get_or_insert(step.now);
+            peers.line(candidate.link).expect("a candidate has a line").fill_to(step, self.unsigned());
         }
-        // A member that is late may yet sign. One that has lied is quick, and will lie again.
-        // Suspects get a turn each, or fast ones could keep a slow honest one out.
-        let doubt = |c: &Candidate| {
-            (c.peer.has_lied(step.now), pace.is_silent(c.member, grace), c.peer.last_fault(step.now))
-        };
-        let is_unproven = |c: &Candidate| !ceremony.ready.contains_key(&c.member);
-        match lane {
-            Lane::Urgent => candidates.sort_by_key(|c| (doubt(c), is_unproven(c), pace.delay(c.member))),
-            Lane::Background => candidates.sort_by_cached_key(|c| {
-                let size = ceremony.committee.members.len();
-                let is_in_debt =
-                    c.line.oldest_debt().is_some_and(|at| step.since(at) > MIN_BACKGROUND_TIMEOUT);
-                let place = (usize::from(c.member) + size - self.offset) % size;
-                (doubt(c), !self.is_supplying(c.line), is_unproven(c), is_in_debt, place)
-            }),
-        }
-        candidates
     }
 
-    /// Whether a member has the nonces for us, or is making them for this very attempt.
-    fn is_supplying(&self, line: &Line) -> bool {
-        let ordered_for_us = line.order.zip(self.gathering).is_some_and(|((_, at), since)| at >= since);
-        ordered_for_us || line.stock() >= self.mandate.message_count()
-    }
-
-    /// Nonces are half of a sweep's cost, so it asks no more members than it needs, until some of them straggle.
-    fn whom_to_ask<'a>(
-        &self,
-        step: &Step,
-        candidates: &'a [Candidate<'a>],
-        since: Time,
-    ) -> &'a [Candidate<'a>] {
-        let needed = &candidates[..self.mandate.ceremony().committee.quorum()];
-        let missing = needed.iter().filter(|c| c.line.stock() < self.mandate.message_count()).count();
-        let last_at = needed.iter().map(|candidate| candidate.line.stocked_at).max().unwrap_or(since);
-        let ask_all =
-            self.mandate.lane() == Lane::Urgent || self.is_straggling(step, since, last_at, missing);
-        if ask_all { candidates } else { needed }
-    }
-
-    fn start(
+    /// Starts a session for the next `count` messages.
+    pub fn start(
         &mut self,
         step: &mut Step,
         peers: &mut Peers,
         id: SessionId,
-        chosen: Vec<(MemberIndex, LinkId)>,
+        team: Vec<Candidate>,
+        count: usize,
     ) {
-        let seat = |(member, link)| {
-            let line = peers.line(link).expect("a candidate has a line");
-            let (first_nonce, nonces) = line.take(self.mandate.message_count());
+        let seat = |Candidate { member, link, .. }| {
+            let (first_nonce, nonces) = peers.line(link).expect("a candidate has a line").take(count);
             (Seat { member, link, first_nonce, has_answered: false }, (member, nonces))
         };
-        let (seats, nonces) = chosen.into_iter().map(seat).unzip();
+        let (seats, nonces) = team.into_iter().map(seat).unzip();
+        // Every open session has stalled, or we would need no other.
+        self.sessions.iter().flat_map(Open::missing).for_each(|seat| peers.note_late(seat.link, step.now));
         if self.sessions.len() == MAX_SESSIONS {
             // ROAST drops no session. Whoever makes us drop one must not be free to stall the next.
             for seat in self.sessions.remove(0).missing() {
                 peers.at(seat.link).into_iter().for_each(|(peer, _)| peer.shun(step.now));
             }
         }
-        self.sessions.push(Open { id, seats, session: None, asked_at: step.now, answered_at: step.now });
+        let part = self.signatures.len()..self.signatures.len() + count;
+        let mandate = self.mandate.part(part.clone()).expect("no more than is unsigned");
+        self.sessions.push(Open {
+            id,
+            part,
+            seats,
+            session: None,
+            asked_at: step.now,
+            answered_at: step.now,
+        });
         self.gathering = None;
-        step.act(Action::Run(
-            self.mandate.lane(),
-            Job::Start { session: id, mandate: self.mandate.clone(), nonces },
-        ));
+        step.act(Action::Run(mandate.lane(), Job::Start { session: id, mandate, nonces }));
+    }
+
+    /// Takes a session's signatures, from message `first` on. Gives them all up once every message has one.
+    pub fn signed(&mut self, first: usize, signatures: Vec<Signature>) -> Option<Vec<Signature>> {
+        // Sessions begin where the signatures ended at the time, so there is no gap.
+        let known = self.signatures.len() - first;
+        self.signatures.extend(signatures.into_iter().skip(known));
+        self.sessions.retain(|open| open.part.end > self.signatures.len());
+        (self.unsigned() == 0).then(|| std::mem::take(&mut self.signatures))
     }
 }

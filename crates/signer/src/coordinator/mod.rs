@@ -1,19 +1,24 @@
 //! Gathers signatures. A coordinator holds no secret and is not trusted, so any number may work at once.
 //!
-//! `turn` says what we should coordinate, an `attempt` runs the sessions for one mandate, and `peers` knows whom
-//! to ask.
+//! `turn` says what we should coordinate, and an `attempt` runs the sessions for one mandate. `team` chooses their
+//! signers by what `peers` knows of each, `pace` says when they are late, and `stake` how much one may be for.
 
 mod attempt;
+mod pace;
 mod peers;
+mod stake;
 mod standstill;
+mod team;
 mod turn;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use attempt::{Attempt, Open, Progress};
+use attempt::{Attempt, Need, Open};
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{CeremonyId, KeyId, Statement, ceremony::Phase};
+use pace::Pace;
 pub(crate) use peers::Peers;
+use stake::Credit;
 use standstill::Standstill;
 use threshold::signing::{self, Answer, Session};
 pub(crate) use turn::{Turn, wave};
@@ -48,6 +53,7 @@ pub(crate) struct Coordinator {
     pub peers: Peers,
     attempts: BTreeMap<Subject, Attempt>,
     standstill: Standstill,
+    credit: Credit,
     next_session: SessionId,
     /// The key that is being proven, and from when the waves of its coordinators count.
     proving: Option<(KeyId, Time)>,
@@ -55,6 +61,7 @@ pub(crate) struct Coordinator {
     awaits_payout: bool,
     pub hedges: u64,
     pub liars: u64,
+    pub asked: u64,
     pub signatures: u64,
 }
 
@@ -126,7 +133,7 @@ impl Coordinator {
         let quarter = Duration::from_millis(step.state.params().phase_deadline_ms / 4);
         let patience = (turn.pace.patience() + PROOF_PATIENCE).min(quarter / wave(liars).max(1));
         if step.now >= since + patience * wave(turn.rank) {
-            self.take_up(step, Subject::Proof(key), 0);
+            self.take_up(step, Subject::Proof(key));
         }
         if step.since(since) > patience { PROBE_WHEN_OVERDUE } else { PROBE_AT_REST }
     }
@@ -137,7 +144,7 @@ impl Coordinator {
         let mut reachable = BTreeMap::new();
         for flight in relayer.unsigned() {
             let Some(epoch) = step.state.epoch(flight.planned.signer) else { continue };
-            let has_quorum = || self.peers.pace(&epoch.committee, step.now).has_quorum;
+            let has_quorum = || Pace::measure(&self.peers, &epoch.committee, step.now).has_quorum;
             let has_come = if !*reachable.entry(epoch.epoch).or_insert_with(has_quorum) {
                 false
             } else if flight.planned.is_payout() {
@@ -152,20 +159,20 @@ impl Coordinator {
             };
             let subject = Subject::of(&flight.planned);
             if has_come {
-                self.take_up(step, subject, flight.planned.number.0);
-            } else if self.attempts.get(&subject).is_some_and(|attempt| attempt.sessions.is_empty()) {
-                // It is no longer ours, and we have no session to lose.
+                self.take_up(step, subject);
+            } else if self.attempts.get(&subject).is_some_and(|attempt| !attempt.has_begun()) {
+                // It is no longer ours, and we have nothing to lose.
                 self.attempts.remove(&subject);
             }
         }
         unheard
     }
 
-    fn take_up(&mut self, step: &Step, subject: Subject, number: u64) {
+    fn take_up(&mut self, step: &Step, subject: Subject) {
         if !self.attempts.contains_key(&subject)
             && let Ok(mandate) = Mandate::find(step.state, subject)
         {
-            self.attempts.insert(subject, Attempt::new(mandate, number));
+            self.attempts.insert(subject, Attempt::new(mandate));
         }
     }
 
@@ -177,19 +184,28 @@ impl Coordinator {
             let used = budgets.entry((lane, attempt.mandate.ceremony().id)).or_default();
             let is_spent =
                 used.is_ordering || used.signing >= max_signing(step, lane) || used.messages >= MAX_MESSAGES;
-            if is_spent && attempt.sessions.is_empty() {
+            if is_spent && !attempt.has_begun() {
                 continue;
             }
-            match attempt.advance(step, &mut self.peers, self.next_session, !used.is_ordering) {
-                Progress::Waiting => {}
-                Progress::Gathering => used.is_ordering = true,
-                Progress::Started => {
-                    self.next_session.0 += 1;
-                    self.hedges += u64::from(attempt.sessions.len() > 1);
+            match attempt.need(step, &mut self.peers) {
+                Need::Nonces(from) if !used.is_ordering => {
+                    attempt.order(step, &mut self.peers, from);
+                    used.is_ordering = true;
                 }
+                Need::Session(team) => {
+                    let count = match lane {
+                        Lane::Urgent => attempt.unsigned(),
+                        Lane::Background => self.credit.stake(attempt.unsigned(), max_signing(step, lane)),
+                    };
+                    self.hedges += u64::from(!attempt.sessions.is_empty());
+                    self.asked += count as u64;
+                    attempt.start(step, &mut self.peers, self.next_session, team, count);
+                    self.next_session.0 += 1;
+                }
+                Need::Nonces(_) | Need::Patience => {}
             }
-            used.signing += usize::from(!attempt.sessions.is_empty());
-            used.messages += attempt.sessions.len() * attempt.mandate.message_count();
+            used.signing += usize::from(attempt.has_begun());
+            used.messages += attempt.sessions.iter().map(|open| open.part.len()).sum::<usize>();
         }
     }
 
@@ -199,11 +215,10 @@ impl Coordinator {
         for seat in &open.seats {
             let Some(line) = self.peers.line(seat.link) else { continue };
             line.owed.insert(id, step.now);
+            let (first_message, first_nonce) = (open.part.start, seat.first_nonce);
             let request = session.request().clone();
-            step.act(Action::Call(
-                seat.link,
-                Call::Sign { session: id, subject, first_nonce: seat.first_nonce, request },
-            ));
+            let call = Call::Sign { session: id, subject, first_message, first_nonce, request };
+            step.act(Action::Call(seat.link, call));
         }
         (open.session, open.asked_at, open.answered_at) = (Some(session), step.now, step.now);
     }
@@ -254,22 +269,25 @@ impl Coordinator {
         result: Result<Vec<Signature>, signing::Error>,
         relayer: &mut Relayer,
     ) {
-        let Some((subject, _)) = find(&mut self.attempts, id) else { return };
-        let mut attempt = self.attempts.remove(&subject).expect("it was just found");
-        let signatures = match result {
-            Ok(signatures) => signatures,
-            Err(error) => {
-                self.blame(step, &attempt.mandate, &error);
-                attempt.sessions.retain(|open| open.id != id);
-                self.attempts.insert(subject, attempt);
-                return;
-            }
+        let Some((subject, open)) = find(&mut self.attempts, id) else { return };
+        let first = open.part.start;
+        let attempt = self.attempts.get_mut(&subject).expect("it was just found");
+        let mandate = attempt.mandate.clone();
+        attempt.sessions.retain(|open| open.id != id);
+        let part = match result {
+            Ok(part) => part,
+            Err(error) => return self.blame(step, &mandate, &error),
         };
+        if mandate.lane() == Lane::Background {
+            self.credit.win(part.len());
+        }
+        let Some(signatures) = attempt.signed(first, part) else { return };
+        self.attempts.remove(&subject);
         self.signatures += signatures.len() as u64;
         match subject {
             Subject::Transaction(number, _) => relayer.made(number, signatures),
             Subject::Proof(key) => {
-                let ceremony = attempt.mandate.ceremony().id;
+                let ceremony = mandate.ceremony().id;
                 step.act(Action::Post(Statement::KeyProof { ceremony, signature: signatures[0] }));
                 self.proving = Some((key, step.now + REPOST_AFTER));
             }

@@ -5,14 +5,11 @@ use std::{
     time::Duration,
 };
 
-use federation::{Committee, Key, MemberIndex};
+use federation::Key;
 use threshold::signing::PublicNonce;
 
 use crate::{Action, Call, Lane, LinkId, SessionId, Time, io::Step};
 
-/// Scheduling noise on a busy host stays below this.
-const MIN_TIMEOUT: Duration = Duration::from_millis(40);
-const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 /// A pong this late says nothing of the present, so the peer is asked again.
 const STALE_PONG: Duration = Duration::from_secs(1);
 /// An answer that has not come by now counts as a fault, and is no longer waited for.
@@ -39,6 +36,8 @@ pub(super) struct Peer {
     /// When that came.
     pub heard_at: Time,
     pinged_at: Option<Time>,
+    /// When it last held up background work.
+    late_at: Option<Time>,
     shunned_until: Time,
     suspect_until: Time,
     /// Its bad answers, since it last went unsuspected.
@@ -54,7 +53,7 @@ pub(super) struct Line {
     /// The number of the first nonce in `stock`.
     first_nonce: u64,
     /// The order that is out, and when it was placed.
-    pub order: Option<(usize, Time)>,
+    order: Option<(usize, Time)>,
     pub stocked_at: Time,
     /// The answers that it owes, and when we asked. A debt outlasts its session.
     pub owed: BTreeMap<SessionId, Time>,
@@ -152,13 +151,11 @@ impl Peers {
         }
     }
 
-    /// How this committee's members are answering just now.
-    pub fn pace(&self, committee: &Committee, now: Time) -> Pace {
-        let delay = |identity| self.get(identity).and_then(|peer| peer.delay(now)).unwrap_or(Duration::MAX);
-        let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
-        let quorum = *delays.clone().select_nth_unstable(committee.quorum() - 1).1;
-        let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
-        Pace { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
+    /// The member on this link has held up background work. A payout goes by its latency instead.
+    pub(super) fn note_late(&mut self, link: LinkId, now: Time) {
+        if let Some((peer, Lane::Background)) = self.at(link) {
+            peer.late_at = Some(now);
+        }
     }
 }
 
@@ -168,7 +165,7 @@ impl Peer {
     }
 
     /// Its last latency, or how long it has kept us waiting if that is more.
-    fn delay(&self, now: Time) -> Option<Duration> {
+    pub fn delay(&self, now: Time) -> Option<Duration> {
         let debts = self.line(Lane::Urgent)?.oldest_debt().into_iter().chain(self.pinged_at);
         Some(debts.map(|since| now - since).fold(self.latency?, Duration::max))
     }
@@ -221,7 +218,11 @@ impl Peer {
         self.is_suspect(now).then_some(self.shunned_until)
     }
 
-    pub fn is_suspect(&self, now: Time) -> bool {
+    pub fn last_late(&self, now: Time) -> Option<Time> {
+        self.late_at.filter(|at| now < *at + SUSPECT_FOR)
+    }
+
+    fn is_suspect(&self, now: Time) -> bool {
         now < self.suspect_until
     }
 }
@@ -231,8 +232,13 @@ impl Line {
         self.stock.len()
     }
 
-    pub fn oldest_debt(&self) -> Option<Time> {
+    fn oldest_debt(&self) -> Option<Time> {
         self.owed.values().next().copied()
+    }
+
+    /// Whether it still owes an answer or nonces that it owed then.
+    pub fn has_owed_since(&self, then: Time) -> bool {
+        self.oldest_debt().into_iter().chain(self.order.map(|(_, at)| at)).any(|asked| asked <= then)
     }
 
     /// Orders what the stock lacks of `target`, unless an order is out.
@@ -258,31 +264,5 @@ impl Line {
         let first = self.first_nonce;
         self.first_nonce += count as u64;
         (first, self.stock.drain(..count).collect())
-    }
-}
-
-/// A committee's members, measured against one another.
-///
-/// The timeout follows the slowest member of the fastest quorum. So it needs no setting for distance, a stalled
-/// minority cannot stretch it, and on a host where everyone is slow no one looks dead.
-pub(crate) struct Pace {
-    delays: Vec<Duration>,
-    pub timeout: Duration,
-    pub has_quorum: bool,
-}
-
-impl Pace {
-    pub(super) fn delay(&self, member: MemberIndex) -> Duration {
-        self.delays[usize::from(member)]
-    }
-
-    /// Whether a member is unreachable, or later than the timeout by more than `grace`.
-    pub(super) fn is_silent(&self, member: MemberIndex, grace: Duration) -> bool {
-        self.delay(member) > self.timeout + grace
-    }
-
-    /// How long a coordinator gets before the next wave of stand-bys steps in: enough to hedge once, nearby.
-    pub fn patience(&self) -> Duration {
-        self.timeout * 3 / 2 + 2 * MIN_TIMEOUT
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use federation::{Committee, MemberIndex, PlanNumber};
 
-use super::peers::Pace;
+use super::{pace::Pace, team::BACKGROUND_GRACE};
 use crate::{
     io::Step,
     relayer::{Standing, Tracked},
@@ -16,8 +16,6 @@ use crate::{
 
 /// The lead and this many stand-bys hold nonces, and submit payouts at once.
 const STAND_BYS: usize = 2;
-/// A sweep is costly to sign twice, so its coordinator must be this much later than a payout's to count as gone.
-pub(super) const BACKGROUND_GRACE: Duration = Duration::from_millis(700);
 
 /// Stand-bys step in by waves that double in size: rank 1, then 2 and 3, then 4 to 7.
 pub(crate) fn wave(rank: usize) -> u32 {
@@ -35,7 +33,7 @@ pub(crate) struct Turn {
 
 impl Turn {
     pub(super) fn new(step: &Step, committee: &Committee, peers: &super::Peers) -> Option<Self> {
-        let (me, pace) = (committee.member(&step.me)?, peers.pace(committee, step.now));
+        let (me, pace) = (committee.member(&step.me)?, Pace::measure(peers, committee, step.now));
         let rank = (0..me.0).filter(|member| !pace.is_silent(MemberIndex(*member), Duration::ZERO)).count();
         Some(Self { me, size: committee.members.len() as u16, pace, rank })
     }

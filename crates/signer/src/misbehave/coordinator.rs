@@ -122,7 +122,8 @@ impl Rogue {
         };
         for (session, subject) in asks {
             let Some(request) = request(&target.mandate, &victim.peer, nonces, rng) else { return };
-            actions.push(Action::Call(link, Call::Sign { session, subject, first_nonce, request }));
+            let call = Call::Sign { session, subject, first_message: 0, first_nonce, request };
+            actions.push(Action::Call(link, call));
         }
     }
 }

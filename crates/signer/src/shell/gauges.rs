@@ -26,6 +26,7 @@ const COUNTERS: &[Metric] = &[
     ("signer_answers_total", "Requests answered with partial signatures.", |s| s.answers),
     ("signer_sessions_total", "Signing sessions started as coordinator.", |s| s.sessions),
     ("signer_hedges_total", "Sessions started beside a stalled one.", |s| s.hedges),
+    ("signer_signatures_asked_total", "Signatures asked for as coordinator, in vain or not.", |s| s.asked),
     ("signer_signatures_total", "Signatures made as coordinator.", |s| s.signatures),
     ("signer_liars_total", "Times that a member was caught sending a bad partial signature.", |s| s.liars),
 ];

@@ -79,6 +79,7 @@ impl Cornered {
         let call = Call::Sign {
             session: SessionId(0),
             subject,
+            first_message: 0,
             first_nonce,
             request: session.unwrap().request().clone(),
         };

@@ -1,0 +1,96 @@
+//! Whom to ask for a signature.
+//!
+//! A payout goes to whoever is fastest. A coordinator's background work stays with one quorum for as long as that
+//! delivers, and coordinators begin their quorums at different members, so that everyone signs equally much.
+
+use std::time::Duration;
+
+use federation::MemberIndex;
+
+use super::{pace::Pace, peers::Peers};
+use crate::{Lane, LinkId, Mandate, Time, io::Step};
+
+/// A sweep is costly to sign twice, so a member must be this much later than for a payout to count as gone.
+pub(super) const BACKGROUND_GRACE: Duration = Duration::from_millis(700);
+
+/// A member that could join a session.
+pub(super) struct Candidate {
+    pub member: MemberIndex,
+    pub link: LinkId,
+    /// How many of its nonces we hold, and when the last came.
+    pub stock: usize,
+    pub stocked_at: Time,
+    rank: Rank,
+}
+
+/// What speaks against a member, the gravest first. The least is asked first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// A member that is late may yet sign. One that has lied is quick, and will lie again.
+    has_lied: bool,
+    is_silent: bool,
+    /// Suspects get a turn each, or fast ones could keep a slow honest one out.
+    last_fault: Option<Time>,
+    /// It has held up background work, and has still not delivered.
+    is_overdue: bool,
+    last_late: Option<Time>,
+    is_unproven: bool,
+    /// For a payout.
+    delay: Duration,
+    /// For background work.
+    place: usize,
+}
+
+/// The members that are not shunned, and have been heard from `since`, best first.
+pub(super) fn candidates(
+    step: &Step,
+    mandate: &Mandate,
+    peers: &Peers,
+    pace: &Pace,
+    since: Time,
+) -> Vec<Candidate> {
+    let (ceremony, lane) = (mandate.ceremony(), mandate.lane());
+    let size = ceremony.committee.members.len();
+    let first = first_member(step, size);
+    let candidate = |member: MemberIndex, identity| {
+        let peer = peers.get(identity).filter(|peer| !peer.is_shunned(step.now) && peer.heard_at >= since)?;
+        let line = peer.line(lane)?;
+        let (grace, last_late, delay) = match lane {
+            Lane::Urgent => (Duration::ZERO, None, pace.delay(member)),
+            Lane::Background => (BACKGROUND_GRACE, peer.last_late(step.now), Duration::ZERO),
+        };
+        let rank = Rank {
+            has_lied: peer.has_lied(step.now),
+            is_silent: pace.is_silent(member, grace),
+            last_fault: peer.last_fault(step.now),
+            is_overdue: last_late.is_some_and(|at| line.has_owed_since(at)),
+            last_late,
+            is_unproven: !ceremony.ready.contains_key(&member),
+            delay,
+            place: (usize::from(member) + size - first) % size,
+        };
+        Some(Candidate { member, link: line.link, stock: line.stock(), stocked_at: line.stocked_at, rank })
+    };
+    let mut candidates: Vec<_> =
+        ceremony.committee.iter().filter_map(|(member, card)| candidate(member, &card.identity)).collect();
+    candidates.sort_unstable_by_key(|candidate| candidate.rank);
+    candidates
+}
+
+/// Keeps those whose nonces are worth waiting for, of at least a `quorum`.
+pub(super) fn shortlist(candidates: &mut Vec<Candidate>, lane: Lane, quorum: usize) {
+    let is_sound = |c: &&Candidate| !c.rank.is_silent && c.rank.last_fault.is_none();
+    match (lane, candidates.iter().take_while(is_sound).count()) {
+        // Nonces are most of a sweep's cost, so it asks no more members than it needs.
+        (Lane::Background, _) => candidates.truncate(quorum),
+        (Lane::Urgent, sound) if sound >= quorum => candidates.truncate(sound),
+        (Lane::Urgent, _) => {}
+    }
+}
+
+/// Our place in the active committee, scaled to one of `size` members.
+fn first_member(step: &Step, size: usize) -> usize {
+    let Some(active) = step.state.active() else { return 0 };
+    let me = active.committee.member(&step.me).map_or(0, usize::from);
+    me * size / active.committee.members.len()
+}
