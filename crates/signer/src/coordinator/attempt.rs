@@ -30,6 +30,8 @@ pub(super) struct Attempt {
     pub sessions: Vec<Open>,
     /// Those of the mandate's first messages.
     signatures: Vec<Signature>,
+    /// Whether a session has been started since they last grew.
+    is_retrying: bool,
     /// Since when we have been waiting for nonces.
     gathering: Option<Time>,
 }
@@ -71,12 +73,17 @@ impl Open {
 
 impl Attempt {
     pub fn new(mandate: Mandate) -> Self {
-        Self { mandate, sessions: Vec::new(), signatures: Vec::new(), gathering: None }
+        Self { mandate, sessions: Vec::new(), signatures: Vec::new(), is_retrying: false, gathering: None }
     }
 
     /// How many messages have no signature yet.
     pub fn unsigned(&self) -> usize {
         self.mandate.message_count() - self.signatures.len()
+    }
+
+    /// Whether a new session would be for messages that the last has failed to sign.
+    pub fn is_retrying(&self) -> bool {
+        self.is_retrying
     }
 
     pub fn has_begun(&self) -> bool {
@@ -180,7 +187,7 @@ impl Attempt {
             asked_at: step.now,
             answered_at: step.now,
         });
-        self.gathering = None;
+        (self.is_retrying, self.gathering) = (true, None);
         step.act(Action::Run(mandate.lane(), Job::Start { session: id, mandate, nonces }));
     }
 
@@ -189,6 +196,7 @@ impl Attempt {
         // Sessions begin where the signatures ended at the time, so there is no gap.
         let known = self.signatures.len() - first;
         self.signatures.extend(signatures.into_iter().skip(known));
+        self.is_retrying = false;
         self.sessions.retain(|open| open.part.end > self.signatures.len());
         (self.unsigned() == 0).then(|| std::mem::take(&mut self.signatures))
     }

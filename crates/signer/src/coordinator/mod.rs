@@ -15,18 +15,18 @@ use std::{collections::BTreeMap, time::Duration};
 
 use attempt::{Attempt, Need, Open};
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{CeremonyId, KeyId, Statement, ceremony::Phase};
+use federation::{CeremonyId, Epoch, KeyId, Statement, ceremony::Phase};
 use pace::Pace;
 pub(crate) use peers::Peers;
-use stake::Credit;
+use stake::Stake;
 use standstill::Standstill;
 use threshold::signing::{self, Answer, Session};
 pub(crate) use turn::{Turn, wave};
 
 use crate::{
     Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time,
-    io::{REPOST_AFTER, Step},
-    relayer::Relayer,
+    io::{REPOST_AFTER, Retry, Step},
+    relayer::{Relayer, Tracked},
 };
 
 /// The nonces that the lead and its stand-bys hold from every peer, so that a payout takes one round trip.
@@ -41,6 +41,9 @@ const MAX_MESSAGES: usize = 2_048;
 /// A key's proof is seen to be done only on the log, so stand-bys allow for that.
 const PROOF_PATIENCE: Duration = Duration::from_millis(300);
 
+/// A sweep has hundreds of flights, which are too many to look through at every message.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+
 /// How long a peer may go unheard before it is pinged.
 const PROBE_WHEN_OVERDUE: Duration = Duration::from_millis(300);
 const PROBE_ON_CALL: Duration = Duration::from_secs(1);
@@ -53,7 +56,8 @@ pub(crate) struct Coordinator {
     pub peers: Peers,
     attempts: BTreeMap<Subject, Attempt>,
     standstill: Standstill,
-    credit: Credit,
+    background_review: Retry,
+    stake: Stake,
     next_session: SessionId,
     /// The key that is being proven, and from when the waves of its coordinators count.
     proving: Option<(KeyId, Time)>,
@@ -97,7 +101,6 @@ impl Coordinator {
     pub fn reconcile(&mut self, step: &mut Step, turn: Option<&Turn>, relayer: &Relayer, busy_until: Time) {
         let state = step.state;
         self.peers.write_off_debts(step.now);
-        self.standstill.advance(step.now, relayer, busy_until);
         self.attempts.retain(|subject, _| match subject {
             Subject::Proof(id) => unproven_key(step) == Some(*id),
             Subject::Transaction(number, _) => {
@@ -114,7 +117,11 @@ impl Coordinator {
         }
         self.awaits_payout = false;
         if let Some(turn) = turn {
-            unheard = unheard.min(self.take_up_flights(step, turn, relayer));
+            unheard = unheard.min(self.take_up_payouts(step, turn, relayer));
+            if self.background_review.is_due(step.now, REVIEW_EVERY) {
+                self.standstill.advance(step.now, relayer, busy_until);
+                unheard = unheard.min(self.take_up_background(step, turn, relayer));
+            }
         }
         self.advance_attempts(step);
         self.peers.probe(step, step.ago(unheard));
@@ -123,7 +130,7 @@ impl Coordinator {
         }
     }
 
-    /// Both of these return how fresh our knowledge of the other coordinators must now be.
+    /// All three of these return how fresh our knowledge of the other coordinators must now be.
     fn take_up_proof(&mut self, step: &Step, turn: &Turn) -> Duration {
         let key = unproven_key(step).filter(|_| step.caught_up);
         self.proving = key.map(|key| self.proving.filter(|(old, _)| *old == key).unwrap_or((key, step.now)));
@@ -138,34 +145,56 @@ impl Coordinator {
         if step.since(since) > patience { PROBE_WHEN_OVERDUE } else { PROBE_AT_REST }
     }
 
-    fn take_up_flights(&mut self, step: &Step, turn: &Turn, relayer: &Relayer) -> Duration {
+    fn take_up_payouts(&mut self, step: &Step, turn: &Turn, relayer: &Relayer) -> Duration {
         let mut unheard = PROBE_AT_REST;
-        // A committee that has left may leave flights behind for ever. They must not keep us busy.
-        let mut reachable = BTreeMap::new();
-        for flight in relayer.unsigned() {
-            let Some(epoch) = step.state.epoch(flight.planned.signer) else { continue };
-            let has_quorum = || Pace::measure(&self.peers, &epoch.committee, step.now).has_quorum;
-            let has_come = if !*reachable.entry(epoch.epoch).or_insert_with(has_quorum) {
-                false
-            } else if flight.planned.is_payout() {
-                self.awaits_payout = true;
-                if step.since(flight.since) > turn.pace.patience() {
-                    unheard = PROBE_WHEN_OVERDUE;
-                }
-                turn.has_come_for_payout(step, flight)
-            } else {
-                unheard = unheard.min(PROBE_IN_SWEEP);
-                turn.has_come_for_background(flight, self.standstill.waves(flight.planned.number))
-            };
-            let subject = Subject::of(&flight.planned);
-            if has_come {
-                self.take_up(step, subject);
-            } else if self.attempts.get(&subject).is_some_and(|attempt| !attempt.has_begun()) {
-                // It is no longer ours, and we have nothing to lose.
-                self.attempts.remove(&subject);
+        for (payout, is_signable) in self.with_quorums(step, relayer.unsigned_payouts()) {
+            self.awaits_payout |= is_signable;
+            if is_signable && step.since(payout.since) > turn.pace.patience() {
+                unheard = PROBE_WHEN_OVERDUE;
             }
+            self.take_or_leave(step, payout, is_signable && turn.has_come_for_payout(step, payout));
         }
         unheard
+    }
+
+    fn take_up_background(&mut self, step: &Step, turn: &Turn, relayer: &Relayer) -> Duration {
+        let mut unheard = PROBE_AT_REST;
+        let flights = relayer.unsigned().filter(|flight| !flight.planned.is_payout());
+        for (flight, is_signable) in self.with_quorums(step, flights) {
+            if is_signable {
+                unheard = PROBE_IN_SWEEP;
+            }
+            let number = flight.planned.number;
+            let has_come = is_signable && turn.has_come_for_background(flight, self.standstill.waves(number));
+            self.take_or_leave(step, flight, has_come);
+        }
+        unheard
+    }
+
+    /// Says of each flight whether a quorum of its key's members can be reached. A committee that has left may leave
+    /// flights behind for ever, and they must not keep us busy.
+    fn with_quorums<'a>(
+        &self,
+        step: &Step,
+        flights: impl Iterator<Item = &'a Tracked>,
+    ) -> Vec<(&'a Tracked, bool)> {
+        let mut known = BTreeMap::new();
+        let has_quorum = |epoch: &Epoch| {
+            let committee = step.state.epoch(*epoch).map(|record| &record.committee);
+            committee.is_some_and(|committee| Pace::measure(&self.peers, committee, step.now).has_quorum)
+        };
+        flights
+            .map(|flight| (flight, *known.entry(flight.planned.signer).or_insert_with_key(has_quorum)))
+            .collect()
+    }
+
+    fn take_or_leave(&mut self, step: &Step, flight: &Tracked, is_ours: bool) {
+        let subject = Subject::of(&flight.planned);
+        if is_ours {
+            self.take_up(step, subject);
+        } else if self.attempts.get(&subject).is_some_and(|attempt| !attempt.has_begun()) {
+            self.attempts.remove(&subject);
+        }
     }
 
     fn take_up(&mut self, step: &Step, subject: Subject) {
@@ -193,10 +222,13 @@ impl Coordinator {
                     used.is_ordering = true;
                 }
                 Need::Session(team) => {
-                    let count = match lane {
-                        Lane::Urgent => attempt.unsigned(),
-                        Lane::Background => self.credit.stake(attempt.unsigned(), max_signing(step, lane)),
-                    };
+                    let mut count = attempt.unsigned();
+                    if lane == Lane::Background {
+                        if attempt.is_retrying() {
+                            self.stake.lose();
+                        }
+                        count = count.min(self.stake.limit());
+                    }
                     self.hedges += u64::from(!attempt.sessions.is_empty());
                     self.asked += count as u64;
                     attempt.start(step, &mut self.peers, self.next_session, team, count);
@@ -279,7 +311,7 @@ impl Coordinator {
             Err(error) => return self.blame(step, &mandate, &error),
         };
         if mandate.lane() == Lane::Background {
-            self.credit.win(part.len());
+            self.stake.win(part.len());
         }
         let Some(signatures) = attempt.signed(first, part) else { return };
         self.attempts.remove(&subject);

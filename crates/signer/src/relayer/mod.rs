@@ -63,6 +63,11 @@ impl Relayer {
         self.tracker.open().filter(|tracked| !self.is_signed(tracked.planned.number))
     }
 
+    /// The payouts among them.
+    pub fn unsigned_payouts(&self) -> impl Iterator<Item = &Tracked> {
+        self.tracker.open_payouts().filter(|tracked| !self.is_signed(tracked.planned.number))
+    }
+
     /// P4: the first payout that our ledger node has not taken. No later one is submitted before it.
     fn next_payout(&self, state: &State) -> Option<&Tracked> {
         self.tracker.open_payouts().find(|tracked| holds_back_payouts(state, &tracked.planned))

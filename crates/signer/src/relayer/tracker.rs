@@ -58,6 +58,8 @@ pub(crate) struct Tracker {
     chain_version: u64,
     check: Option<Check>,
     asked_at: Time,
+    /// Whether any flight's standing may be unknown.
+    is_in_doubt: bool,
     /// When the ledger was last seen to take something other than a payout.
     pub progress_at: Time,
 }
@@ -130,6 +132,7 @@ impl Tracker {
             tracked.since = now;
         }
         (tracked.standing, tracked.checked_at) = (standing, now);
+        self.is_in_doubt |= standing == Standing::Unknown;
         if !standing.is_taken() {
             self.open.insert(number);
             self.open_payouts.extend(tracked.planned.is_payout().then_some(number));
@@ -147,8 +150,9 @@ impl Tracker {
 
     /// Looks in the mempool now and then, or soon if a payout of ours is waiting on the result.
     pub fn check(&mut self, step: &mut Step, hurried: bool) {
-        let is_hurried = hurried || self.open().any(|tracked| tracked.standing == Standing::Unknown);
-        let interval = if is_hurried { HURRIED_CHECK_EVERY } else { CHECK_EVERY };
+        self.is_in_doubt =
+            self.is_in_doubt && self.open().any(|tracked| tracked.standing == Standing::Unknown);
+        let interval = if hurried || self.is_in_doubt { HURRIED_CHECK_EVERY } else { CHECK_EVERY };
         if self.check.is_some() || step.since(self.asked_at) < interval {
             return;
         }

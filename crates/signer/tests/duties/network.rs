@@ -48,6 +48,8 @@ pub struct Network {
     pub wide: bool,
     /// What a unit of background work takes, on one processor that all nodes share.
     pub background_cost: Duration,
+    /// The partial signatures that coordinators have asked of others.
+    pub partials_asked: u64,
     background_free_at: Time,
     due: BTreeMap<(Time, u64), (usize, u32, Input)>,
     serial: u64,
@@ -88,6 +90,7 @@ impl Network {
             now: Duration::from_secs(1),
             wide: false,
             background_cost: Duration::from_micros(2),
+            partials_asked: 0,
             background_free_at: Time::ZERO,
             due: BTreeMap::new(),
             serial: LinkId::FIRST.0,
@@ -131,6 +134,7 @@ impl Network {
         let Some(&(from, to)) = self.links.get(&link) else { return };
         match (&mut call, self.nodes[from].vice) {
             (Call::Sign { .. }, Some(Vice::NeverCoordinates | Vice::ForgesSignatures)) => return,
+            (Call::Sign { request, .. }, _) => self.partials_asked += request.message_count() as u64,
             (Call::Ping(_), Some(Vice::ForgesSignatures)) => self.forge(link, to),
             _ => {}
         }

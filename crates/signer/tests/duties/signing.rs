@@ -72,6 +72,15 @@ impl Cornered {
     }
 
     fn ask(&mut self, subject: Subject, first_nonce: u64) -> Option<Result<(), Refusal>> {
+        self.ask_from(0, subject, first_nonce)
+    }
+
+    fn ask_from(
+        &mut self,
+        first_message: usize,
+        subject: Subject,
+        first_nonce: u64,
+    ) -> Option<Result<(), Refusal>> {
         let nonces =
             (1..4).map(|member| (MemberIndex(member), signing::nonces(1, &mut self.world.rng).1)).collect();
         let session =
@@ -79,7 +88,7 @@ impl Cornered {
         let call = Call::Sign {
             session: SessionId(0),
             subject,
-            first_message: 0,
+            first_message,
             first_nonce,
             request: session.unwrap().request().clone(),
         };
@@ -131,6 +140,15 @@ fn nothing_is_signed_without_a_mandate() {
     assert_eq!(node.ask(other, 0), Some(Err(Refusal::NoMandate)));
     assert_eq!(node.ask(Subject::Proof(KeyId(0)), 1), Some(Err(Refusal::NoMandate)), "that key is proven");
     assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::NoNonce)), "a refusal uses up its nonce too");
+}
+
+#[test]
+fn a_request_for_inputs_that_the_transaction_lacks_is_refused() {
+    let mut node = Cornered::new();
+    node.order(2);
+    for (nonce, first) in (0..).zip([node.payout.inputs.len(), usize::MAX]) {
+        assert_eq!(node.ask_from(first, node.planned(), nonce), Some(Err(Refusal::BadRequest)));
+    }
 }
 
 #[test]

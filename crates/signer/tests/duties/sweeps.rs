@@ -118,6 +118,22 @@ fn a_sweep_gets_past_members_that_withhold_or_lie() {
     }
 }
 
+/// Chaos seed 42 at full size. Each coordinator has one transaction, and can lose no more than that.
+#[test]
+fn liars_of_two_kinds_cost_each_coordinator_one_whole_session() {
+    let mut world = World::funded(16, 16, 3_200);
+    world.rotate(0..16);
+    for (node, vice) in
+        [1, 4, 7, 10, 13].into_iter().zip([Vice::WithholdsAnswers, Vice::CorruptsAnswers].repeat(3))
+    {
+        world.net.nodes[node].vice = Some(vice);
+    }
+    let before = world.net.partials_asked;
+    world.await_retirement();
+    let (asked, needed) = (world.net.partials_asked - before, 11 * planned_inputs(&world));
+    assert!(asked * 4 <= needed * 9, "{asked} partial signatures for {needed}");
+}
+
 /// THORChain's vault mca3. To this member, every sweep that has been mined looks missing.
 #[test]
 fn a_member_whose_ledger_node_is_stuck_does_not_sign_the_sweep_again() {
