@@ -27,6 +27,8 @@ pub(super) fn work_time(messages: usize) -> Duration {
 
 pub(super) struct Attempt {
     pub mandate: Mandate,
+    /// How many members have a better right to coordinate it.
+    pub claim: usize,
     pub sessions: Vec<Open>,
     /// Those of the mandate's first messages.
     signatures: Vec<Signature>,
@@ -72,8 +74,15 @@ impl Open {
 }
 
 impl Attempt {
-    pub fn new(mandate: Mandate) -> Self {
-        Self { mandate, sessions: Vec::new(), signatures: Vec::new(), is_retrying: false, gathering: None }
+    pub fn new(mandate: Mandate, claim: usize) -> Self {
+        Self {
+            mandate,
+            claim,
+            sessions: Vec::new(),
+            signatures: Vec::new(),
+            is_retrying: false,
+            gathering: None,
+        }
     }
 
     /// How many messages have no signature yet.

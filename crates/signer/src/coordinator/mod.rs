@@ -88,8 +88,11 @@ impl Coordinator {
     }
 
     pub fn has_background_jobs(&self) -> bool {
-        let background = self.attempts.values().filter(|attempt| attempt.mandate.lane() == Lane::Background);
-        background.flat_map(|attempt| &attempt.sessions).any(|open| open.session.is_none())
+        self.background().flat_map(|attempt| &attempt.sessions).any(|open| open.session.is_none())
+    }
+
+    fn background(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.values().filter(|attempt| attempt.mandate.lane() == Lane::Background)
     }
 
     /// Our place in the active committee, if we have one.
@@ -119,7 +122,9 @@ impl Coordinator {
         if let Some(turn) = turn {
             unheard = unheard.min(self.take_up_payouts(step, turn, relayer));
             if self.background_review.is_due(step.now, REVIEW_EVERY) {
-                self.standstill.advance(step.now, relayer, busy_until);
+                // While we cannot finish our own part, that others do not finish theirs is nothing against them.
+                let has_work = self.background().next().is_some();
+                self.standstill.advance(step.now, relayer, if has_work { step.now } else { busy_until });
                 unheard = unheard.min(self.take_up_background(step, turn, relayer));
             }
         }
@@ -140,7 +145,7 @@ impl Coordinator {
         let quarter = Duration::from_millis(step.state.params().phase_deadline_ms / 4);
         let patience = (turn.pace.patience() + PROOF_PATIENCE).min(quarter / wave(liars).max(1));
         if step.now >= since + patience * wave(turn.rank) {
-            self.take_up(step, Subject::Proof(key));
+            self.take_up(step, Subject::Proof(key), 0);
         }
         if step.since(since) > patience { PROBE_WHEN_OVERDUE } else { PROBE_AT_REST }
     }
@@ -152,7 +157,8 @@ impl Coordinator {
             if is_signable && step.since(payout.since) > turn.pace.patience() {
                 unheard = PROBE_WHEN_OVERDUE;
             }
-            self.take_or_leave(step, payout, is_signable && turn.has_come_for_payout(step, payout));
+            let has_come = is_signable && turn.has_come_for_payout(step, payout);
+            self.take_or_leave(step, payout, has_come.then_some(0));
         }
         unheard
     }
@@ -161,12 +167,12 @@ impl Coordinator {
         let mut unheard = PROBE_AT_REST;
         let flights = relayer.unsigned().filter(|flight| !flight.planned.is_payout());
         for (flight, is_signable) in self.with_quorums(step, flights) {
+            let mut claim = None;
             if is_signable {
                 unheard = PROBE_IN_SWEEP;
+                claim = turn.claim_to_background(flight, self.standstill.waves(flight.planned.number));
             }
-            let number = flight.planned.number;
-            let has_come = is_signable && turn.has_come_for_background(flight, self.standstill.waves(number));
-            self.take_or_leave(step, flight, has_come);
+            self.take_or_leave(step, flight, claim);
         }
         unheard
     }
@@ -188,27 +194,30 @@ impl Coordinator {
             .collect()
     }
 
-    fn take_or_leave(&mut self, step: &Step, flight: &Tracked, is_ours: bool) {
+    fn take_or_leave(&mut self, step: &Step, flight: &Tracked, claim: Option<usize>) {
         let subject = Subject::of(&flight.planned);
-        if is_ours {
-            self.take_up(step, subject);
+        if let Some(claim) = claim {
+            self.take_up(step, subject, claim);
         } else if self.attempts.get(&subject).is_some_and(|attempt| !attempt.has_begun()) {
             self.attempts.remove(&subject);
         }
     }
 
-    fn take_up(&mut self, step: &Step, subject: Subject) {
-        if !self.attempts.contains_key(&subject)
-            && let Ok(mandate) = Mandate::find(step.state, subject)
-        {
-            self.attempts.insert(subject, Attempt::new(mandate));
+    fn take_up(&mut self, step: &Step, subject: Subject, claim: usize) {
+        if let Some(attempt) = self.attempts.get_mut(&subject) {
+            attempt.claim = claim;
+        } else if let Ok(mandate) = Mandate::find(step.state, subject) {
+            self.attempts.insert(subject, Attempt::new(mandate, claim));
         }
     }
 
-    /// Oldest first. Each key has a budget of its own, so that a frozen committee holds up no other.
+    /// By our claim, or all heirs would rush to the same flight, and then oldest first. Each key has a budget of its
+    /// own, so that a frozen committee holds up no other.
     fn advance_attempts(&mut self, step: &mut Step) {
         let mut budgets: BTreeMap<(Lane, CeremonyId), Budget> = BTreeMap::new();
-        for attempt in self.attempts.values_mut() {
+        let mut attempts: Vec<_> = self.attempts.values_mut().collect();
+        attempts.sort_by_key(|attempt| if attempt.has_begun() { 0 } else { attempt.claim });
+        for attempt in attempts {
             let lane = attempt.mandate.lane();
             let used = budgets.entry((lane, attempt.mandate.ceremony().id)).or_default();
             let is_spent =

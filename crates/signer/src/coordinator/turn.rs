@@ -49,21 +49,22 @@ impl Turn {
     }
 
     /// Background flights are dealt out in rotation. One passes to its first heir when its owner falls silent, and
-    /// to more of them with each of the `waves` of a standstill.
-    pub(super) fn has_come_for_background(&self, flight: &Tracked, waves: u32) -> bool {
+    /// to more of them with each of the `waves` of a standstill. Gives our claim to it, if our turn has come: 0 for
+    /// the owner, 1 for the first heir, and so on.
+    pub(super) fn claim_to_background(&self, flight: &Tracked, waves: u32) -> Option<usize> {
         let number = flight.planned.number;
         let owner = MemberIndex((number.0 % u64::from(self.size)) as u16);
         if owner == self.me {
-            return flight.standing != Standing::Unknown;
+            return (flight.standing != Standing::Unknown).then_some(0);
         }
         let is_there = |member: &MemberIndex| !self.pace.is_silent(*member, BACKGROUND_GRACE);
         if flight.standing != Standing::Missing || waves == 0 && is_there(&owner) {
-            return false;
+            return None;
         }
         let is_before_us =
             |member: &MemberIndex| *member == owner || lot(number, *member) < lot(number, self.me);
         let rank = (0..self.size).map(MemberIndex).filter(is_before_us).filter(is_there).count();
-        waves >= wave(rank)
+        (waves >= wave(rank)).then_some(rank + 1)
     }
 }
 

@@ -157,3 +157,22 @@ fn liars_that_take_turns_to_refuse_cannot_hold_up_a_sweep_for_ever() {
     (1..40).step_by(3).for_each(|node| world.net.nodes[node].vice = Some(Vice::RefusesLate));
     world.await_retirement();
 }
+
+/// Chaos seed 42 at full size, again. Nothing could be signed for a while, and that was no fault of any owner.
+#[test]
+fn after_an_outage_each_transaction_is_still_signed_by_its_owner_alone() {
+    let mut world = World::funded(7, 7, 5_600);
+    world.net.background_cost = Duration::from_micros(20);
+    world.rotate(0..7);
+    (0..4).for_each(|node| world.net.nodes[node].vice = Some(Vice::WithholdsAnswers));
+    world.run_for(ms(12_000));
+    let before = world.net.partials_asked;
+    for node in 0..4 {
+        world.net.nodes[node].vice = None;
+        world.net.restart(node);
+    }
+    world.await_retirement();
+    // Five sign each input, and its coordinator is one of them.
+    let (asked, needed) = (world.net.partials_asked - before, 4 * planned_inputs(&world));
+    assert!(asked * 10 <= needed * 11, "{asked} partial signatures for {needed}");
+}
