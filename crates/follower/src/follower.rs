@@ -12,7 +12,7 @@ use std::{
 use bulletin::Reader;
 use federation::{Position, State};
 use threshold::Secret;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
     Error, Federation, Update,
@@ -49,6 +49,11 @@ impl Progress {
     /// Whether the last update was the present, and still is. It turns false by itself when the node is cut off.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Relaxed) && self.reader.is_caught_up()
+    }
+
+    /// How far the log went at some moment after `since`, once the replicas have told.
+    pub fn head_after(&self, since: Instant) -> Option<Position> {
+        self.reader.head_after(since).map(Position)
     }
 }
 

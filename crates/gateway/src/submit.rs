@@ -8,7 +8,7 @@ use federation::{
     Request, Timestamp,
     withdrawals::{Deferral, MAX_CLOCK_LEAD_MS},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     api::{Accepted, Problem, SignedRequest, WithdrawalStatus},
@@ -83,10 +83,11 @@ impl Gateway {
     }
 
     /// The account's first deposit may be in a block that another gateway has shown, and this one has not seen.
-    /// A block that was made after this call comes after all of those.
+    /// So it waits to pass the head that the replicas name after this call, which depends on nobody's clock.
     async fn reaches_the_present(&self) -> bool {
-        let (now, mut views) = (Timestamp(service::now_ms()), self.views.subscribe());
-        let seen = views.wait_for(|view| view.state.now() > now);
+        let (now, mut views) = (Instant::now(), self.views.subscribe());
+        let seen = views
+            .wait_for(|view| self.progress.head_after(now).is_some_and(|head| view.state.position() > head));
         self.is_caught_up() && timeout(self.decision_timeout, seen).await.is_ok()
     }
 

@@ -43,6 +43,25 @@ async fn a_gateway_without_the_log_says_503_and_not_expired_or_unknown() -> Resu
     bank.close(2).await
 }
 
+/// One that runs fast must not wait for a block from its own future, nor a slow one take any block for a new one.
+#[tokio::test(flavor = "multi_thread")]
+async fn whether_an_account_is_unknown_does_not_depend_on_the_gateways_clock() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    for (gateway, error_ms) in [("g1", 3_600_000i64), ("g2", -3_600_000)] {
+        std::fs::write(bank.devnet.clock_file(gateway), error_ms.to_le_bytes())?;
+        bank.devnet.restart(gateway).await?;
+    }
+    for gateway in [1, 0] {
+        bank.level(gateway).await?;
+        let before = bank.recorder.catch_up().await?.position();
+        let request = bank.request(NEWCOMER, 10_000);
+        let problem = bank.ask(gateway, &request).await.expect_err("it has no account");
+        assert_eq!((problem.status, &*problem.code), (400, "unknown_account"), "gateway {gateway}");
+        assert!(problem.position >= before, "gateway {gateway} answered from a block older than the request");
+    }
+    bank.close(0).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_that_slept_through_a_first_deposit_does_not_call_the_account_unknown() -> Result<()> {
     let bank = Bank::open(Options::quick()).await?;
