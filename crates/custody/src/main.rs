@@ -117,7 +117,8 @@ fn main() -> ExitCode {
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // It may quote a stranger's file, or a gateway.
+            eprintln!("error: {}", print::harmless(format_args!("{error:#}")));
             ExitCode::FAILURE
         }
     }

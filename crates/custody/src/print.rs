@@ -27,11 +27,15 @@ impl Format {
     }
 }
 
-/// Lines up the columns, and drops whatever a terminal would take as a command.
+/// Drops whatever a terminal would take as a command.
+pub fn harmless(text: impl Display) -> String {
+    text.to_string().replace(|c: char| c.is_control() && !matches!(c, '\n' | '\t'), "?")
+}
+
+/// Lines up the columns of text, and makes it [`harmless`].
 pub fn aligned(text: impl Display) -> String {
-    let plain = text.to_string().replace(|c: char| c.is_control() && !matches!(c, '\n' | '\t'), "?");
     let mut table = TabWriter::new(Vec::new()).padding(2);
-    table.write_all(plain.as_bytes()).expect("memory takes any write");
+    table.write_all(harmless(text).as_bytes()).expect("memory takes any write");
     let table = table.into_inner().expect("memory takes any write");
     String::from_utf8_lossy(&table).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
 }

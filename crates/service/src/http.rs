@@ -8,8 +8,10 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use rustix::process::{Resource, getrlimit};
 use tokio::{net::TcpListener, sync::Semaphore};
 
+const RESERVED_DESCRIPTORS: usize = 512;
 #[cfg(target_os = "linux")]
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -24,9 +26,24 @@ pub struct Limits {
     pub buffer_bytes: usize,
 }
 
+impl Limits {
+    /// For a node's metrics port. Each connection may also hold a snapshot open, and a node dies if it cannot open
+    /// a file, so they must stay few.
+    pub const METRICS: Self =
+        Self { connections: 128, idle: Duration::from_secs(30), buffer_bytes: 32 << 10 };
+}
+
+/// How many connections one port may have. The rest of the process's file descriptors are for its disk, its peers
+/// and its metrics port.
+pub fn spare_descriptors() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    limit.saturating_sub(RESERVED_DESCRIPTORS).max(limit / 2)
+}
+
 /// Serves HTTP/1.1 until it is dropped.
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) -> Infallible {
-    let seats = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
+    let seats =
+        Arc::new(Semaphore::new(limits.connections.min(spare_descriptors()).min(Semaphore::MAX_PERMITS)));
     loop {
         let seat = Arc::clone(&seats).acquire_owned().await.expect("the semaphore is never closed");
         let Ok((stream, _)) = listener.accept().await else {

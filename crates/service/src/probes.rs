@@ -4,6 +4,7 @@
 //! describe each metric after [`Probes::install`], end a counter's name in `_total`, and use base units
 //! (`_seconds`, `_bytes`).
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -14,6 +15,8 @@ use axum::routing::get;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use metrics_process::Collector;
 use tokio::net::TcpListener;
+
+use crate::http;
 
 const SECONDS_BUCKETS: &[f64] =
     &[0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 120.0];
@@ -101,8 +104,8 @@ impl Probes {
     }
 
     /// Serves the three routes alone, for ever.
-    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
-        axum::serve(listener, self.router()).await
+    pub async fn serve(self, listener: TcpListener) -> Infallible {
+        http::serve(listener, self.router(), http::Limits::METRICS).await
     }
 }
 

@@ -16,13 +16,15 @@ use tokio::signal::unix::{SignalKind, signal};
 pub fn harden() {
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })
         .expect("a process may always lower its limits");
+    // A system that pipes core dumps to a collector ignores that limit. This leaves all memory out of them.
+    let _only_on_linux = std::fs::write("/proc/self/coredump_filter", "0");
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _best_effort = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        // Not an abort: a system that pipes core dumps to a collector ignores the limit above.
+        // Not an abort, whose dump would still hold the registers.
         std::process::exit(101);
     }));
 }

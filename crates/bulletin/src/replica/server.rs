@@ -10,8 +10,7 @@ use std::{
 
 use bytes::BytesMut;
 use futures::{FutureExt, StreamExt, future::try_join_all};
-use rustix::process::{Resource, getrlimit};
-use service::{Seat, Seats};
+use service::{Seat, Seats, http::spare_descriptors};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
@@ -35,7 +34,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const BATCH: (usize, usize) = (512, 128 << 10);
 /// Fewer entries than this are not worth waking another thread for.
 const MIN_TURN: usize = 16;
-const RESERVED_DESCRIPTORS: usize = 256;
 const QUEUED_ANSWERS: usize = 1 << 14;
 
 struct Server {
@@ -64,12 +62,6 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
             }
         }
     }
-}
-
-/// Clients must never take the file descriptors that the engine needs: it would die of that.
-fn spare_descriptors() -> usize {
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    limit.saturating_sub(RESERVED_DESCRIPTORS).max(limit / 2)
 }
 
 struct Session {

@@ -7,6 +7,7 @@ mod busy;
 mod checker;
 mod demo;
 mod devnet;
+mod hardening;
 mod proxy;
 mod recovery;
 mod scenarios;

@@ -18,7 +18,7 @@ use bulletin::{Replica, ReplicaError, Status};
 use federation::State;
 use keys::KeyFile;
 use serde::{Deserialize, Serialize};
-use service::{DataDir, Probes, config::resolve};
+use service::{DataDir, Probes, config::resolve, http};
 use tokio::sync::watch;
 
 use self::admission::Hook;
@@ -121,7 +121,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     federation.claim(data.path()).await?;
     let probes = Probes::install();
     let routes = probes.router().merge(snapshots::router(snapshots::Store::open(data.path())?));
-    let http = axum::serve(service::bind(config.metrics)?, routes);
+    let serving = http::serve(service::bind(config.metrics)?, routes, http::Limits::METRICS);
 
     let (states, hook) = watch::channel(None);
     let key = bulletin::ReplicaKey::from_bytes(*key.0);
@@ -132,7 +132,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let outcome = tokio::select! {
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
         Err(error) = follow(&federation, &data, states, &status, &probes) => Err(error.into()),
-        Err(error) = http => Err(error.into()),
+        never = serving => match never {},
         () = stop => Ok(()),
     };
     status.stop();
