@@ -79,7 +79,7 @@ async fn show(devnet: &Devnet, say: &dyn Fn(String)) -> Result<Value> {
     let history = recorder.finish().await?;
     let (requests, Figures { wait_p50_ms, wait_max_ms, .. }) =
         (history.exchanges.len(), bench::overall(&history));
-    ensure!(wait_max_ms < bench::ENDLESS, "a withdrawal was not paid");
+    ensure!(wait_max_ms < lab::history::ENDLESS, "a withdrawal was not paid");
     say(format!(
         "all {requests} withdrawals are paid: half within {wait_p50_ms:.0} ms, and all within {wait_max_ms:.0} ms"
     ));
@@ -110,7 +110,7 @@ async fn story(devnet: &Devnet, recorder: &Recorder, say: &dyn Fn(String)) -> Re
     ));
     sleep(Duration::from_secs(1)).await;
 
-    let rotation = bench::replacement(devnet, &recorder.state(), REPLACED.into())?;
+    let rotation = devnet.replacement(&recorder.state(), REPLACED.into())?;
     say(format!("the custodians vote for a new committee: {}", rotation.members.join(", ")));
     recorder.await_handover(&devnet.rotate(&rotation).await?).await?;
     sleep(Duration::from_secs(1)).await;

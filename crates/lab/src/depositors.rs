@@ -6,6 +6,8 @@ use secp256k1::{PublicKey, SECP256K1, Scalar, SecretKey};
 use serde::{Deserialize, Serialize};
 use threshold::Secret;
 
+/// The first few depositors are exchanges, which send three requests in ten.
+pub const BUSY_ACCOUNTS: u64 = 8;
 /// Accounts that one thread derives from one multiplication.
 const RUN: u64 = 4_096;
 

@@ -2,6 +2,7 @@
 //!
 //! A [`Devnet`] runs real processes. A [`Recorder`] acts as their clients, sends them [`load`], and writes down
 //! a [`History`]. [`check`] holds that history against the five promises, and [`mod@bench`] measures it.
+//! [`chaos`] does all that under a script of faults, on a [`network`] that it can cut.
 //!
 //! ```no_run
 //! # use lab::{Devnet, Options, Recorder, Rotation, load::Profile};
@@ -26,26 +27,15 @@ pub mod evidence;
 pub mod history;
 pub mod load;
 pub mod network;
-pub mod probes;
+mod patience;
 mod recorder;
 
-use std::time::Duration;
-
-use anyhow::{Context, Result};
 pub use check::{Promise, Violation, check};
-pub use depositors::Depositors;
+pub use depositors::{BUSY_ACCOUNTS, Depositors};
 pub use devnet::{Devnet, Options, Role, Rotation};
 pub use history::{Answer, History};
+pub use patience::{PATIENCE, eventually, patiently};
 pub use recorder::Recorder;
-
-/// How long anything that should happen may take, on however slow a machine.
-pub const PATIENCE: Duration = Duration::from_secs(180);
-
-/// Gives `work` all our [`PATIENCE`], and then says what we waited for.
-pub async fn patiently<T>(what: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
-    let outcome = tokio::time::timeout(PATIENCE, work).await.ok();
-    outcome.with_context(|| format!("waited {} s for {what}", PATIENCE.as_secs()))?
-}
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a thread panicked while holding the lock")

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use federation::{Amount, Key, Request, State};
 use lab::{
-    Depositors, Devnet, Options,
-    load::{BUSY_ACCOUNTS, Order, Profile, Schedule},
+    BUSY_ACCOUNTS, Depositors, Devnet, Options,
+    load::{Order, Profile, Schedule},
 };
 
 const SECOND_US: u64 = 1_000_000;

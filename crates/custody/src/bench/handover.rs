@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, Result};
 use lab::{
     Devnet, Options,
-    bench::{Plan, Report, Wait},
+    bench::{Plan, Report},
+    history::Wait,
 };
 
 use crate::{

@@ -27,7 +27,8 @@ fn two_handovers_with_failures_in_mid_sweep() {
             "{figures:#}"
         );
         assert!(
-            figure("worst_5s_p99_ms") <= figure("wait_max_ms") && figure("wait_max_ms") < lab::bench::ENDLESS
+            figure("worst_5s_p99_ms") <= figure("wait_max_ms")
+                && figure("wait_max_ms") < lab::history::ENDLESS
         );
         assert!(
             0.0 < figure("sweep_s") && figure("keygen_s") + figure("sweep_s") < figure("handover_s"),

@@ -9,12 +9,12 @@ use anyhow::Result;
 use bitcoin::Amount;
 use futures::future::try_join_all;
 use gateway::api::{Problem, SignedRequest};
-use lab::{Devnet, Options, PATIENCE, Role};
+use lab::{Devnet, Options, PATIENCE, Role, eventually};
 use reqwest::{Client, RequestBuilder, Response};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{
-    CUSTODY, eventually,
+    CUSTODY,
     proxy::{self, APPEND, Frame, Proxy, Tamper},
 };
 

@@ -12,13 +12,8 @@ mod proxy;
 mod recovery;
 mod scenarios;
 
-use std::{
-    process::{Command, Output},
-    time::Duration,
-};
+use std::process::{Command, Output};
 
-use anyhow::Result;
-use lab::patiently;
 use serde_json::Value;
 
 /// The binary under test.
@@ -34,17 +29,4 @@ fn run(command: &mut Command, code: i32) -> Output {
 /// What a successful command prints with `--json`.
 fn json(command: &mut Command) -> Value {
     serde_json::from_slice(&run(command.arg("--json"), 0).stdout).unwrap()
-}
-
-/// Polls until `look` finds something.
-async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
-    let poll = async {
-        loop {
-            match look().await? {
-                Some(found) => return Ok(found),
-                None => tokio::time::sleep(Duration::from_millis(50)).await,
-            }
-        }
-    };
-    patiently(what, poll).await
 }

@@ -1,21 +1,17 @@
 //! Nodes that lose or damage their disks, under load; and the audit of all that.
 
-use std::{fs, os::fd::AsRawFd, path::PathBuf};
+use std::{fs, os::fd::AsRawFd};
 
 use anyhow::{Context, Result};
 use federation::{Amount, Event, Position, State};
 use gateway::api::SignedRequest;
-use lab::{Answer, Devnet, Options, Recorder, Rotation, load::Profile, probes::Metrics};
+use lab::{Answer, Devnet, Options, Recorder, Rotation, devnet::Metrics, eventually, load::Profile};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 
-use crate::{CUSTODY, eventually, json, run};
+use crate::{CUSTODY, json, run};
 
 fn options() -> Options {
     Options::quick().with("snapshot_interval", 300)
-}
-
-fn data(devnet: &Devnet, name: &str) -> Result<PathBuf> {
-    Ok(devnet.dir().join(&devnet.node(name)?.data_dir))
 }
 
 /// Starts a node, and says where its follower began.
@@ -59,10 +55,10 @@ async fn wiped_and_damaged_nodes_return_from_snapshots_after_the_founders_have_l
     devnet.wipe("s5").await?;
     devnet.kill("s6").await?;
     devnet.kill("s7").await?;
-    for file in fs::read_dir(data(&devnet, "s7")?.join("snapshots"))? {
+    for file in fs::read_dir(devnet.data_dir("s7").join("snapshots"))? {
         fs::write(file?.path(), "rot")?;
     }
-    fs::write(data(&devnet, "s7")?.join("anchor"), "rot")?;
+    fs::write(devnet.data_dir("s7").join("anchor"), "rot")?;
     for name in ["s5", "s6", "s7"] {
         assert!(start(&devnet, name).await? >= signed, "{name} started from too far back");
     }
@@ -117,7 +113,7 @@ async fn a_full_disk_stops_a_signer_which_returns_once_there_is_room() -> Result
     let recorder = Recorder::start(&devnet).await?;
     let load = recorder.load(Profile { rate: 100.0, ..Profile::default() }).await?;
     devnet.kill("s1").await?;
-    let draft = data(&devnet, "s1")?.join("snapshots/draft");
+    let draft = devnet.data_dir("s1").join("snapshots/draft");
     let _ = fs::remove_file(&draft);
     std::os::unix::fs::symlink("/dev/full", draft)?;
     devnet.start("s1").await?;
@@ -145,7 +141,7 @@ async fn a_signer_that_cannot_write_its_anchor_stops_and_the_payout_stays_unsign
     // Every signature now needs s1, whose anchor is a file that can be sealed against writes while it is open.
     devnet.kill_together(&["s1".into(), "s4".into()])?;
     let (anchor, file) =
-        (data(&devnet, "s1")?.join("anchor"), memfd_create("anchor", MemfdFlags::ALLOW_SEALING)?);
+        (devnet.data_dir("s1").join("anchor"), memfd_create("anchor", MemfdFlags::ALLOW_SEALING)?);
     ftruncate(&file, fs::metadata(&anchor)?.len())?;
     fs::remove_file(&anchor)?;
     std::os::unix::fs::symlink(format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()), &anchor)?;

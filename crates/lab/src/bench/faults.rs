@@ -17,15 +17,14 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::usage::Usage;
 use crate::{
     Devnet, Recorder, Role,
-    devnet::{Carried, Node},
+    devnet::{
+        Carried, Metrics, Node,
+        signals::{SLOW_CYCLE, signal_all},
+    },
     patiently,
-    probes::Metrics,
 };
 
 const SLOW_SIGNERS: usize = 4;
-/// A slow signer runs for the second of these after standing still for the first.
-const SLOW_CYCLE: [(Signal, Duration); 2] =
-    [(Signal::STOP, Duration::from_millis(180)), (Signal::CONT, Duration::from_millis(20))];
 
 /// A failure. Its nodes must run on this machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -192,12 +191,6 @@ fn slow_down(pids: Vec<Pid>) -> (mpsc::Sender<()>, JoinHandle<()>) {
         }
     };
     (stop, std::thread::spawn(cycle))
-}
-
-fn signal_all(pids: &[Pid], signal: Signal) {
-    for pid in pids {
-        let _already_dead = kill_process(*pid, signal);
-    }
 }
 
 /// Signers' gauges lag, so just after an activation none may claim the lead yet.

@@ -10,15 +10,17 @@ use bitcoin::OutPoint;
 use federation::{Epoch, Event, Planned, Purpose};
 use serde::Serialize;
 
-use super::{Wait, usage::Used, waits};
+use super::usage::Used;
 use crate::{
     History,
-    check::ledger::{Ledger, Seen},
     devnet::Carried,
+    history::{
+        ENDLESS, Wait,
+        ledger::{Ledger, Seen},
+        waits,
+    },
 };
 
-/// The wait of a request that was refused or never paid. JSON has no infinity, and a `null` could pass for zero.
-pub const ENDLESS: f64 = 1e15;
 const SECOND_US: u64 = 1_000_000;
 const WINDOW_US: u64 = 5 * SECOND_US;
 

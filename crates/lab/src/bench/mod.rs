@@ -7,26 +7,24 @@ pub mod recovery;
 pub mod signing;
 mod surge;
 mod usage;
-mod waits;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 pub use faults::Fault;
-use federation::State;
-pub use figures::{ENDLESS, Figures};
+pub use figures::Figures;
 use serde::Serialize;
 pub use surge::Surge;
 use tokio::time::sleep;
-pub use waits::Wait;
 
 use self::{
     figures::{Run, Span},
     usage::{Usage, Used},
 };
 use crate::{
-    Answer, Devnet, History, Recorder, Role, Rotation, Violation,
+    Answer, Devnet, History, Recorder, Violation,
     devnet::Carried,
+    history::Wait,
     load::{Load, On503, Profile},
 };
 
@@ -173,11 +171,6 @@ fn count_retries(history: &History) -> BTreeMap<String, usize> {
     counts
 }
 
-/// The wait of every request in a history.
-pub fn waits(history: &History) -> Vec<Wait> {
-    Run::of(history).waits
-}
-
 /// Gives the times of the middle third.
 async fn hold_steady(load: &Load, plan: &Plan, time: Duration) -> Range<u64> {
     let third_at = async |rate| {
@@ -197,7 +190,7 @@ async fn hand_over<'a>(
     usage: &mut Usage<'a>,
     say: &dyn Fn(String),
 ) -> Result<Carried> {
-    let rotation = devnet.rotate(&replacement(devnet, &recorder.state(), plan.replace.into())?).await?;
+    let rotation = devnet.rotate(&devnet.replacement(&recorder.state(), plan.replace.into())?).await?;
     say(format!("the rotation to epoch {} is approved", rotation.epoch));
     let state = recorder.await_activation(&rotation).await?;
     say(format!("epoch {} is active", rotation.epoch));
@@ -213,18 +206,4 @@ async fn hand_over<'a>(
     say("the old epoch has retired".into());
     damage.heal().await?;
     Ok(rotation)
-}
-
-/// The active committee, with its longest-serving members replaced by signers that are in none.
-pub fn replacement(devnet: &Devnet, state: &State, count: usize) -> Result<Rotation> {
-    let committee = &state.active().context("no key is active")?.committee;
-    let members: Vec<String> = committee.members.iter().map(|card| card.name.clone()).collect();
-    let mut spares = devnet.names(Role::Signer);
-    spares.retain(|name| !members.contains(name));
-    spares.truncate(count.min(members.len()));
-    Ok(Rotation {
-        members: [&members[spares.len()..], &spares].concat(),
-        threshold: Some(committee.threshold),
-        ..Rotation::default()
-    })
 }

@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Depositors, Devnet, Role, patiently, probes::Metrics};
+use crate::{Depositors, Devnet, Role, devnet::Metrics, patiently};
 
 /// Requests go straight to the bulletin, this many at a time, with a few batches under way.
 const BATCH: u64 = 1_000;
@@ -70,8 +70,7 @@ pub async fn run(devnet: &Devnet, withdrawals: u64, say: &dyn Fn(String)) -> Res
     let gauge =
         async |name| Metrics::of(victim).await?.value(name).with_context(|| format!("no metric {name}"));
     let mib = |bytes: f64| bytes / f64::from(1 << 20);
-    let disk =
-        |name| anyhow::Ok(mib(size_of_folder(&devnet.dir().join(&devnet.node(name)?.data_dir))? as f64));
+    let disk = |name| anyhow::Ok(mib(size_of_folder(&devnet.data_dir(name))? as f64));
     let signer_rss_mib = mib(gauge("process_resident_memory_bytes").await?);
     let snapshot_mib = mib(gauge("follower_snapshot_bytes").await?);
     let signer_disk_mib = disk(VICTIM)?;

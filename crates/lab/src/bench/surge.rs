@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::{ENDLESS, Wait, figures::percentile};
+use super::figures::percentile;
+use crate::history::{ENDLESS, Wait};
 
 /// The figures of a surge. `docs/testing.md` defines them.
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -4,7 +4,10 @@ use std::collections::HashMap;
 
 use futures::future::join_all;
 
-use crate::{Devnet, Role, devnet::Node, probes::Metrics};
+use crate::{
+    Devnet, Role,
+    devnet::{Metrics, Node},
+};
 
 /// A signer on a saturated host may be slow to answer.
 const ATTEMPTS: usize = 4;

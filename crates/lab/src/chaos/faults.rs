@@ -8,20 +8,21 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     World,
-    machines::{TWIN, signal},
+    machines::TWIN,
     script::{Fault, Kind},
 };
 use crate::{
     Role,
-    devnet::LEDGER,
+    devnet::{
+        layout::LEDGER,
+        signals::{SLOW_CYCLE, signal_all},
+    },
     network::{CLIENTS, Effect},
     patiently,
 };
 
 /// The time between two blows of a fault that repeats.
 const BEAT: Duration = Duration::from_millis(1_200);
-const SLOW_CYCLE: [(Signal, Duration); 2] =
-    [(Signal::STOP, Duration::from_millis(180)), (Signal::CONT, Duration::from_millis(20))];
 const REPLIES_LOST: f64 = 0.3;
 
 impl World {
@@ -54,15 +55,15 @@ impl World {
             }
             Kind::Pause => {
                 let pids = machines.pids(nodes);
-                signal(&pids, Signal::STOP);
+                signal_all(&pids, Signal::STOP);
                 sleep_until(begin()).await;
-                signal(&machines.pids(nodes), Signal::CONT);
+                signal_all(&machines.pids(nodes), Signal::CONT);
             }
             Kind::Slow => {
                 let (pids, end) = (machines.pids(nodes), begin());
                 while Instant::now() < end {
                     for (order, time) in SLOW_CYCLE {
-                        signal(&pids, order);
+                        signal_all(&pids, order);
                         sleep(time).await;
                     }
                 }

@@ -10,7 +10,7 @@ use super::{
     Blow, World,
     script::{Fault, Kind, Phase},
 };
-use crate::{Role, bench::replacement, lock, network::Effect};
+use crate::{Role, lock, network::Effect};
 
 /// Healthy members end a phase sooner than a process can be killed. During a ceremony their entries therefore
 /// take this much longer to reach the log.
@@ -53,7 +53,7 @@ impl Handover {
         let (signers, replicas) = (devnet.names(Role::Signer), devnet.names(Role::Bulletin));
         let _lag = world.network.impose(&signers, &replicas, Effect::Delay(CEREMONY_LAG))?;
         self.let_loose(Phase::Voting);
-        let rotation = replacement(devnet, &state, replace)?;
+        let rotation = devnet.replacement(&state, replace)?;
         let (_, state) = tokio::try_join!(devnet.rotate(&rotation), self.accompany(id))?;
 
         let Some(ceremony::Phase::Aborted { reason, failed }) = state.ceremony(id).map(|it| &it.phase) else {

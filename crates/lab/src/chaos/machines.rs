@@ -10,13 +10,21 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 use tokio::{
     sync::{Mutex, MutexGuard},
     task::block_in_place,
 };
 
-use crate::{Devnet, Role, devnet::Node, evidence};
+use crate::{
+    Devnet, Role,
+    devnet::{
+        Node,
+        layout::{CONFIG, DATA, KEY_FILE, PASSPHRASE},
+        signals::signal_all,
+    },
+    evidence,
+};
 
 /// The node that runs the second copy of a signer.
 pub(super) const TWIN: &str = "twin";
@@ -45,8 +53,8 @@ impl Machines {
             host: twin_ports.address(0).ip().to_string(),
             ports: twin_ports.range().collect(),
             metrics_port: twin_ports.address(1).port(),
-            data_dir: Path::new(TWIN).join("data"),
-            command: vec!["signer".into(), "--config".into(), format!("{TWIN}/config.toml")],
+            data_dir: Path::new(TWIN).join(DATA),
+            command: vec!["signer".into(), "--config".into(), format!("{TWIN}/{CONFIG}")],
             pid: None,
         })?;
         Ok(Self { devnet, killed: Mutex::new([TWIN.into()].into()), twin_ports })
@@ -81,18 +89,8 @@ impl Machines {
         })
     }
 
-    fn data(&self, name: &str) -> PathBuf {
-        self.devnet.dir().join(name).join("data")
-    }
-
     fn backup(&self, name: &str) -> PathBuf {
         self.devnet.dir().join(name).join("backup")
-    }
-}
-
-pub(super) fn signal(pids: &[Pid], signal: Signal) {
-    for pid in pids {
-        let _killed_by_another_fault = kill_process(*pid, signal);
     }
 }
 
@@ -123,7 +121,7 @@ impl Hands<'_> {
 
     pub(super) fn wipe(&mut self, names: &[String]) -> Result<()> {
         self.kill(names)?;
-        Ok(names.iter().try_for_each(|name| remove(&self.machines.data(name)))?)
+        Ok(names.iter().try_for_each(|name| remove(&self.machines.devnet.data_dir(name)))?)
     }
 
     /// Keeps a copy of each disk as it is now.
@@ -133,7 +131,7 @@ impl Hands<'_> {
 
     pub(super) fn roll_back(&mut self, names: &[String]) -> Result<()> {
         self.wipe(names)?;
-        let restore = |name: &String| copy(&self.machines.backup(name), &self.machines.data(name));
+        let restore = |name: &String| copy(&self.machines.backup(name), &self.machines.devnet.data_dir(name));
         Ok(block_in_place(|| names.iter().try_for_each(restore))?)
     }
 
@@ -141,8 +139,8 @@ impl Hands<'_> {
     pub(super) fn start_twin(&mut self, name: &str) -> Result<SocketAddr> {
         let Machines { devnet, twin_ports, .. } = self.machines;
         self.kill(&[TWIN.into()])?;
-        self.image(name, &self.machines.data(TWIN))?;
-        for file in ["config.toml", "node.key", "passphrase"] {
+        self.image(name, &self.machines.devnet.data_dir(TWIN))?;
+        for file in [CONFIG, KEY_FILE, PASSPHRASE] {
             fs::copy(devnet.dir().join(name).join(file), devnet.dir().join(TWIN).join(file))?;
         }
         devnet.configure(TWIN, |config| {
@@ -160,9 +158,10 @@ impl Hands<'_> {
     /// Copies a node's disk while the node stands still, as a snapshot of its volume would.
     fn image(&self, name: &str, to: &Path) -> io::Result<()> {
         let pids = self.machines.pids(&[name.into()]);
-        signal(&pids, Signal::STOP);
-        let copied = block_in_place(|| remove(to).and_then(|()| copy(&self.machines.data(name), to)));
-        signal(&pids, Signal::CONT);
+        signal_all(&pids, Signal::STOP);
+        let copied =
+            block_in_place(|| remove(to).and_then(|()| copy(&self.machines.devnet.data_dir(name), to)));
+        signal_all(&pids, Signal::CONT);
         copied
     }
 }

@@ -9,7 +9,7 @@ use rand::{Rng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use crate::{Devnet, Role, devnet::LEDGER};
+use crate::{Devnet, Role, devnet::layout::LEDGER};
 
 const FAULTS_PER_PHASE: usize = 2;
 /// Every relay process listens on every route, and each pair of signers with an exposed one has two.

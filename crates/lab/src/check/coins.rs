@@ -4,8 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use federation::Event;
 
-use super::Ledger;
-use crate::History;
+use crate::{History, history::ledger::Ledger};
 
 pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
     let mut found = Vec::new();

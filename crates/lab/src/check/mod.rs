@@ -6,7 +6,6 @@
 mod coins;
 mod deposits;
 mod keys;
-pub(crate) mod ledger;
 mod secrets;
 mod withdrawals;
 
@@ -14,8 +13,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use self::ledger::Ledger;
-use crate::History;
+use crate::{History, history::ledger::Ledger};
 
 /// One bug can break a promise a million times.
 const MAX_VIOLATIONS_PER_PROMISE: usize = 20;

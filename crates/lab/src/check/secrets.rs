@@ -3,8 +3,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::{Ledger, keys::Activation};
-use crate::History;
+use super::keys::Activation;
+use crate::{History, history::ledger::Ledger};
 
 pub(super) fn check(history: &History, ledger: &Ledger, activations: &[Activation]) -> Vec<String> {
     let mut found = Vec::new();

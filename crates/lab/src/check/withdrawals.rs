@@ -5,8 +5,7 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::Txid;
 use federation::{Amount, Body, Event, Key, Request, Sequence};
 
-use super::Ledger;
-use crate::{Answer, History};
+use crate::{Answer, History, history::ledger::Ledger};
 
 /// The log's accepted requests, by sequence, each with its time.
 type Accepted<'a> = Vec<(&'a Request, u64)>;

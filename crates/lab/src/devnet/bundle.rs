@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 
-use super::{BALANCES, Devnet, Manifest, Node, Usage};
+use super::{Devnet, Manifest, Node, Usage, layout::BALANCES};
 
 impl Devnet {
     /// Copies the public files, and the configs and keys of the nodes on `host`, into `out`. No other node's key,

@@ -3,7 +3,6 @@
 use std::{
     collections::HashSet,
     fs,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -13,11 +12,11 @@ use bitcoin::{
     consensus::{deserialize, serialize},
 };
 use federation::{Amount, Height, Key, Position, State, settlement::Memo, transaction::DUST};
-use follower::Follower;
+use follower::{Follower, Update};
 use futures::future::join_all;
 
-use super::{COINS, Devnet, Node, Role, money, votes::catch_up};
-use crate::{patiently, probes};
+use super::{Devnet, Node, Role, follow, layout::COINS, money};
+use crate::{eventually, patiently};
 
 /// The faucet's transactions, saved before any is sent: an interrupted funding resends the same ones.
 const TRANSACTIONS: &str = "funding.bin";
@@ -36,11 +35,13 @@ impl Devnet {
             return Ok(());
         }
         let coins = money::read_lines(&self.dir.join(COINS), money::amount)?;
-        patiently("the ledger to answer", self.await_ledger()).await?;
-        let mut follower = self.follow().await?;
-        patiently("the log to answer", catch_up(&mut follower)).await?;
-        let founded = until(&mut follower, |state| state.active().is_some());
-        let state = patiently("the founding ceremony", founded).await?;
+        eventually("the ledger to answer", async || {
+            Ok(self.ledger.client().get_blockchain_info().await.ok())
+        })
+        .await?;
+        let mut follower = follow::caught_up(&self.federation).await?;
+        let state =
+            follow::until(&mut follower, "the founding ceremony", |it| it.state.active().is_some()).await?;
         let key = state.active().context("no key is active")?.group_key;
         for transaction in self.funding_transactions(&coins, key).await? {
             self.submit(&transaction).await?;
@@ -48,13 +49,6 @@ impl Devnet {
         let position = self.settle_pool(&mut follower).await?;
         join_all(self.with_role(Role::Gateway).map(|gateway| await_position(gateway, position))).await;
         Ok(service::write_atomically(self.dir.join(FUNDED), "")?)
-    }
-
-    async fn await_ledger(&self) -> Result<()> {
-        while self.ledger.client().get_blockchain_info().await.is_err() {
-            tokio::time::sleep(POLL).await;
-        }
-        Ok(())
     }
 
     async fn funding_transactions(&self, coins: &[Amount], key: Key) -> Result<Vec<Transaction>> {
@@ -96,8 +90,8 @@ impl Devnet {
     async fn settle_pool(&self, follower: &mut Follower) -> Result<Position> {
         loop {
             let height = self.bury_mempool().await?;
-            let settled = until(follower, |state| state.settled_height() >= height && !state.is_urgent());
-            let state = patiently("the coins to settle", settled).await?;
+            let settled = |it: &Update| it.state.settled_height() >= height && !it.state.is_urgent();
+            let state = follow::until(follower, "the coins to settle", settled).await?;
             if state.vault().flights().next().is_none() {
                 return Ok(state.position());
             }
@@ -135,21 +129,12 @@ impl Devnet {
     }
 }
 
-async fn until(follower: &mut Follower, reached: impl Fn(&State) -> bool) -> Result<Arc<State>> {
-    loop {
-        let update = follower.next().await?;
-        if reached(&update.state) {
-            return Ok(update.state);
-        }
-    }
-}
-
 /// So that a client's first read shows the funded federation. A dead gateway is not waited for.
 async fn await_position(gateway: &Node, position: Position) {
-    let start = Instant::now();
+    let (start, api) = (Instant::now(), gateway::Client::new([gateway.url()]));
     while start.elapsed() < GATEWAY_PATIENCE
-        && probes::get(gateway, "healthz").await.is_ok()
-        && !probes::position(gateway).await.is_ok_and(|reached| reached >= position)
+        && gateway.probe("healthz").await.is_ok()
+        && !api.status().await.is_ok_and(|status| status.position >= position)
     {
         tokio::time::sleep(POLL).await;
     }

@@ -1,11 +1,6 @@
 //! Writes a new devnet's folder: genesis, keys, one config for each node, and the manifest last.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::{Path, PathBuf},
-};
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use federation::{
@@ -19,18 +14,18 @@ use serde::Serialize;
 use service::Ports;
 
 use super::{
-    BALANCES, CARDS, COINS, CUSTODIANS, DEPOSITORS, GENESIS, Manifest, Node, Options, PASSPHRASE, Role,
-    Usage, manifest,
-    money::{Money, random_word, read_lines},
+    Manifest, Node, Options, Role, Usage,
+    configs::{gateway_config, genesis_file, replica_config, signer_config},
+    layout::{
+        BALANCES, CARDS, COINS, CONFIG, CUSTODIANS, DATA, DEPOSITORS, GENESIS, KEY_FILE, MANIFEST, PASSPHRASE,
+    },
+    money::Money,
+    placement::{listen, place_nodes},
 };
-
-pub(super) const CONFIG: &str = "config.toml";
-const KEY_FILE: &str = "node.key";
-const DATA: &str = "data";
 
 /// Returns the reservation of the ports, if it chose them.
 pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
-    ensure!(!dir.join(manifest::FILE).exists(), "{} already holds a devnet", dir.display());
+    ensure!(!dir.join(MANIFEST).exists(), "{} already holds a devnet", dir.display());
     let (nodes, ports) = place_nodes(options)?;
     let password = random_word();
     let ledger = ledger::Config::new(listen(&nodes[0], 0), &password, DATA);
@@ -90,72 +85,6 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     Ok(ports)
 }
 
-/// Names every node, the ledger first, and gives it a host and ports that no other node has on any host.
-fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>)> {
-    let numbered =
-        |prefix: &'static str, count: u16| (1..=count).map(move |number| format!("{prefix}{number}"));
-    let mut kinds = vec![("ledger".to_string(), Role::Ledger, "ledger", 1)];
-    kinds.extend(numbered("g", options.gateways).map(|name| (name, Role::Gateway, "gateway", 1)));
-    kinds.extend(numbered("b", options.replicas).map(|name| (name, Role::Bulletin, "bulletin", 3)));
-    kinds.extend(
-        numbered("s", options.signers + options.spares).map(|name| (name, Role::Signer, "signer", 2)),
-    );
-
-    let needed: usize = kinds.iter().map(|(.., ports)| ports).sum();
-    let reserved = options.base_port.is_none().then(|| service::free_ports(needed)).transpose()?;
-    let base = options.base_port.or(reserved.as_ref().map(Ports::base)).expect("one of the two is there");
-    let mut free = base..=u16::MAX;
-    if free.len() < needed {
-        return Err(Usage(format!("--base-port {base} leaves no room for {needed} ports")).into());
-    }
-    let hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
-    if let Some((name, ..)) = kinds.iter().find(|(name, ..)| !hosts.contains_key(name))
-        && !hosts.values().all(|host| is_loopback(host))
-    {
-        return Err(
-            Usage(format!("--hosts does not place {name}, and other hosts cannot reach loopback")).into()
-        );
-    }
-    let place = |(name, role, subcommand, ports): (String, Role, &str, usize)| {
-        let ports: Vec<u16> = free.by_ref().take(ports).collect();
-        Node {
-            role,
-            host: hosts.get(&name).cloned().unwrap_or(Ipv4Addr::LOCALHOST.to_string()),
-            metrics_port: ports[ports.len() - 1],
-            ports,
-            data_dir: Path::new(&name).join(DATA),
-            command: vec![subcommand.into(), "--config".into(), format!("{name}/{CONFIG}")],
-            pid: None,
-            name,
-        }
-    };
-    Ok((kinds.into_iter().map(place).collect(), reserved))
-}
-
-fn read_hosts(file: &Path) -> Result<BTreeMap<String, String>> {
-    let lines = read_lines(file, |line| {
-        let (node, host) = line.split_once(',').context("expected `node,host`")?;
-        Ok((node.trim().to_string(), host.trim().trim_matches(['[', ']']).to_string()))
-    })?;
-    Ok(lines.into_iter().collect())
-}
-
-fn is_loopback(host: &str) -> bool {
-    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-}
-
-/// A node on loopback stays there. Any other listens on all its host's addresses, since the one that its peers
-/// use may be a name, or translated on the way.
-fn listen(node: &Node, port: usize) -> SocketAddr {
-    let ip = match node.host.parse::<IpAddr>() {
-        Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if is_loopback(&node.host) => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    };
-    SocketAddr::new(ip, node.ports[port])
-}
-
 struct Member<'a> {
     node: &'a Node,
     keys: SignerKeys,
@@ -210,39 +139,7 @@ fn save_config(dir: &Path, node: &Node, config: &impl Serialize) -> Result<()> {
     Ok(fs::write(dir.join(&node.name).join(CONFIG), toml::to_string(config)?)?)
 }
 
-fn genesis_file() -> PathBuf {
-    Path::new("..").join(GENESIS)
-}
-
-fn replica_config(node: &Node, follower: &follower::Config, regions: bool) -> follower::replica::Config {
-    use follower::replica::{Config, Preset};
-    let [peers, clients, metrics] = [0, 1, 2].map(|port| listen(node, port));
-    Config {
-        passphrase_file: Some(PASSPHRASE.into()),
-        timing: if regions { Preset::Regions } else { Preset::OneSite },
-        follower: follower.clone(),
-        ..Config::new(genesis_file(), KEY_FILE.into(), DATA.into(), peers, clients, metrics)
-    }
-}
-
-fn signer_config(node: &Node, follower: &follower::Config, ledger: String) -> signer::Config {
-    signer::Config {
-        passphrase_file: Some(PASSPHRASE.into()),
-        follower: follower.clone(),
-        ..signer::Config::new(
-            genesis_file(),
-            KEY_FILE.into(),
-            DATA.into(),
-            listen(node, 0),
-            listen(node, 1),
-            ledger,
-        )
-    }
-}
-
-fn gateway_config(node: &Node, follower: &follower::Config) -> gateway::Config {
-    gateway::Config {
-        follower: follower.clone(),
-        ..gateway::Config::new(listen(node, 0), genesis_file(), DATA)
-    }
+/// Random text for a password or a passphrase.
+fn random_word() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use federation::Digest;
 use serde::{Deserialize, Serialize};
 
-pub(super) const FILE: &str = "devnet.json";
+use super::layout::MANIFEST;
 
 /// The contents of `devnet.json`. Paths are relative to its folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,12 +81,12 @@ impl Node {
 
 impl Manifest {
     pub(super) fn load(dir: &Path) -> Result<Self> {
-        let file = dir.join(FILE);
+        let file = dir.join(MANIFEST);
         let bytes = std::fs::read(&file).with_context(|| format!("{} holds no devnet", dir.display()))?;
         serde_json::from_slice(&bytes).with_context(|| format!("cannot read {}", file.display()))
     }
 
     pub(super) fn save(&self, dir: &Path) -> Result<()> {
-        Ok(service::write_atomically(dir.join(FILE), serde_json::to_string_pretty(self)? + "\n")?)
+        Ok(service::write_atomically(dir.join(MANIFEST), serde_json::to_string_pretty(self)? + "\n")?)
     }
 }

@@ -1,51 +1,47 @@
 //! A federation of real processes in one folder: what `custody devnet` drives, and what tests stand on.
-//!
-//! ```text
-//! devnet.json  genesis.toml  balances.bin      public
-//! cards.json  coins.txt  depositors.json       for rotations, funding and load
-//! custodians/s1.key …                          for votes
-//! s1/{config.toml, node.key, passphrase, log, data/} …
-//! ```
 
 mod bundle;
+mod configs;
+mod follow;
 mod funding;
 mod init;
+pub(crate) mod layout;
 mod manifest;
 mod money;
 mod options;
+mod placement;
+mod probes;
 mod process;
+mod readiness;
+pub(crate) mod signals;
 mod votes;
+mod watchdog;
 
 use std::{
     ffi::OsStr,
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use chain::sim::Sim;
 use federation::Card;
-use follower::{Federation, Follower, Recovery};
+use follower::{Federation, Recovery};
 pub use manifest::{Manifest, Node, Role};
 pub use options::{Options, Usage, expand_names};
-use process::Watchdog;
+pub use probes::Metrics;
 use rustix::process::Signal;
 use tempfile::TempDir;
 pub use votes::{Carried, Rotation};
 
-use crate::{Depositors, PATIENCE, probes};
+use self::{
+    layout::{CARDS, CONFIG, DATA, DEPOSITORS, MANIFEST},
+    watchdog::Watchdog,
+};
+use crate::Depositors;
 
-/// The ledger node's name.
-pub(crate) const LEDGER: &str = "ledger";
-const GENESIS: &str = "genesis.toml";
-const BALANCES: &str = "balances.bin";
-const CARDS: &str = "cards.json";
-const COINS: &str = "coins.txt";
-const DEPOSITORS: &str = "depositors.json";
-const CUSTODIANS: &str = "custodians";
-const PASSPHRASE: &str = "passphrase";
 /// If this variable is set, temporary devnets leave their folders, with the nodes' logs.
 const KEEP: &str = "CUSTODY_KEEP_DEVNET";
 
@@ -63,7 +59,7 @@ pub struct Devnet {
 impl Devnet {
     /// Whether `dir` holds a devnet.
     pub fn exists(dir: &Path) -> bool {
-        dir.join(manifest::FILE).exists()
+        dir.join(MANIFEST).exists()
     }
 
     /// Writes a new devnet into `dir`, and starts nothing. `binary` is the `custody` that its nodes will run.
@@ -85,7 +81,7 @@ impl Devnet {
         };
         Ok(Self {
             binary: std::path::absolute(binary)?,
-            federation: config.load(dir.join(manifest::FILE))?,
+            federation: config.load(dir.join(MANIFEST))?,
             ledger: Sim::new(chain::Client::new(&manifest.ledger)?.with_timeout(Duration::from_secs(60))),
             dir,
             manifest,
@@ -112,72 +108,17 @@ impl Devnet {
         Ok(devnet)
     }
 
-    /// Starts this machine's nodes that are down, funds the federation unless that has been done, and waits
-    /// until those nodes are ready. A bundle only starts its nodes: they may have to wait for other hosts.
-    pub async fn up(&self) -> Result<()> {
-        let local: Vec<&Node> = self.nodes().iter().filter(|node| process::is_local(node)).collect();
-        let started = self.start_all(&local)?;
-        if !self.dir.join(COINS).exists() {
-            return self.await_probe(&started, "healthz").await;
-        }
-        let ready = async {
-            self.await_probe(&started, "healthz").await?;
-            self.fund().await?;
-            self.await_probe(&started, "readyz").await
-        };
-        tokio::select! {
-            ready = ready => ready,
-            error = self.first_exit(&started) => Err(error),
-        }
-    }
-
-    /// Waits until this node says that it is ready.
-    pub async fn await_ready(&self, name: &str) -> Result<()> {
-        self.await_probe(&[self.node(name)?], "readyz").await
-    }
-
-    async fn await_probe(&self, nodes: &[&Node], probe: &str) -> Result<()> {
-        let start = Instant::now();
-        for node in nodes {
-            while probes::get(node, probe).await.is_err() {
-                if process::is_local(node) && self.pid(&node.name).is_none() {
-                    return Err(self.exited(node));
-                } else if start.elapsed() > PATIENCE {
-                    bail!("{} does not pass /{probe}; its log ends:\n{}", node.name, self.log_tail(node));
-                }
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-        Ok(())
-    }
-
-    async fn first_exit(&self, nodes: &[&Node]) -> anyhow::Error {
-        loop {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            let running = self.processes();
-            if let Some(node) = nodes.iter().find(|node| running.iter().all(|(up, _)| up.name != node.name)) {
-                return self.exited(node);
-            }
-        }
-    }
-
-    fn exited(&self, node: &Node) -> anyhow::Error {
-        anyhow::anyhow!("{} has stopped; its log ends:\n{}", node.name, self.log_tail(node))
-    }
-
-    /// The last lines that a node wrote.
-    pub fn log_tail(&self, node: &Node) -> String {
-        let log = fs::read_to_string(self.dir.join(node.log_file())).unwrap_or_default();
-        let lines: Vec<&str> = log.lines().collect();
-        lines[lines.len().saturating_sub(8)..].join("\n")
-    }
-
     /// Changes a node's config, for its next start.
     pub fn configure(&self, name: &str, change: impl FnOnce(&mut toml::Table) -> Result<()>) -> Result<()> {
-        let file = self.dir.join(name).join(init::CONFIG);
+        let file = self.dir.join(name).join(CONFIG);
         let mut config = fs::read_to_string(&file)?.parse()?;
         change(&mut config)?;
         Ok(fs::write(file, toml::to_string(&config)?)?)
+    }
+
+    /// All that a node writes, apart from its log.
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.dir.join(name).join(DATA)
     }
 
     /// If this file exists when the node starts, it sets the node's clock wrong: see [`service::CLOCK_ERROR_FILE`].
@@ -253,11 +194,6 @@ impl Devnet {
         let mut command = Command::new(&self.binary);
         command.args(arguments).current_dir(&self.dir);
         command
-    }
-
-    /// Follows the log itself rather than ask a gateway, which may be dead.
-    async fn follow(&self) -> Result<Follower> {
-        Ok(Follower::start(&self.federation, follower::Options::default()).await?)
     }
 
     fn read_json<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<T> {

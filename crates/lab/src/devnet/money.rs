@@ -4,11 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use federation::{Amount, Digest, Key};
-use rand::Rng;
 use rand_distr::{Distribution, LogNormal};
 
 use super::Options;
-use crate::{Depositors, load::BUSY_ACCOUNTS};
+use crate::{BUSY_ACCOUNTS, Depositors};
 
 /// Generated coins come to at least this, so that a small devnet can pay withdrawals for a long time.
 const MIN_VAULT: Amount = Amount::from_int_btc(500);
@@ -83,9 +82,4 @@ pub(super) fn read_lines<T>(file: &Path, parse: impl Fn(&str) -> Result<T>) -> R
     let lines =
         text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
     lines.map(|(line, number)| parse(line).with_context(|| format!("{}:{number}", file.display()))).collect()
-}
-
-/// Random text for a password or a passphrase.
-pub(super) fn random_word() -> String {
-    format!("{:032x}", rand::thread_rng().r#gen::<u128>())
 }

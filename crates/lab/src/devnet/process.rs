@@ -9,7 +9,7 @@ use std::{
     net::UdpSocket,
     os::unix::process::CommandExt,
     path::Path,
-    process::{Child, Command, Stdio},
+    process::Stdio,
     time::{Duration, Instant},
 };
 
@@ -17,7 +17,7 @@ use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
-use super::{Devnet, Manifest, Node};
+use super::{Devnet, Manifest, Node, signals::signal_all};
 
 /// How long a node has to stop by itself, before it is killed.
 const STOP_GRACE: Duration = Duration::from_secs(10);
@@ -48,7 +48,7 @@ impl Devnet {
     /// Kills a node and deletes its data. Its keys and config stay.
     pub async fn wipe(&self, name: &str) -> Result<()> {
         self.kill(name).await?;
-        match fs::remove_dir_all(self.dir.join(&self.node(name)?.data_dir)) {
+        match fs::remove_dir_all(self.data_dir(name)) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
         }
@@ -179,11 +179,7 @@ fn find<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
 fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
     let (found, start) = (find(dir, nodes), Instant::now());
     let mut left = found.clone();
-    let send = |to: &[(&Node, Pid)], signal| {
-        for (_, pid) in to {
-            let _already_gone = kill_process(*pid, signal);
-        }
-    };
+    let send = |to: &[(&Node, Pid)], signal| signal_all(&Vec::from_iter(to.iter().map(|it| it.1)), signal);
     send(&left, signal);
     send(&left, Signal::CONT);
     while !left.is_empty()
@@ -205,23 +201,4 @@ fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
 fn is_dying(pid: Pid) -> bool {
     let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
     status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
-}
-
-/// Takes a temporary devnet down and deletes it, if we die without doing so. It waits for the end of a pipe
-/// that only we hold, which the system closes however we end.
-pub(super) struct Watchdog(Child);
-
-impl Watchdog {
-    pub(super) fn start(binary: &Path, dir: &Path) -> Result<Self> {
-        let mut command = Command::new("sh");
-        command.args(["-c", r#"read -r _; "$0" devnet down "$1"; rm -rf -- "$1""#]).arg(binary).arg(dir);
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-        Ok(Self(command.spawn().context("cannot start the devnet's watchdog")?))
-    }
-}
-
-impl Drop for Watchdog {
-    fn drop(&mut self) {
-        let _already_gone = self.0.kill().and_then(|()| self.0.wait());
-    }
 }

@@ -13,7 +13,10 @@ use keys::{CustodianKey, KeyFile};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::{CUSTODIANS, Devnet, PASSPHRASE, Usage, expand_names};
+use super::{
+    Devnet, Role, Usage, expand_names, follow,
+    layout::{CUSTODIANS, PASSPHRASE},
+};
 use crate::patiently;
 
 const MOTION_LIFETIME_MS: u64 = 3_600_000;
@@ -52,6 +55,20 @@ pub struct Carried {
 }
 
 impl Devnet {
+    /// The active committee, with its longest-serving members replaced by signers that are in none.
+    pub fn replacement(&self, state: &State, count: usize) -> Result<Rotation> {
+        let committee = &state.active().context("no key is active")?.committee;
+        let members: Vec<String> = committee.members.iter().map(|card| card.name.clone()).collect();
+        let mut spares = self.names(Role::Signer);
+        spares.retain(|name| !members.contains(name));
+        spares.truncate(count.min(members.len()));
+        Ok(Rotation {
+            members: [&members[spares.len()..], &spares].concat(),
+            threshold: Some(committee.threshold),
+            ..Rotation::default()
+        })
+    }
+
     /// Starts a ceremony, and returns once its last approval is on the log.
     pub async fn rotate(&self, rotation: &Rotation) -> Result<Carried> {
         let cards = self.cards()?;
@@ -76,8 +93,8 @@ impl Devnet {
     }
 
     async fn carry(&self, action: impl FnOnce(Epoch) -> Action) -> Result<Carried> {
-        let mut follower = self.follow().await?;
-        let state = patiently("the log to answer", catch_up(&mut follower)).await?;
+        let mut follower = follow::caught_up(&self.federation).await?;
+        let state = follower.state();
         let active = state.active().context("the federation has no active key yet")?;
         let expires = state.now() + MOTION_LIFETIME_MS;
         let motion = Motion { ceremony: state.newest_ceremony().id, expires, action: action(active.epoch) };
@@ -108,15 +125,6 @@ impl Devnet {
         files
             .map(|file| Ok(CustodianKey::unlock(folder.join(file), Some(&folder.join(PASSPHRASE)))?))
             .collect()
-    }
-}
-
-pub(super) async fn catch_up(follower: &mut Follower) -> Result<Arc<State>> {
-    loop {
-        let update = follower.next().await?;
-        if update.caught_up {
-            return Ok(update.state);
-        }
     }
 }
 

@@ -4,19 +4,14 @@ pub(crate) mod client;
 mod schedule;
 
 use std::{
-    sync::{
-        Arc,
-        mpsc::{self, RecvTimeoutError},
-    },
+    sync::mpsc::{self, RecvTimeoutError},
     time::Duration,
 };
 
 pub use client::On503;
-pub use schedule::{BUSY_ACCOUNTS, Order, Pen, Profile, Schedule};
+pub use schedule::{Order, Pen, Profile, Schedule};
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
-
-use crate::recorder::Depositor;
 
 /// A load that is being sent. Dropping it stops it at once.
 pub struct Load {
@@ -34,13 +29,16 @@ enum Change {
 
 impl Load {
     /// The schedule has a thread of its own, so that neither slow answers nor a busy runtime can hold it back.
-    pub(crate) fn start(schedule: Schedule, depositor: Arc<Depositor>, on_503: On503) -> Self {
+    pub(crate) fn start<F>(schedule: Schedule, carry_out: impl Fn(u64, Order) -> F + Send + 'static) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let ((changes, inbox), orders, runtime) = (mpsc::channel(), TaskTracker::new(), Handle::current());
         let tracker = orders.clone();
         std::thread::spawn(move || {
             favour_this_thread();
             keep_to(schedule, &inbox, |time_us, order| {
-                tracker.spawn_on(Arc::clone(&depositor).carry_out(time_us, order, on_503), &runtime);
+                tracker.spawn_on(carry_out(time_us, order), &runtime);
             });
             tracker.close();
         });

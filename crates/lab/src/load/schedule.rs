@@ -10,10 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
 use threshold::Secret;
 
-use crate::Depositors;
+use crate::{BUSY_ACCOUNTS, Depositors};
 
-/// The first few depositors are exchanges, which send three requests in ten.
-pub const BUSY_ACCOUNTS: u64 = 8;
 const BUSY_SHARE: f64 = 0.3;
 /// Bursts last half a second on average and calms nine times that. Their rates average out to the profile's.
 const BURST: Spell = Spell { mean_s: 0.5, rate: 4.6 };

@@ -8,7 +8,7 @@ use toml::{Table, Value};
 use super::relay::Route;
 use crate::{
     Devnet, Role,
-    devnet::{LEDGER, Node},
+    devnet::{Node, layout::LEDGER},
 };
 
 /// The load's name on the network.

@@ -16,7 +16,7 @@ use crate::{
     lock,
 };
 
-pub(crate) struct Depositor {
+pub(super) struct Depositor {
     pub(super) clients: Clients,
     pub(super) ledger: Sim,
     pub(super) state: watch::Receiver<Arc<State>>,
@@ -24,7 +24,7 @@ pub(crate) struct Depositor {
 }
 
 impl Depositor {
-    pub(crate) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, on_503: On503) {
+    pub(super) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, on_503: On503) {
         match order {
             Order::Withdraw { request, pen, repeat } => {
                 let signed = pen.sign(&request);

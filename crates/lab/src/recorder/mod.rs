@@ -13,7 +13,6 @@ use std::{
 use anyhow::{Context, Result, bail};
 use bitcoin::{Address, OutPoint};
 use bulletin::Reader;
-pub(crate) use depositor::Depositor;
 use federation::{
     Amount, Event, Key, Position, Request, State, accounts::Accounts, ceremony::Phase, epochs::EpochState,
 };
@@ -21,6 +20,7 @@ use follower::Federation;
 use gateway::api::{DepositStatus, SignedRequest};
 use tokio::task::JoinSet;
 
+use self::depositor::Depositor;
 use crate::{
     Answer, Depositors, Devnet, History,
     devnet::Carried,
@@ -176,7 +176,10 @@ impl Recorder {
             self.wait_for("the load's accounts to be credited", known).await?;
         }
         let schedule = Schedule::new(profile, depositors, &*self.catch_up().await?, service::now_us());
-        Ok(Load::start(schedule, Arc::clone(&self.depositor), on_503))
+        let depositor = Arc::clone(&self.depositor);
+        Ok(Load::start(schedule, move |time_us, order| {
+            Arc::clone(&depositor).carry_out(time_us, order, on_503)
+        }))
     }
 
     /// Waits until all that has been accepted is settled, and gives the history. The ledger must be mining.

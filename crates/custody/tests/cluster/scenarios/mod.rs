@@ -16,13 +16,13 @@ use federation::{Epoch, Height, Key, epochs::EpochState, settlement::Memo};
 use follower::EpochView;
 use gateway::api::{Ceremony, CeremonyPhase, Deposit, SignedRequest, Status, Withdrawal, WithdrawalStatus};
 use lab::{
-    Answer, Devnet, History, Options, Recorder,
+    Answer, Devnet, History, Options, Recorder, eventually,
     load::{Load, Profile},
 };
 use serde_json::Value;
 use threshold::Secret;
 
-use crate::{CUSTODY, eventually, json};
+use crate::{CUSTODY, json};
 
 const BLOCK_INTERVAL_MS: u64 = 250;
 const DEPOSIT: Amount = Amount::from_sat(5_000_000);

@@ -7,8 +7,10 @@ use std::collections::HashMap;
 
 use federation::{Event, Sequence};
 
-use super::ENDLESS;
-use crate::{Answer, History, check::ledger::Ledger};
+use super::{Answer, History, ledger::Ledger};
+
+/// The wait of a request that was refused or never paid. JSON has no infinity, and a `null` could pass for zero.
+pub const ENDLESS: f64 = 1e15;
 
 /// One request's wait.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +31,14 @@ pub struct Wait {
     pub mined_blocks: f64,
 }
 
-pub(super) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
+impl History {
+    /// The wait of every request, in the order of the schedule.
+    pub fn waits(&self) -> Vec<Wait> {
+        of(self, &Ledger::of(self))
+    }
+}
+
+pub(crate) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
     let (mut accepted, mut planned) = (HashMap::new(), HashMap::new());
     for (block, event) in history.events() {
         match event {

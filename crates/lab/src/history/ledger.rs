@@ -10,7 +10,7 @@ use bitcoin::{
 };
 use federation::{Event, Height};
 
-use crate::History;
+use super::History;
 
 /// One transaction, however often and with whichever witnesses it was submitted.
 pub(crate) struct Seen<'a> {

@@ -2,12 +2,17 @@
 //!
 //! Times are Unix microseconds. The recorder moves the ledger's and the log's onto the clients' clock.
 
+pub(crate) mod ledger;
+pub(crate) mod waits;
+
 use std::sync::Arc;
 
 use bitcoin::{Block, OutPoint, Transaction};
 use federation::{
     Amount, Entry, Event, Genesis, Height, Key, Position, Request, Sequence, accounts::Accounts,
 };
+
+pub use self::waits::{ENDLESS, Wait};
 
 /// What clients sent and got back, the ledger's record and chain, and the log.
 #[derive(Clone)]

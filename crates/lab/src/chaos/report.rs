@@ -1,0 +1,92 @@
+//! What a run found, and what in its history fails it.
+
+use std::collections::BTreeMap;
+
+use federation::{Epoch, Event, Position};
+use serde::Serialize;
+
+use super::{
+    machines,
+    script::{Fault, Phase},
+};
+use crate::{Answer, History, Violation, history::MAX_WAIT_MS};
+
+/// A fault that has struck.
+#[derive(Clone, Debug, Serialize)]
+pub struct Blow {
+    /// As the script had it.
+    #[serde(flatten)]
+    pub fault: Fault,
+    /// The phase that the log showed once the fault was in place.
+    pub hit: Phase,
+    /// The epoch that was handing over.
+    pub old_epoch: Epoch,
+    /// The log's position then.
+    pub position: Position,
+    /// The time then.
+    pub unix_ms: u64,
+}
+
+/// What a run found.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// Whether there are neither violations nor failures.
+    pub ok: bool,
+    /// The run's seed.
+    pub seed: u64,
+    /// How promises were broken.
+    pub violations: Vec<Violation>,
+    /// What else went wrong: a crash, a standstill, a failed audit.
+    pub failures: Vec<String>,
+    /// Handovers that completed.
+    pub handovers: usize,
+    /// Ceremonies that faults aborted. Each was tried again.
+    pub aborted_ceremonies: usize,
+    /// Requests.
+    pub sent: usize,
+    /// Those of them that were accepted.
+    pub accepted: usize,
+    /// Answers by which a gateway said that it had no room for another undecided request.
+    pub busy: usize,
+    /// The longest wait of an accepted request, from the scheduled send to the ledger.
+    pub wait_max_ms: f64,
+    /// Partial signatures whose nonces were traced.
+    pub nonces_traced: usize,
+    /// Those of them that a signer's second copy made.
+    pub nonces_of_twins: usize,
+    /// Who told which lies.
+    pub liars: BTreeMap<String, Vec<String>>,
+    /// Every fault, in the order in which they struck.
+    pub faults: Vec<Blow>,
+}
+
+impl Report {
+    pub(super) fn judge(&mut self, history: &History) {
+        self.violations = crate::check(history);
+        self.count(history);
+        let undecided =
+            history.exchanges.iter().filter(|it| !it.answers.last().is_some_and(Answer::is_final));
+        if let count @ 1.. = undecided.count() {
+            self.failures.push(format!("{count} requests were never decided"));
+        }
+        // P4 counts from acceptance. A depositor also waits for that, and so does a request that our clients queued.
+        if self.wait_max_ms > MAX_WAIT_MS as f64 {
+            self.failures
+                .push(format!("a withdrawal waited {:.0} ms from its scheduled send", self.wait_max_ms));
+        }
+    }
+
+    fn count(&mut self, history: &History) {
+        let count = |test: fn(&Event) -> bool| history.events().filter(|(_, event)| test(event)).count();
+        self.handovers = count(|event| matches!(event, Event::Retired { .. }));
+        self.aborted_ceremonies = count(|event| matches!(event, Event::CeremonyAborted { .. }));
+        self.accepted = count(|event| matches!(event, Event::Accepted { .. }));
+        self.sent = history.exchanges.len();
+        let answers = history.exchanges.iter().flat_map(|exchange| &exchange.answers);
+        self.busy = answers.filter(|it| matches!(it, Answer::Undecided(code) if code == "busy")).count();
+        self.nonces_traced = history.nonce_uses.len();
+        self.nonces_of_twins = history.nonce_uses.iter().filter(|it| it.signer == machines::TWIN).count();
+        let waits = history.waits().into_iter().filter(|wait| wait.sequence.is_some());
+        self.wait_max_ms = waits.map(|wait| wait.wait_ms).fold(0.0, f64::max);
+    }
+}

@@ -1,0 +1,82 @@
+//! Which nodes a devnet has, and where each listens.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use service::Ports;
+
+use super::{
+    Node, Options, Role, Usage,
+    layout::{CONFIG, DATA, LEDGER},
+    money::read_lines,
+};
+
+/// Names every node, the ledger first, and gives it a host and ports that no other node has on any host.
+pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>)> {
+    let numbered =
+        |prefix: &'static str, count: u16| (1..=count).map(move |number| format!("{prefix}{number}"));
+    let mut kinds = vec![(LEDGER.to_string(), Role::Ledger, "ledger", 1)];
+    kinds.extend(numbered("g", options.gateways).map(|name| (name, Role::Gateway, "gateway", 1)));
+    kinds.extend(numbered("b", options.replicas).map(|name| (name, Role::Bulletin, "bulletin", 3)));
+    kinds.extend(
+        numbered("s", options.signers + options.spares).map(|name| (name, Role::Signer, "signer", 2)),
+    );
+
+    let needed: usize = kinds.iter().map(|(.., ports)| ports).sum();
+    let reserved = options.base_port.is_none().then(|| service::free_ports(needed)).transpose()?;
+    let base = options.base_port.or(reserved.as_ref().map(Ports::base)).expect("one of the two is there");
+    let mut free = base..=u16::MAX;
+    if free.len() < needed {
+        return Err(Usage(format!("--base-port {base} leaves no room for {needed} ports")).into());
+    }
+    let hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
+    if let Some((name, ..)) = kinds.iter().find(|(name, ..)| !hosts.contains_key(name))
+        && !hosts.values().all(|host| is_loopback(host))
+    {
+        return Err(
+            Usage(format!("--hosts does not place {name}, and other hosts cannot reach loopback")).into()
+        );
+    }
+    let place = |(name, role, subcommand, ports): (String, Role, &str, usize)| {
+        let ports: Vec<u16> = free.by_ref().take(ports).collect();
+        Node {
+            role,
+            host: hosts.get(&name).cloned().unwrap_or(Ipv4Addr::LOCALHOST.to_string()),
+            metrics_port: ports[ports.len() - 1],
+            ports,
+            data_dir: Path::new(&name).join(DATA),
+            command: vec![subcommand.into(), "--config".into(), format!("{name}/{CONFIG}")],
+            pid: None,
+            name,
+        }
+    };
+    Ok((kinds.into_iter().map(place).collect(), reserved))
+}
+
+fn read_hosts(file: &Path) -> Result<BTreeMap<String, String>> {
+    let lines = read_lines(file, |line| {
+        let (node, host) = line.split_once(',').context("expected `node,host`")?;
+        Ok((node.trim().to_string(), host.trim().trim_matches(['[', ']']).to_string()))
+    })?;
+    Ok(lines.into_iter().collect())
+}
+
+fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+/// A node on loopback stays there. Any other listens on all its host's addresses, since the one that its peers
+/// use may be a name, or translated on the way.
+pub(super) fn listen(node: &Node, port: usize) -> SocketAddr {
+    let ip = match node.host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if is_loopback(&node.host) => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, node.ports[port])
+}
