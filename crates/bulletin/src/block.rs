@@ -138,6 +138,11 @@ impl RawBlock {
         Self::new(0, 0, *namespace, &[])
     }
 
+    /// The parent of block 1.
+    pub fn genesis_hash(namespace: &Hash) -> Hash {
+        Self::genesis(namespace).header().hash()
+    }
+
     pub fn new(height: u64, timestamp_ms: u64, parent: Hash, appends: &[Tagged]) -> Self {
         let mut body = Vec::with_capacity(appends.iter().map(Tagged::encoded_len).sum());
         appends.iter().for_each(|append| append.write(&mut body));

@@ -102,7 +102,7 @@ impl<R: BufRead> Blocks<R> {
             return Err(Error::Header("the export is of another bulletin"));
         }
         let (first, last) = check_range(fields.get_u64(), fields.get_u64())?;
-        let parent = (first == 1).then(|| RawBlock::genesis(&cluster.namespace).header().hash());
+        let parent = (first == 1).then(|| RawBlock::genesis_hash(&cluster.namespace));
         let chain = Chain::new(Verifier::new(cluster)?, first - 1, parent);
         Ok(Self { input, heights: first..=last, chain, verified: Vec::new().into_iter(), ended: false })
     }

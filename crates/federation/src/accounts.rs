@@ -118,11 +118,6 @@ impl Accounts {
         }
     }
 
-    /// How many accounts there are.
-    pub fn count(&self) -> usize {
-        self.opening.records.len() + self.later.len()
-    }
-
     /// The sum of all balances, as kept along the way.
     pub fn total(&self) -> Amount {
         self.total

@@ -8,8 +8,8 @@ use utoipa::ToSchema;
 use crate::{
     Epoch, Event, Height, Key, KeyId, State,
     books::signed,
+    coin::Coin,
     settlement::{Memo, Output},
-    vault::Coin,
 };
 
 /// Blocks before a coinbase output can be spent.
@@ -79,7 +79,7 @@ pub(crate) struct HeldDeposits {
     #[serde(deserialize_with = "crate::decode_map")]
     pub(crate) all: OrdMap<OutPoint, Held>,
     /// Those that the planner should look at, since their coin may not be under the active key.
-    pub(crate) stranded: OrdSet<OutPoint>,
+    pub(crate) to_move: OrdSet<OutPoint>,
 }
 
 impl HeldDeposits {
@@ -87,15 +87,15 @@ impl HeldDeposits {
         self.all.get(deposit)
     }
 
-    pub(crate) fn strand_all(&mut self) {
-        self.stranded = self.all.keys().copied().collect();
+    pub(crate) fn reconsider_all(&mut self) {
+        self.to_move = self.all.keys().copied().collect();
     }
 
     /// Records where a move has put a deposit's money.
     pub(crate) fn arrive(&mut self, deposit: &OutPoint, coin: Coin, key: KeyId) {
         let held = self.all.get_mut(deposit).expect("a deposit is not released while it is being moved");
         (held.coin, held.key) = (Some(coin), key);
-        self.stranded.insert(*deposit);
+        self.to_move.insert(*deposit);
     }
 }
 
@@ -122,9 +122,9 @@ impl State {
     /// Whether a coin under this key waits for a move that its epoch must sign before it retires. An orphan may
     /// never return, so it does not count.
     pub(crate) fn must_move(&self, key: KeyId) -> bool {
-        let mut stranded = self.held.stranded.iter().filter_map(|deposit| self.held.get(deposit));
+        let mut to_move = self.held.to_move.iter().filter_map(|deposit| self.held.get(deposit));
         let is_due = |held: &Held| held.coin.is_some_and(|coin| self.is_due_to_move(coin));
-        stranded
+        to_move
             .any(|held| held.key == key && self.is_on_ledger(held) && !held.is_best_effort() && is_due(held))
     }
 
@@ -144,7 +144,7 @@ impl State {
         let coin = Coin { amount, outpoint };
         if let Some(reason) = self.reason_to_hold(output, height) {
             self.held.all.insert(outpoint, Held { deposit: deposit.clone(), reason, coin: Some(coin), key });
-            self.held.stranded.insert(outpoint);
+            self.held.to_move.insert(outpoint);
             return self.emit(Event::DepositHeld { deposit, reason });
         }
         self.vault.add(watched.epoch, coin);
@@ -180,7 +180,7 @@ impl State {
         let Some(Held { deposit, coin: Some(coin), .. }) = self.held.all.remove(deposit) else {
             unreachable!("the motion was checked")
         };
-        self.held.stranded.remove(&deposit.outpoint);
+        self.held.to_move.remove(&deposit.outpoint);
         self.vault.add(self.active_epoch(), coin);
         self.accounts.credit(account, deposit.amount);
         self.emit(Event::DepositReleased { deposit, account });

@@ -16,6 +16,9 @@ use crate::{
 
 /// No longer entry is opened.
 pub const MAX_ENTRY_LEN: usize = 128 * 1024;
+/// Where the signature starts, and where the body does.
+const SIGNATURE_AT: usize = 1 + 32;
+const BODY_AT: usize = SIGNATURE_AT + 64;
 /// Fewer signatures are cheaper to check one by one.
 const MIN_BATCH: usize = 16;
 
@@ -67,11 +70,6 @@ impl Statement {
         let (key, body) = (Key::from(author.public()), crate::encode(self));
         frame(Kind::Statement, &key, &author.sign(&statement_message(federation, &key, &body).0), &body)
     }
-
-    /// What `author` signs to make this statement.
-    pub fn message(&self, federation: &Digest, author: &Key) -> Digest {
-        statement_message(federation, author, &crate::encode(self))
-    }
 }
 
 impl Request {
@@ -84,7 +82,10 @@ impl Request {
 
 /// Whether these bytes claim to be a statement other than a report or a chunk, by the variant's number.
 pub(crate) fn concerns_succession(bytes: &[u8]) -> bool {
-    bytes.first() == Some(&(Kind::Statement as u8)) && !matches!(bytes.get(97), None | Some(6 | 7))
+    const REPORT: u8 = 6;
+    const CHUNK: u8 = 7;
+    bytes.first() == Some(&(Kind::Statement as u8))
+        && !matches!(bytes.get(BODY_AT), None | Some(&(REPORT | CHUNK)))
 }
 
 fn frame(kind: Kind, author: &Key, signature: &Signature, body: &[u8]) -> Vec<u8> {
@@ -147,7 +148,7 @@ impl Entry {
     /// The entry, not yet checked, and what must hold for it to count.
     fn decode(bytes: &[u8], federation: &Digest) -> Result<(Self, Claim), BadEntry> {
         let (kind, author) = Self::claim(bytes)?;
-        let (signature, body) = bytes[33..].split_at_checked(64).ok_or(BadEntry::Malformed)?;
+        let (signature, body) = bytes[SIGNATURE_AT..].split_at_checked(64).ok_or(BadEntry::Malformed)?;
         let signature = Signature::from_slice(signature).map_err(|_| BadEntry::Malformed)?;
         let (message, hints, body) = match kind {
             Kind::Request => {
@@ -174,11 +175,6 @@ impl Entry {
     /// Who signed it.
     pub fn author(&self) -> &Key {
         &self.author
-    }
-
-    /// The author's signature.
-    pub fn signature(&self) -> &Signature {
-        &self.signature
     }
 
     /// What it says.

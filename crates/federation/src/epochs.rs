@@ -76,6 +76,11 @@ impl State {
         self.epochs.records.iter()
     }
 
+    /// The epochs whose operators are still needed, oldest first.
+    pub fn unretired_epochs(&self) -> impl DoubleEndedIterator<Item = &EpochRecord> {
+        self.epochs().filter(|record| record.retired_time.is_none())
+    }
+
     /// The record of an epoch.
     pub fn epoch(&self, epoch: Epoch) -> Option<&EpochRecord> {
         self.epochs.records.get(usize::try_from(epoch.0).ok()?)
@@ -112,9 +117,9 @@ impl State {
 
     /// Whether the signer with this identity is still needed: in an unretired epoch, or the running ceremony.
     pub fn is_serving(&self, identity: &Key) -> bool {
-        let unretired = self.epochs().filter(|record| record.retired_time.is_none());
         let proposed = self.running_ceremony().map(|ceremony| &ceremony.committee);
-        unretired.map(|record| &record.committee).chain(proposed).any(|c| c.member(identity).is_some())
+        let mut committees = self.unretired_epochs().map(|record| &record.committee).chain(proposed);
+        committees.any(|committee| committee.member(identity).is_some())
     }
 
     /// For the planner, which runs only once there is an active key, and only on epochs that hold coins.
@@ -132,7 +137,7 @@ impl State {
 
     /// Whether it spends a coin that reached its key after retirement. The operators may have left, so nothing
     /// waits for it, and no other coin is tied to it.
-    pub(crate) fn is_forlorn(&self, flight: &Flight) -> bool {
+    pub(crate) fn awaits_a_retired_key(&self, flight: &Flight) -> bool {
         self.is_retired(flight.planned.signer) && !flight.orphaned
     }
 
@@ -158,7 +163,7 @@ impl State {
             retired_time: None,
         });
         self.motions.void_all();
-        self.held.strand_all();
+        self.held.reconsider_all();
         self.planner.review();
         self.emit(Event::Activated { epoch: ceremony.epoch, group_key, last_grace_height });
     }
@@ -171,7 +176,10 @@ impl State {
                 && self.vault.pool(record.epoch).is_none()
                 && !self.planner.is_batching(record.epoch)
                 && !self.must_move(record.key_id)
-                && !self.vault.flights().any(|flight| flight.needs(record.epoch) && !self.is_forlorn(flight))
+                && !self
+                    .vault
+                    .flights()
+                    .any(|flight| flight.needs(record.epoch) && !self.awaits_a_retired_key(flight))
         };
         for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {
             self.epochs.records[epoch.0 as usize].retired_time = Some(self.now);

@@ -8,8 +8,8 @@ use serde::Serialize;
 use crate::{
     CeremonyId, Checkpoint, Digest, Epoch, Height, Key, Planned, Request, Sequence,
     ceremony::{AbortReason, Exclusion},
+    coin::Coin,
     deposits::{Deposit, HoldReason},
-    vault::Coin,
     withdrawals::{Deferral, Refusal},
 };
 

@@ -18,6 +18,7 @@ pub mod accounts;
 pub mod books;
 pub mod ceremony;
 pub mod checkpoints;
+pub mod coin;
 pub mod committee;
 mod decided;
 pub mod deposits;

@@ -10,7 +10,7 @@ use bitcoin::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, vault::Coin};
+use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, coin::Coin};
 
 /// The least that a taproot output may hold.
 pub const DUST: Amount = Amount::from_sat(330);

@@ -9,20 +9,7 @@ use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, PlanNumber, Planned, Purpose};
-
-/// An output of ours. Coins sort by amount.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Coin {
-    /// Its value.
-    pub amount: Amount,
-    /// Where it is.
-    pub outpoint: OutPoint,
-}
-
-pub(crate) fn value_of(coins: &[Coin]) -> Amount {
-    coins.iter().map(|coin| coin.amount).sum()
-}
+use crate::{Epoch, PlanNumber, Planned, Purpose, coin::Coin};
 
 /// One epoch's settled coins that no transaction has been given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -117,7 +117,7 @@ fn record_rotation(state: &State) {
     let newest = state.newest_ceremony();
     let successor = rotation::outgoing(state).next().and_then(|oldest| state.epoch(oldest.epoch + 1));
     let handover_ms = successor.map_or(0, |successor| state.now().since(successor.activated_time));
-    let unretired = state.epochs().filter(|record| record.retired_time.is_none()).count();
+    let unretired = state.unretired_epochs().count();
     if let Some(active) = state.active() {
         set("federation_epoch", "The active epoch.", active.epoch.0 as f64);
     }

@@ -58,8 +58,7 @@ impl Reader {
         metrics::describe_counter!("bulletin_reader_forgeries_total", "Blocks or heads that did not verify.");
         metrics::counter!("bulletin_reader_forgeries_total").increment(0);
         let verifier = Verifier::new(&cluster).expect("the cluster was validated");
-        let hash =
-            if after == 0 { Some(RawBlock::genesis(&cluster.namespace).header().hash()) } else { hash };
+        let hash = if after == 0 { Some(RawBlock::genesis_hash(&cluster.namespace)) } else { hash };
         let chain = Chain::new(verifier.clone(), after, hash);
         let (output, batches) = mpsc::channel(QUEUED_BATCHES);
         let progress = Progress::new(after);

@@ -65,7 +65,7 @@ impl Log {
             }
             uncertified_bytes += weight(&record);
         }
-        let hash = hash.unwrap_or_else(|| RawBlock::genesis(namespace).header().hash());
+        let hash = hash.unwrap_or_else(|| RawBlock::genesis_hash(namespace));
         let tail = Tail { frames: VecDeque::new(), durable: end, end, hash, certified, uncertified_bytes };
         let (end, durable) = (watch::Sender::new(end), watch::Sender::new(end));
         Ok(Self { archive, tail: Mutex::new(tail), end, durable, flush_early: Notify::new() })

@@ -19,8 +19,10 @@ use crate::Writer;
 
 /// Present once this disk has been voted from.
 const VOTED_FILE: &str = "voted";
-/// For how many view timeouts the log must stand still: for a disk with votes on it, and for a new one.
-const STANDSTILL_VIEWS: (u32, u32) = (3, 15);
+/// For how many view timeouts the log must stand still, for a disk with votes on it.
+const STANDSTILL_VIEWS: u32 = 3;
+/// The same for a new disk.
+const NEW_DISK_STANDSTILL_VIEWS: u32 = 15;
 
 /// What the other replicas said.
 #[derive(Default)]
@@ -48,7 +50,7 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
         }
         node.log.reached(others.height).await;
     };
-    let patience = view_timeout * if has_voted { STANDSTILL_VIEWS.0 } else { STANDSTILL_VIEWS.1 };
+    let patience = view_timeout * if has_voted { STANDSTILL_VIEWS } else { NEW_DISK_STANDSTILL_VIEWS };
     tokio::select! {
         () = catch_up => {}
         () = standstill(node, others.height, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),

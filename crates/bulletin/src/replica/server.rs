@@ -31,7 +31,8 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that neither sends nor takes anything for this long is dropped. If alive, it reconnects.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests, or about how many bytes of them, a connection has in hand at a time.
-const BATCH: (usize, usize) = (512, 128 << 10);
+const BATCH_REQUESTS: usize = 512;
+const BATCH_BYTES: usize = 128 << 10;
 /// Fewer entries than this are not worth waking another thread for.
 const MIN_TURN: usize = 16;
 const QUEUED_ANSWERS: usize = 1 << 14;
@@ -116,7 +117,7 @@ impl Session {
         while let Some(Request::Append(append)) = next.take_if(|next| matches!(next, Request::Append(_))) {
             bytes += append.encoded_len();
             appends.push(append);
-            if appends.len() < BATCH.0 && bytes < BATCH.1 {
+            if appends.len() < BATCH_REQUESTS && bytes < BATCH_BYTES {
                 next = self
                     .frames
                     .next()

@@ -7,8 +7,9 @@ use bitcoin::Amount;
 use super::Draft;
 use crate::{
     Planned, Purpose, State,
+    coin::value_of,
     transaction::{DUST, Size},
-    vault::{Flight, value_of},
+    vault::Flight,
 };
 
 /// A transaction is stuck if this many blocks were mined without it, and it pays less than the market now does.
@@ -22,7 +23,7 @@ impl State {
         let overdue = |flight: &&Flight| {
             let ours_to_spend = !flight.orphaned && !matches!(flight.planned.purpose, Purpose::Move { .. });
             ours_to_spend
-                && !self.is_forlorn(flight)
+                && !self.awaits_a_retired_key(flight)
                 && flight.child.is_none()
                 && self.settled_height() >= flight.planned.planned_tip + PATIENCE_BLOCKS
         };

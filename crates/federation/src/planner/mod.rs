@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Epoch, Event, FeeRate, Height, Params, Planned, Purpose, State, Uptime,
     books::signed,
+    coin::{Coin, value_of},
     transaction::{DUST, Payment, Size},
-    vault::{Coin, Flight, value_of},
+    vault::Flight,
 };
 
 /// Standard transactions end at 100,000 vB and clusters at 101,000. This leaves room for children.

@@ -8,8 +8,8 @@ use bitcoin::{Amount, OutPoint};
 use super::Draft;
 use crate::{
     Epoch, FeeRate, Purpose, State,
+    coin::Coin,
     transaction::{DUST, Size},
-    vault::Coin,
 };
 
 const MAX_INPUTS: u64 = 100;
@@ -34,7 +34,7 @@ impl State {
     pub(super) fn plan_moves(&mut self) {
         let fee = fee_at(self.sweep_fee_rate());
         let max_inputs = MAX_INPUTS.min(self.max_vbytes() / Size::of(1, 1).vbytes()) as usize;
-        for ((signer, best_effort), coins) in self.take_stranded(fee) {
+        for ((signer, best_effort), coins) in self.take_movable(fee) {
             for group in coins.chunks(max_inputs) {
                 let (deposits, inputs): (Vec<OutPoint>, Vec<Coin>) = group.iter().copied().unzip();
                 let change = inputs.iter().map(|coin| coin.amount - fee).collect();
@@ -46,10 +46,10 @@ impl State {
 
     /// Takes the held coins that should move now, grouped by their epoch and by whether it waits for them.
     /// P1: a held coin leaves its record here, once. Coins that are passed over stay in the report.
-    fn take_stranded(&mut self, fee: Amount) -> BTreeMap<(Epoch, bool), Vec<(OutPoint, Coin)>> {
+    fn take_movable(&mut self, fee: Amount) -> BTreeMap<(Epoch, bool), Vec<(OutPoint, Coin)>> {
         let mut moving: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let mut fees = Amount::ZERO;
-        for deposit in std::mem::take(&mut self.held.stranded) {
+        for deposit in std::mem::take(&mut self.held.to_move) {
             let held = &self.held.all[&deposit];
             let old = self
                 .epoch_of(held.key)
@@ -66,7 +66,7 @@ impl State {
                 || !held.is_mature(self.settled_height())
                 || self.vault.is_orphan(&coin.outpoint.txid)
             {
-                self.held.stranded.insert(deposit);
+                self.held.to_move.insert(deposit);
                 continue;
             }
             fees += fee;

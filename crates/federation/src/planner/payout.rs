@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::Draft;
 use crate::{
     Epoch, FeeRate, Purpose, Request, Sequence, State,
+    coin::{Coin, value_of},
     transaction::{DUST, Payment, Size},
-    vault::{Coin, value_of},
 };
 
 /// However few coins are free, an accepted withdrawal waits no longer than this for its payout.

@@ -5,8 +5,8 @@ use bitcoin::Amount;
 use super::Draft;
 use crate::{
     FeeRate, Purpose, State,
+    coin::{Coin, value_of},
     transaction::{DUST, Size},
-    vault::{Coin, value_of},
 };
 
 /// Splitting makes no smaller coin: it would cost more than it is worth.

@@ -9,9 +9,9 @@ use super::Draft;
 use crate::{
     Epoch, Event, Purpose, State,
     books::signed,
+    coin::{Coin, value_of},
     epochs::EpochState,
     transaction::Size,
-    vault::{Coin, value_of},
 };
 
 /// Small enough that signing one delays nothing, and that a sweep spreads over every coordinator.

@@ -154,7 +154,7 @@ impl State {
 
     fn agree(&mut self, committee: &Committee) {
         while self.settlement.agreed.len() < MAX_AGREED
-            && let Some(summary) = self.majority_at(committee, self.agreed_height() + 1)
+            && let Some(summary) = self.agreed_summary_at(committee, self.agreed_height() + 1)
             && self.agreed_hash().is_none_or(|last| last == summary.parent)
         {
             self.settlement.agreed.push_back(Arc::new(summary));

@@ -100,7 +100,7 @@ impl State {
     }
 
     /// The summary at this height that a threshold of members votes for.
-    pub(super) fn majority_at(&self, committee: &Committee, height: Height) -> Option<Summary> {
+    pub(super) fn agreed_summary_at(&self, committee: &Committee, height: Height) -> Option<Summary> {
         let watched_keys = self.watched_keys().len() as u64;
         let mut votes: BTreeMap<&Summary, usize> = BTreeMap::new();
         for report in self.reports_of(committee).filter(|report| report.watched_keys == watched_keys) {

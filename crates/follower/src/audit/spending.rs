@@ -43,7 +43,7 @@ impl Spending {
 #[cfg(test)]
 mod tests {
     use bitcoin::{ScriptBuf, Txid, hashes::Hash};
-    use federation::{Purpose, Sequence, vault::Coin};
+    use federation::{Purpose, Sequence, coin::Coin};
 
     use super::*;
 

@@ -29,11 +29,7 @@ fn cards(state: &State) -> impl Iterator<Item = &Card> {
 }
 
 pub(crate) fn margins(state: &State) -> Vec<KeyMargin> {
-    unretired(state).map(|record| margin(state, record)).collect()
-}
-
-fn unretired(state: &State) -> impl Iterator<Item = &EpochRecord> {
-    state.epochs().filter(|record| record.retired_time.is_none())
+    state.unretired_epochs().map(|record| margin(state, record)).collect()
 }
 
 pub(crate) fn margin(state: &State, record: &EpochRecord) -> KeyMargin {
@@ -58,7 +54,7 @@ fn has_proven(state: &State, record: &EpochRecord, identity: &Key) -> bool {
 
 fn member(state: &State, card: &Card, keys: &[KeyMargin]) -> Member {
     let identity = &card.identity;
-    let serving = || unretired(state).filter(|record| record.committee.member(identity).is_some());
+    let serving = || state.unretired_epochs().filter(|record| record.committee.member(identity).is_some());
     let heard = state.heard(identity);
     let mut member = Member {
         position: state.position(),

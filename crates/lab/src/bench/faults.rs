@@ -66,8 +66,7 @@ impl<'a> Targets<'a> {
             nodes.shuffle(rng);
             nodes
         };
-        let committees =
-            || state.epochs().filter(|epoch| epoch.retired_time.is_none()).map(|epoch| &epoch.committee);
+        let committees = || state.unretired_epochs().map(|epoch| &epoch.committee);
         let mut members = shuffled(Role::Signer);
         members.retain(|node| committees().all(|all| all.members.iter().any(|card| card.name == node.name)));
         members.truncate(committees().map(|committee| committee.slack()).min().unwrap_or(0));

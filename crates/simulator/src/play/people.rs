@@ -148,7 +148,7 @@ impl World {
     fn rotation(&mut self, state: &State) -> Option<Action> {
         let parent = state.active().filter(|_| self.people.schedule.is_some())?;
         let mut lineup = self.scenario.committees.get(parent.epoch.0 as usize + 1)?.clone();
-        let is_sweeping = state.epochs().filter(|epoch| epoch.retired_time.is_none()).count() > 1;
+        let is_sweeping = state.unretired_epochs().count() > 1;
         if state.running_ceremony().is_some() || is_sweeping && !lineup.hasty {
             return None;
         }
