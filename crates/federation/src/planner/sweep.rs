@@ -18,7 +18,7 @@ use crate::{
 const MAX_INPUTS: u64 = 200;
 /// Planning a whole sweep in one block of the log would stall every node's payouts at once.
 const MAX_SWEEPS_PER_BLOCK: usize = 8;
-/// An epoch's unsettled sweeps fill at most this many ledger blocks.
+/// An epoch's unsettled sweeps fill at most this many ledger blocks, besides those that wait for their depth.
 const WINDOW_BLOCKS: u64 = 6;
 
 impl State {
@@ -93,7 +93,7 @@ impl State {
         for _ in 0..MAX_SWEEPS_PER_BLOCK {
             let Some(pool) = self.vault.pool(epoch) else { return };
             let (flying_coins, flying_vbytes) = self.sweeps_in_flight(epoch);
-            if flying_vbytes >= WINDOW_BLOCKS * self.params.block_vbytes {
+            if flying_vbytes >= (WINDOW_BLOCKS + self.params.confirmation_depth) * self.params.block_vbytes {
                 return;
             }
             let worthwhile =
