@@ -1,18 +1,19 @@
 //! Nonces made ahead, for no link in particular.
 //!
-//! They are most of a signature's arithmetic, and depend on neither key nor message. So a member makes one for each
-//! coin while it has nothing else to do, and a sweep finds that work done, whoever its coordinators turn out to be.
+//! They are most of a signature's arithmetic, and depend on neither key nor message. So a member makes its part of a
+//! sweep's while it has nothing else to do, and the sweep finds that work done, whoever its coordinators turn out to be.
 //!
 //! P5: nobody learns of a nonce while it is here, and it leaves by being moved to one link's stock.
 
 use std::time::Duration;
 
+use federation::epochs::EpochRecord;
 use threshold::signing::{PublicNonce, SecretNonce};
 
 use crate::{Action, Job, Lane, Time, io::Step, watcher::Chain};
 
-/// At 240 bytes each, 30 MiB. A larger vault's sweep has the rest made as it goes.
-const MAX_NONCES: usize = 1 << 17;
+/// At 240 bytes each, 120 MiB. A larger vault's sweep has the rest made as it goes.
+const MAX_NONCES: usize = 1 << 19;
 /// The fewest nonces that are worth a job, and the most that one job makes.
 const MIN_BATCH: usize = 64;
 const MAX_BATCH: usize = 1_024;
@@ -58,11 +59,16 @@ impl Stockpile {
     }
 }
 
-/// One for each free coin of our keys, and for each that is about to settle. That is what a sweep takes of us if
-/// only a quorum is left to sign it.
+/// Our part in sweeping our keys' free coins and those about to settle: t of every n, and an eighth to spare.
 fn wanted(step: &Step, chain: &Chain) -> usize {
-    let is_ours = |epoch| step.state.epoch(epoch).is_some_and(|it| it.committee.member(&step.me).is_some());
-    let pools = step.state.vault().pools().filter(|(epoch, _)| is_ours(*epoch));
-    let free: u64 = pools.map(|(_, pool)| pool.count()).sum();
-    MAX_NONCES.min(free as usize + chain.outputs_above(step.state.settled_height()))
+    let state = step.state;
+    let our_part = |record: &EpochRecord| {
+        record.committee.member(&step.me)?;
+        let mut coins = state.vault().pool(record.epoch).map_or(0, |pool| pool.count() as usize);
+        if record.last_grace_height.is_none() {
+            coins += chain.outputs_above(state.settled_height());
+        }
+        Some(coins * record.committee.quorum() / record.committee.members.len() * 9 / 8)
+    };
+    MAX_NONCES.min(state.epochs().filter(|record| record.retired_time.is_none()).filter_map(our_part).sum())
 }

@@ -39,7 +39,7 @@ fn nonces_are_made_ahead_and_serve_coordinators_that_join_at_the_ceremony() {
     };
     world.run_for(ms(3_000));
     let before = stockpiles(&world);
-    assert!(before[..4].iter().all(|count| (2_900..3_500).contains(count)), "{before:?}");
+    assert!(before[..4].iter().all(|count| (2_450..2_950).contains(count)), "{before:?}");
     assert_eq!(before[4..], [0; 4], "a spare has no coins to sweep");
     world.run_for(ms(3_000));
     assert_eq!(stockpiles(&world), before, "an idle member stops once it has enough");
