@@ -59,8 +59,8 @@ impl GroupKey {
         let finite = |point| Point::from_affine(point).ok_or(DeriveError::Degenerate);
 
         let internal = (transcript.sum.constant_term() + offset).to_affine();
-        let images: Vec<_> =
-            context.members().map(|member| transcript.sum.image_of(member) + offset).collect();
+        let images = transcript.sum.images().take(context.encryption_keys.len());
+        let images: Vec<_> = images.map(|image| image + offset).collect();
         let images = ProjectivePoint::batch_normalize(images.as_slice());
         Ok(Self {
             threshold: context.threshold,

@@ -42,6 +42,25 @@ impl PublicPolynomial {
         self.0.iter().rev().fold(ProjectivePoint::IDENTITY, |sum, next| times_small(sum, x) + next)
     }
 
+    /// Every member's image, in order. It takes the polynomial's forward differences at 0, by Horner's rule over the
+    /// binomials C(x, k), and from there each image costs only additions.
+    pub fn images(&self) -> impl Iterator<Item = ProjectivePoint> + use<> {
+        let mut differences = vec![ProjectivePoint::IDENTITY; self.0.len().max(1)];
+        for (degree, coefficient) in self.0.iter().rev().enumerate() {
+            // x C(x, k) = k C(x, k) + (k + 1) C(x, k + 1)
+            for k in (1..=degree).rev() {
+                differences[k] = times_small(differences[k] + differences[k - 1], k as u32);
+            }
+            differences[0] = coefficient.into();
+        }
+        std::iter::repeat_with(move || {
+            for k in 1..differences.len() {
+                differences[k - 1] = differences[k - 1] + differences[k];
+            }
+            differences[0]
+        })
+    }
+
     /// Feldman's check: whether `share` is the committed polynomial's value for this member.
     pub fn commits_to(&self, member: MemberIndex, share: &SecretScalar) -> bool {
         self.image_of(member) == share.public().map_or(ProjectivePoint::IDENTITY, Point::to_projective)
