@@ -10,6 +10,11 @@ pub trait Admission: Send + Sync {
     /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;
+
+    /// A Unix time for which an urgent application wants a block, and not a moment later. It must not block.
+    fn deadline_ms(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// How an admitted entry is treated.

@@ -31,7 +31,7 @@ pub struct Params {
     pub min_fee_rate: FeeRate,
     /// The highest fee rate that we pay.
     pub max_fee_rate: FeeRate,
-    /// The least time between two payouts.
+    /// How long a batch gathers requests, from its first on. It gathers for longer when few coins are free.
     pub batch_interval_ms: u64,
     /// The time allowed for each phase of a ceremony.
     pub phase_deadline_ms: u64,
@@ -65,7 +65,7 @@ impl Default for Params {
             reserve_floor: Amount::ZERO,
             min_fee_rate: FeeRate(1),
             max_fee_rate: FeeRate(500),
-            batch_interval_ms: 100,
+            batch_interval_ms: 85,
             phase_deadline_ms: 10_000,
             request_lifetime_s: 600,
             liquidity_patience_ms: 20_000,

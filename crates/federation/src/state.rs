@@ -202,7 +202,8 @@ impl State {
 
     /// Whether something waits on the log's clock, so that blocks should come fast even if they are empty.
     pub fn is_urgent(&self) -> bool {
-        self.planner.is_busy() || self.running_ceremony().is_some_and(|running| running.deadline().is_some())
+        let has_deadline = self.running_ceremony().is_some_and(|running| running.deadline().is_some());
+        self.is_paying() || self.planner.is_review_due() || has_deadline
     }
 
     /// The state as bytes: the same on every node at this position.

@@ -17,7 +17,7 @@ use commonware_consensus::{
 use commonware_cryptography::{Digested, Digestible, ed25519::PublicKey, sha256::Digest};
 use commonware_runtime::{BufMut, tokio::Context as Runtime};
 use futures::StreamExt;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::node::Node;
 use crate::{
@@ -77,6 +77,16 @@ impl Proposer {
             let _ = timeout(left.min(pace), arrived).await;
         }
     }
+
+    /// A block just before the application's deadline would make the next one miss it, so it waits to be that one.
+    async fn wait_for_near_deadline(&self) {
+        let left_ms = self.node.admission.deadline_ms().and_then(|at| at.checked_sub(self.node.now_ms()));
+        if let Some(left_ms) =
+            left_ms.filter(|left_ms| (1..self.node.config.timing().pace_ms).contains(left_ms))
+        {
+            sleep(Duration::from_millis(left_ms)).await;
+        }
+    }
 }
 
 /// The appends in `parent` and its ancestors, down to the final height, where the pool forgets them.
@@ -118,6 +128,7 @@ impl Application<Runtime> for Proposer {
         let appends = if parent.height < final_height + MAX_UNFINAL_BLOCKS {
             let proposed = proposed_above(final_height, parent, ancestry).await?;
             self.wait_for_cause(&proposed).await;
+            self.wait_for_near_deadline().await;
             lock(&self.node.pool).select(&proposed)
         } else {
             self.wait_for_cause(&HashSet::new()).await;

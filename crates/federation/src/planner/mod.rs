@@ -31,6 +31,8 @@ const MAX_VBYTES: u64 = 95_000;
 pub(crate) struct Planner {
     batch: Option<Batch>,
     last_close: Option<Uptime>,
+    /// When the block before the one that is being applied was made.
+    last_block: Uptime,
     demand: Demand,
     /// The time from planning a transaction to its settlement, as a moving average.
     settle_ms: u64,
@@ -47,6 +49,7 @@ impl Planner {
         Self {
             batch: None,
             last_close: None,
+            last_block: Uptime(0),
             demand: Demand::default(),
             settle_ms: (params.confirmation_depth + 2) * params.block_interval_ms,
             last_activity: None,
@@ -71,8 +74,8 @@ impl Planner {
         }
     }
 
-    pub(crate) fn is_busy(&self) -> bool {
-        self.batch.is_some() || self.review_due
+    pub(crate) fn is_review_due(&self) -> bool {
+        self.review_due
     }
 
     pub(crate) fn is_batching(&self, epoch: Epoch) -> bool {
@@ -96,6 +99,7 @@ struct Draft {
 impl State {
     /// Runs at the end of each block of the log. Payouts come first.
     pub(crate) fn plan(&mut self) {
+        self.planner.last_block = self.uptime;
         self.planner.demand.advance(self.uptime);
         if self.is_batch_due() {
             self.close_batch();

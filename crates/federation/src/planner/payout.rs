@@ -5,13 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Draft;
 use crate::{
-    Epoch, FeeRate, Purpose, Request, Sequence, State,
+    Epoch, FeeRate, Purpose, Request, Sequence, State, Timestamp, Uptime,
     coin::{Coin, value_of},
     transaction::{DUST, Payment, Size},
 };
 
 /// However few coins are free, an accepted withdrawal waits no longer than this for its payout.
 pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
+/// The log keeps its pace for this long after a payout, so that a batch's start is known well whatever ids say.
+const EXPECT_REQUESTS_MS: u64 = 100;
 /// A batch looks for a coin this many times its expected outflow, as a second input costs half as much again.
 const HEADROOM: u64 = 6;
 
@@ -26,11 +28,14 @@ pub(super) struct Batch {
     size: Size,
     /// Its coins less its payments.
     surplus: Amount,
+    /// When its first request was made.
+    opened: Uptime,
 }
 
 impl Batch {
-    fn new(epoch: Epoch, fee_rate: FeeRate) -> Self {
+    fn new(epoch: Epoch, fee_rate: FeeRate, opened: Uptime) -> Self {
         Self {
+            opened,
             epoch,
             inputs: Vec::new(),
             payments: Vec::new(),
@@ -78,7 +83,7 @@ impl State {
         for epoch in newest_first.filter(|epoch| self.can_sign(*epoch)) {
             let joining =
                 open.filter(|open| open.epoch == epoch).and_then(|open| self.fund(open, request, usize::MAX));
-            let starting = || self.fund(&Batch::new(epoch, self.payout_fee_rate()), request, usize::MAX);
+            let starting = || self.fund(&self.batch_for(request, epoch), request, usize::MAX);
             if let Some(funding) = joining.or_else(starting) {
                 return Ok(funding);
             }
@@ -89,6 +94,13 @@ impl State {
         let within_reach = largest.map(|coin| coin.amount).sum::<Amount>() + self.arriving_value();
         let moving = self.arriving_value() > Amount::ZERO || self.vault.pools().count() > 1;
         Err(if moving && within_reach > request.amount { Unfunded::ForNow } else { Unfunded::AtAll })
+    }
+
+    /// An empty batch, timed from `request`, so that the wait for a block is not added to the batch's own. Its id is
+    /// believed only for where it falls between the last block and this one.
+    fn batch_for(&self, request: &Request, epoch: Epoch) -> Batch {
+        let made = Uptime(self.uptime.0.saturating_sub(self.now.since(request.id.time())));
+        Batch::new(epoch, self.payout_fee_rate(), made.max(self.planner.last_block))
     }
 
     /// Adds a request to `batch` with at most `max_coins` more coins: the best fit, or else the largest ones.
@@ -124,8 +136,8 @@ impl State {
         self.vault.take(funding.epoch, &funding.coins);
         self.planner.demand.record(request.amount);
         self.planner.note_activity(self.uptime);
-        let fee_rate = self.payout_fee_rate();
-        let batch = self.planner.batch.get_or_insert_with(|| Batch::new(funding.epoch, fee_rate));
+        let batch = self.planner.batch.take().unwrap_or_else(|| self.batch_for(request, funding.epoch));
+        let batch = self.planner.batch.insert(batch);
         batch.size = batch.size.with_inputs(funding.coins.len()).with_payment(&request.script);
         batch.surplus = batch.surplus + value_of(&funding.coins) - request.amount;
         batch.inputs.extend(funding.coins);
@@ -133,20 +145,31 @@ impl State {
     }
 
     pub(super) fn is_batch_due(&self) -> bool {
-        let Some(batch) = &self.planner.batch else { return false };
-        let waited =
-            self.planner.last_close.is_none_or(|last| self.uptime.since(last) >= self.batch_interval_ms());
-        waited || batch.size.vbytes() >= self.max_vbytes() / 2
+        let is_full = |batch: &Batch| batch.size.vbytes() >= self.max_vbytes() / 2;
+        self.batch_deadline() == Some(self.now) || self.planner.batch.as_ref().is_some_and(is_full)
     }
 
-    /// Each payout keeps a coin in flight until it settles. At this pace they tie up at most half of the free ones.
-    pub fn batch_interval_ms(&self) -> u64 {
+    /// The first block from this time on closes the open batch. The bulletin times one for it.
+    pub fn batch_deadline(&self) -> Option<Timestamp> {
+        let gathered = self.planner.batch.as_ref()?.opened + self.params.batch_interval_ms;
+        let spaced = self.planner.last_close.map_or(gathered, |last| last + self.payout_gap_ms());
+        Some(self.now + gathered.max(spaced).since(self.uptime))
+    }
+
+    /// Each payout keeps a coin in flight until it settles. This far apart they tie up at most half of the free ones.
+    fn payout_gap_ms(&self) -> u64 {
         let free: u64 = self.vault.pools().map(|(_, pool)| pool.count()).sum();
-        (2 * self.planner.settle_ms / free.max(1)).clamp(self.params.batch_interval_ms, MAX_BATCH_INTERVAL_MS)
+        (2 * self.planner.settle_ms / free.max(1)).min(MAX_BATCH_INTERVAL_MS)
+    }
+
+    /// Whether a batch is open, or the last one closed so lately that the next is expected.
+    pub fn is_paying(&self) -> bool {
+        let is_recent = |last| self.uptime.since(last) < EXPECT_REQUESTS_MS;
+        self.planner.batch.is_some() || self.planner.last_close.is_some_and(is_recent)
     }
 
     pub(super) fn close_batch(&mut self) {
-        let Some(Batch { epoch, inputs, payments, fee_rate, size, surplus }) = self.planner.batch.take()
+        let Some(Batch { epoch, inputs, payments, fee_rate, size, surplus, .. }) = self.planner.batch.take()
         else {
             return;
         };

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod attacks;
+mod batches;
 mod ceremony;
 mod chaos;
 mod deposits;

@@ -18,6 +18,10 @@ impl Admission for Hook {
     fn urgent(&self) -> bool {
         self.0.borrow().as_ref().is_some_and(|state| state.is_urgent())
     }
+
+    fn deadline_ms(&self) -> Option<u64> {
+        Some(self.0.borrow().as_ref()?.batch_deadline()?.0)
+    }
 }
 
 /// Whether a replica with this state takes an entry. The cheap checks come first.

@@ -1,0 +1,51 @@
+//! When a batch closes.
+
+use federation::{Params, Request, RequestId, Timestamp};
+
+use crate::world::{BTC, World};
+
+const INTERVAL_MS: u64 = 85;
+
+fn vault_of(coins: usize) -> World {
+    let params = Params { batch_interval_ms: INTERVAL_MS, pool_coins: 20, ..Params::default() };
+    let mut world = World::funded(params, &vec![BTC; coins]);
+    world.events.clear();
+    world
+}
+
+/// Opens a batch in a block 25 ms after the last, with an id that is off by this much from the last block's time.
+/// Returns how long after the last block it is due.
+fn open(world: &mut World, id_ms: i64) -> u64 {
+    let last_block = world.state.now();
+    let id = RequestId::new(Timestamp(last_block.0.saturating_add_signed(id_ms)), rand::random());
+    let request = Request { id, ..world.request(10_000) };
+    world.post(&request);
+    world.step_by(25);
+    world.state.batch_deadline().expect("a batch is open").since(last_block)
+}
+
+#[test]
+fn a_batch_closes_the_interval_after_its_first_request_and_no_sooner() {
+    let mut world = vault_of(1_000);
+    assert_eq!(open(&mut world, 10), 10 + INTERVAL_MS);
+    world.withdraw(10_000);
+    world.step_by(world.state.batch_deadline().unwrap().since(world.state.now()) - 1);
+    assert_eq!(world.planned().count(), 0);
+    world.step_by(1);
+    assert_eq!(world.planned().map(|payout| payout.payments.len()).collect::<Vec<_>>(), [2]);
+}
+
+#[test]
+fn an_id_moves_the_deadline_no_further_than_from_one_block_to_the_next() {
+    assert_eq!(open(&mut vault_of(1_000), -60_000), INTERVAL_MS);
+    assert_eq!(open(&mut vault_of(1_000), 1_500), 25 + INTERVAL_MS);
+}
+
+#[test]
+fn few_free_coins_space_payouts_out_but_do_not_delay_the_first() {
+    let mut world = vault_of(20);
+    assert_eq!(open(&mut world, 0), INTERVAL_MS);
+    world.step_by(INTERVAL_MS);
+    // Twice the eight seconds to settle, over the coins that are left.
+    assert_eq!(open(&mut world, 0), 16_000 / 18);
+}
