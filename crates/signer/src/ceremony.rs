@@ -18,6 +18,7 @@ use threshold::{
 use crate::{
     Action, Job, Lane, Mandate, Refusal,
     io::{REPOST_AFTER, Retry, Step},
+    stagger,
 };
 
 const READ_KEYS_EVERY: Duration = Duration::from_secs(2);
@@ -86,10 +87,13 @@ impl Ceremonies {
                 continue;
             };
             let seat = self.seats.entry(ceremony.id).or_default();
+            seat.derive(step, ceremony, me, secret);
+            if !stagger::may_speak(state, ceremony, me) {
+                continue;
+            }
             if matches!(ceremony.phase, Phase::Dealing { .. }) {
                 seat.deal(step, ceremony, me);
             } else {
-                seat.derive(step, ceremony, me, secret);
                 seat.give_verdict(step, ceremony, me, secret);
                 seat.prove(step, ceremony, me, observation);
             }

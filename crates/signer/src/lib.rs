@@ -29,6 +29,7 @@ mod relayer;
 mod shell;
 mod signer;
 mod signing;
+mod stagger;
 mod stockpile;
 mod watcher;
 mod workload;
