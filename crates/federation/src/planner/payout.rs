@@ -12,8 +12,8 @@ use crate::{
 
 /// However few coins are free, an accepted withdrawal waits no longer than this for its payout.
 pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
-/// The log keeps its pace for this long after a payout, so that a batch's start is known well whatever ids say.
-const EXPECT_REQUESTS_MS: u64 = 100;
+/// This long after a payout, no more requests are expected.
+const QUIET_MS: u64 = 1_000;
 /// A batch looks for a coin this many times its expected outflow, as a second input costs half as much again.
 const HEADROOM: u64 = 6;
 
@@ -151,9 +151,13 @@ impl State {
 
     /// The first block from this time on closes the open batch. The bulletin times one for it.
     pub fn batch_deadline(&self) -> Option<Timestamp> {
-        let gathered = self.planner.batch.as_ref()?.opened + self.params.batch_interval_ms;
-        let spaced = self.planner.last_close.map_or(gathered, |last| last + self.payout_gap_ms());
-        Some(self.now + gathered.max(spaced).since(self.uptime))
+        let (opened, interval_ms) = (self.planner.batch.as_ref()?.opened, self.params.batch_interval_ms);
+        let due = self.planner.last_close.map_or(opened, |last| {
+            // A request that ends a quiet spell would only wait for company that is unlikely to come.
+            let is_alone = opened.since(last) >= QUIET_MS.max(interval_ms);
+            (last + self.payout_gap_ms()).max(if is_alone { opened } else { opened + interval_ms })
+        });
+        Some(self.now + due.since(self.uptime))
     }
 
     /// Each payout keeps a coin in flight until it settles. This far apart they tie up at most half of the free ones.
@@ -162,9 +166,10 @@ impl State {
         (2 * self.planner.settle_ms / free.max(1)).min(MAX_BATCH_INTERVAL_MS)
     }
 
-    /// Whether a batch is open, or the last one closed so lately that the next is expected.
+    /// Whether a batch is open, or the last one closed so lately that the next is expected. The log then keeps its
+    /// pace, which also tells when a batch opened if its request's id does not.
     pub fn is_paying(&self) -> bool {
-        let is_recent = |last| self.uptime.since(last) < EXPECT_REQUESTS_MS;
+        let is_recent = |last| self.uptime.since(last) < QUIET_MS;
         self.planner.batch.is_some() || self.planner.last_close.is_some_and(is_recent)
     }
 

@@ -6,9 +6,12 @@ use crate::world::{BTC, World};
 
 const INTERVAL_MS: u64 = 85;
 
-fn vault_of(coins: usize) -> World {
+/// A vault that has made one payout, this long ago.
+fn after_a_payout(coins: usize, ago_ms: u64) -> World {
     let params = Params { batch_interval_ms: INTERVAL_MS, pool_coins: 20, ..Params::default() };
     let mut world = World::funded(params, &vec![BTC; coins]);
+    world.withdraw(10_000);
+    world.step_by(ago_ms);
     world.events.clear();
     world
 }
@@ -26,7 +29,7 @@ fn open(world: &mut World, id_ms: i64) -> u64 {
 
 #[test]
 fn a_batch_closes_the_interval_after_its_first_request_and_no_sooner() {
-    let mut world = vault_of(1_000);
+    let mut world = after_a_payout(1_000, 50);
     assert_eq!(open(&mut world, 10), 10 + INTERVAL_MS);
     world.withdraw(10_000);
     world.step_by(world.state.batch_deadline().unwrap().since(world.state.now()) - 1);
@@ -37,15 +40,19 @@ fn a_batch_closes_the_interval_after_its_first_request_and_no_sooner() {
 
 #[test]
 fn an_id_moves_the_deadline_no_further_than_from_one_block_to_the_next() {
-    assert_eq!(open(&mut vault_of(1_000), -60_000), INTERVAL_MS);
-    assert_eq!(open(&mut vault_of(1_000), 1_500), 25 + INTERVAL_MS);
+    assert_eq!(open(&mut after_a_payout(1_000, 50), -60_000), INTERVAL_MS);
+    assert_eq!(open(&mut after_a_payout(1_000, 50), 1_500), 25 + INTERVAL_MS);
 }
 
 #[test]
-fn few_free_coins_space_payouts_out_but_do_not_delay_the_first() {
-    let mut world = vault_of(20);
-    assert_eq!(open(&mut world, 0), INTERVAL_MS);
-    world.step_by(INTERVAL_MS);
+fn a_request_that_ends_a_quiet_second_is_paid_at_once() {
+    let mut world = after_a_payout(1_000, 1_000);
+    world.withdraw(10_000);
+    assert_eq!(world.planned().count(), 1);
+}
+
+#[test]
+fn few_free_coins_space_payouts_out() {
     // Twice the eight seconds to settle, over the coins that are left.
-    assert_eq!(open(&mut world, 0), 16_000 / 18);
+    assert_eq!(open(&mut after_a_payout(20, 0), 0), 16_000 / 18);
 }
