@@ -11,7 +11,7 @@ The seed fixes the faults and not the timing, and two of the four failed. Sessio
 
 | Run | First | Again, by the same coordinator | By another coordinator | Most on one transaction | |
 |---|---|---|---|---|---|
-| 1 | 201 | at most 66 with the next | | not counted | passed |
+| 1 | 201 | 66, of both kinds | | not counted | passed |
 | 2 | 201 | 74 | 24 | 2 | passed |
 | 3 | 185 | 113 | **280** | **16** | failed |
 | 4 | 201 | 86 | **333** | **16** | failed |
