@@ -59,7 +59,8 @@ def entries(body, position, federation):
         entry = reader.take(reader.number(4))
         if not entry:
             continue
-        author, signature, body = entry[1:33], entry[33:97], entry[97:]
+        # A request's hints only speed up a check, so they are skipped.
+        author, signature, body = entry[1:33], entry[33:97], entry[97 if entry[0] else 161 :]
         tag = "custody/statement/v1" if entry[0] else "ledgerline/withdrawal/v1"
         if verifies(author, tagged(tag, federation + author + body), signature):
             fields = statement(Reader(body)) if entry[0] else {"kind": "request"}

@@ -7,6 +7,11 @@ pub trait Admission: Send + Sync {
     /// Called on a pool of threads, away from consensus, so it may check a signature.
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal>;
 
+    /// What [`Self::admit`] says of each, for an application that checks many for less.
+    fn admit_all(&self, entries: &[&[u8]]) -> Vec<Result<Admitted, Refusal>> {
+        entries.iter().map(|entry| self.admit(entry)).collect()
+    }
+
     /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;

@@ -18,6 +18,8 @@ const MIN_COST_BYTES: usize = 256;
 const REMEMBERED_APPENDS: usize = 100_000;
 /// A writer that reconnects leaves an old connection behind, and a liar may repeat its append.
 const MAX_WAITERS: usize = 4;
+/// At the usual pace, this many for one block is 2,500 a second.
+const CROWD: usize = 64;
 
 /// Tells a connection that the append with this tag is final at this height.
 pub(super) type Waiter = mpsc::Sender<(u64, u64)>;
@@ -138,6 +140,11 @@ impl Pool {
         [Class::Control, Class::Bulk].into_iter().any(|class| self.waiting(class, proposed).next().is_some())
     }
 
+    /// Whether a crowd of bulk entries waits, beside those already `proposed`.
+    pub fn is_crowded(&self, proposed: &HashSet<AppendId>) -> bool {
+        self.waiting(Class::Bulk, proposed).nth(CROWD - 1).is_some()
+    }
+
     /// The next block's entries, oldest first within each class. They stay pending until final.
     pub fn select(&self, proposed: &HashSet<AppendId>) -> Vec<Tagged> {
         let mut queues = [Class::Control, Class::Bulk, Class::Background]
@@ -215,6 +222,16 @@ mod tests {
 
         offer(&mut pool, &second, Class::Bulk, HOME, &waiter);
         assert_eq!(pool.select(&none), [second]);
+    }
+
+    #[test]
+    fn only_bulk_entries_that_are_not_yet_proposed_make_a_crowd() {
+        for class in [Class::Control, Class::Bulk, Class::Background] {
+            let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
+            assert!((0..CROWD as u64).all(|tag| offer(&mut pool, &tagged(tag, 10), class, HOME, &waiter)));
+            assert_eq!(pool.is_crowded(&HashSet::new()), class == Class::Bulk);
+            assert!(!pool.is_crowded(&[tagged(0, 10).id()].into()));
+        }
     }
 
     #[test]

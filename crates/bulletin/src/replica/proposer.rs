@@ -30,6 +30,8 @@ use crate::{
 const MAX_UNFINAL_BLOCKS: u64 = 16;
 /// How old a proposal's timestamp may be, beside the skew: generous, as it may have lain in queues.
 const MAX_PROPOSAL_AGE_MS: u64 = 10_000;
+/// Each follower pays much less for one large block than for three small ones, so a crowded log goes slower.
+const CROWDED_PACES: u32 = 3;
 
 /// A block's certificate comes within a view or two.
 const KEPT_CANDIDATES: usize = 4;
@@ -68,6 +70,9 @@ impl Proposer {
         let pace = Duration::from_millis(timing.pace_ms);
         let idle_at = last + Duration::from_millis(timing.idle_interval_ms);
         sleep_until(last + pace).await;
+        if lock(&self.node.pool).is_crowded(proposed) {
+            sleep_until(idle_at.min(last + pace * CROWDED_PACES)).await;
+        }
         loop {
             let arrived = pin!(self.node.arrived.notified());
             let left = idle_at.saturating_duration_since(Instant::now());

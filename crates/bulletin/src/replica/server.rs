@@ -34,7 +34,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const BATCH_REQUESTS: usize = 512;
 const BATCH_BYTES: usize = 128 << 10;
 /// Fewer entries than this are not worth waking another thread for.
-const MIN_TURN: usize = 16;
+const MIN_TURN: usize = 128;
 const QUEUED_ANSWERS: usize = 1 << 14;
 
 struct Server {
@@ -170,12 +170,18 @@ impl Session {
     async fn admit(&self, turn: &[(AppendId, Tagged)]) -> io::Result<Vec<Result<Admitted, Refusal>>> {
         let _thread = self.server.admission_threads.acquire().await;
         let (admission, turn) = (self.server.node.admission.clone(), turn.to_vec());
-        let admit = move |(_, append): (AppendId, Tagged)| match append.entry.is_empty() {
-            // Anyone can send a marker, so it must not take the place of a control entry.
-            true => Ok(Admitted { class: Class::Background, author: [0; 32] }),
-            false => admission.admit(&append.entry),
+        let admit = move || {
+            let entries = turn.iter().map(|(_, append)| &append.entry[..]);
+            let proper: Vec<_> = entries.clone().filter(|entry| !entry.is_empty()).collect();
+            let mut verdicts = admission.admit_all(&proper).into_iter();
+            let verdict = |entry: &[u8]| match entry {
+                // Anyone can send a marker, so it must not take the place of a control entry.
+                [] => Ok(Admitted { class: Class::Background, author: [0; 32] }),
+                _ => verdicts.next().expect("there is a verdict for each entry"),
+            };
+            entries.map(verdict).collect()
         };
-        Ok(spawn_blocking(move || turn.into_iter().map(admit).collect()).await?)
+        Ok(spawn_blocking(admit).await?)
     }
 
     async fn feed(&mut self, from: u64) -> io::Result<()> {

@@ -21,6 +21,10 @@ use crate::{
 };
 
 pub(super) const QUEUED_TAGS: usize = 1 << 16;
+/// With this many appends open, new ones are gathered for a moment. Both ends then wake once for many entries, and
+/// the replica checks their signatures together.
+const CROWD: usize = 64;
+const GATHER_FOR: Duration = Duration::from_millis(12);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 /// A replica answers every append. If it owes one and is silent for this long, the connection may be
 /// dead without either end knowing.
@@ -68,6 +72,9 @@ impl Link<'_> {
                 }
             }
             write.flush().await?;
+            if lock(&self.shared.appends).open.len() >= CROWD {
+                sleep(GATHER_FOR).await;
+            }
             queue.recv_many(&mut tags, 1024).await;
         }
     }

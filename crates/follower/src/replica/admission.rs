@@ -11,8 +11,14 @@ pub(super) struct Hook(pub watch::Receiver<Option<Arc<State>>>);
 
 impl Admission for Hook {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
-        let state = self.0.borrow().clone();
-        admit(&*state.ok_or_else(|| Refusal::retry_later("the replica is starting"))?, entry)
+        self.admit_all(&[entry]).remove(0)
+    }
+
+    fn admit_all(&self, entries: &[&[u8]]) -> Vec<Result<Admitted, Refusal>> {
+        let Some(state) = self.0.borrow().clone() else {
+            return vec![Err(Refusal::retry_later("the replica is starting")); entries.len()];
+        };
+        admit_all(&state, entries)
     }
 
     fn urgent(&self) -> bool {
@@ -24,15 +30,34 @@ impl Admission for Hook {
     }
 }
 
-/// Whether a replica with this state takes an entry. The cheap checks come first.
+/// Whether a replica with this state takes an entry.
 pub fn admit(state: &State, bytes: &[u8]) -> Result<Admitted, Refusal> {
+    admit_all(state, &[bytes]).remove(0)
+}
+
+/// What [`admit`] says of each. The cheap check comes first, and the signatures that are left are checked together.
+pub fn admit_all(state: &State, entries: &[&[u8]]) -> Vec<Result<Admitted, Refusal>> {
+    let known: Vec<_> = entries.iter().map(|bytes| check_author(state, bytes).map(|()| *bytes)).collect();
+    let to_open: Vec<_> = known.iter().flatten().copied().collect();
+    let mut opened = Entry::open_all(&to_open, state.id()).into_iter();
+    let mut judge_next = || {
+        let entry = opened.next().expect("each entry is opened or turned down");
+        judge(state, &entry.map_err(|bad| Refusal::permanent(bad.to_string()))?)
+    };
+    known.into_iter().map(|known| known.and_then(|_| judge_next())).collect()
+}
+
+fn check_author(state: &State, bytes: &[u8]) -> Result<(), Refusal> {
     let (kind, author) = Entry::claim(bytes).map_err(|bad| Refusal::permanent(bad.to_string()))?;
     if !state.knows(kind, &author) {
         // The block that introduces this key may be one that we have yet to apply.
         return Err(Refusal::retry_later("the federation does not know the entry's author"));
     }
-    let entry = Entry::open(bytes, state.id()).map_err(|bad| Refusal::permanent(bad.to_string()))?;
-    if state.is_stale(&entry) {
+    Ok(())
+}
+
+fn judge(state: &State, entry: &Entry) -> Result<Admitted, Refusal> {
+    if state.is_stale(entry) {
         return Err(Refusal::permanent("the entry can no longer have any effect"));
     }
     let class = match entry.body() {
@@ -41,5 +66,5 @@ pub fn admit(state: &State, bytes: &[u8]) -> Result<Admitted, Refusal> {
         Body::Statement(Statement::Report(report)) if report.blocks.is_empty() => Class::Background,
         Body::Statement(_) => Class::Control,
     };
-    Ok(Admitted { class, author: author.0 })
+    Ok(Admitted { class, author: entry.author().0 })
 }

@@ -22,7 +22,7 @@ use service::{DataDir, Probes, config::resolve, http};
 use tokio::sync::watch;
 
 use self::admission::Hook;
-pub use self::admission::admit;
+pub use self::admission::{admit, admit_all};
 use crate::{Federation, Follower, Options, snapshots};
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);

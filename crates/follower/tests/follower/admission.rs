@@ -2,7 +2,10 @@
 
 use bulletin::Class;
 use federation::{Event, Statement};
-use follower::{Options, replica::admit};
+use follower::{
+    Options,
+    replica::{admit, admit_all},
+};
 use futures::future::join_all;
 
 use crate::{
@@ -30,6 +33,14 @@ async fn only_fresh_well_signed_entries_of_known_keys_are_admitted() {
     assert_eq!(judge(b"junk"), Err(true));
     assert_eq!(judge(&site.request(&stranger.identity)), Err(false), "its deposit may be in the next block");
     assert_eq!(judge(&approval(&site.depositor)), Err(false));
+
+    // Among many, each gets its own verdict: with a forgery, which fails their joint check, and without.
+    for odd in [b"junk".to_vec(), site.request(&stranger.identity), forged(request.clone())] {
+        let mut entries = vec![&request[..]; 100];
+        (entries[3], entries[50]) = (&odd, &odd);
+        let singly: Vec<_> = entries.iter().map(|entry| admit(&state, entry)).collect();
+        assert_eq!(admit_all(&state, &entries), singly);
+    }
 
     // Through the running replica: a copy from the public log is turned away once its follower has the original.
     patiently(site.writer.append(request.clone())).await.unwrap();
