@@ -8,10 +8,6 @@ use federation::{
 
 use crate::world::{BTC, World};
 
-fn is_retired(world: &World, epoch: u64) -> bool {
-    world.state.epoch(Epoch(epoch)).unwrap().retired_time.is_some()
-}
-
 #[test]
 fn a_coin_that_reaches_a_retired_key_holds_up_no_later_retirement() {
     let mut world = World::small();
@@ -23,12 +19,12 @@ fn a_coin_that_reaches_a_retired_key_holds_up_no_later_retirement() {
     world.rotate(8..12);
     world.advance(30);
     // Epoch 1's operators leave. Only now is the move to their key signed.
-    assert!(is_retired(&world, 1));
+    assert!(world.is_retired(1));
     world.unsigned = [Epoch(1)].into();
     world.settle();
     world.rotate(0..4);
     world.advance(30);
-    assert!(is_retired(&world, 2));
+    assert!(world.is_retired(2));
 }
 
 #[test]
@@ -42,7 +38,7 @@ fn a_held_deposit_that_a_deep_reorganisation_took_away_holds_up_no_retirement() 
     world.vote(Action::Resume { height: fork });
     world.rotate(4..8);
     world.advance(30);
-    assert!(is_retired(&world, 0));
+    assert!(world.is_retired(0));
 }
 
 #[test]
@@ -94,7 +90,7 @@ fn a_sweep_at_high_fees_does_not_spend_the_vault_on_outputs() {
     world.pay(&world.address(0), &[BTC], Some(Memo::Reserve));
     world.rotate(4..8);
     world.advance(40);
-    assert!(is_retired(&world, 0));
+    assert!(world.is_retired(0));
     assert!(world.state.books().reserve > SignedAmount::from_sat(BTC as i64 / 20));
 }
 

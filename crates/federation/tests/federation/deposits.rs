@@ -105,7 +105,7 @@ fn a_late_deposit_that_nobody_signs_for_holds_up_no_retirement() {
     world.advance(4);
     world.unsigned.insert(Epoch(0));
     world.advance(12);
-    assert!(world.state.epoch(Epoch(0)).unwrap().retired_time.is_some());
+    assert!(world.is_retired(0));
     assert_eq!(held(&world), [(40_000, HoldReason::Late)]);
 }
 

@@ -1,13 +1,9 @@
 //! Ledger fees that the reserve was not made for: passing spikes, and rates that stay.
 
 use bitcoin::SignedAmount;
-use federation::{Epoch, Event, FeeRate, Params, Purpose, settlement::Memo, withdrawals::Refusal};
+use federation::{Event, FeeRate, Params, Purpose, settlement::Memo, withdrawals::Refusal};
 
 use crate::world::{BTC, World};
-
-fn is_retired(world: &World) -> bool {
-    world.state.epoch(Epoch(0)).unwrap().retired_time.is_some()
-}
 
 /// Rotates, and pays the old address in its last grace block. Fees jump just before that block settles.
 fn spike_in_the_final_pass(amounts: &[u64], memo: Option<Memo>) -> World {
@@ -35,7 +31,7 @@ fn a_passing_spike_writes_off_no_coin_and_fees_that_stay_hold_up_no_retirement()
         let mut world = spike_in_the_final_pass(&[20_000; 50], Some(Memo::Reserve));
         world.market = market;
         world.advance(30);
-        assert_eq!((coins_left(&world), is_retired(&world)), (left, true));
+        assert_eq!((coins_left(&world), world.is_retired(0)), (left, true));
     }
 }
 
@@ -45,7 +41,7 @@ fn an_epoch_waits_out_a_spike_for_its_held_coins_but_not_fees_that_stay() {
         let mut world = spike_in_the_final_pass(&[100_000], None);
         world.market = market;
         world.advance(30);
-        assert_eq!((moves(&world), is_retired(&world)), (moved, true));
+        assert_eq!((moves(&world), world.is_retired(0)), (moved, true));
     }
 }
 
@@ -74,7 +70,7 @@ fn only_fees_that_stay_make_a_sweep_take_the_reserve_below_zero() {
         world.market = market;
         world.advance(40);
         assert_eq!(
-            (world.state.books().reserve >= SignedAmount::ZERO, is_retired(&world)),
+            (world.state.books().reserve >= SignedAmount::ZERO, world.is_retired(0)),
             (is_covered, true)
         );
     }

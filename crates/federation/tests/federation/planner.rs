@@ -1,6 +1,6 @@
 //! The planner under Ledgerline's traffic, and in vaults too small for its rules of thumb.
 
-use federation::{Epoch, Event, FeeRate, Key, Params, Purpose, epochs::EpochState, settlement::Memo};
+use federation::{Epoch, Event, FeeRate, Key, Params, Purpose, settlement::Memo};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -37,10 +37,6 @@ fn traffic(world: &mut World, seconds: u64) {
     }
 }
 
-fn is_retired(world: &World, epoch: u64) -> bool {
-    world.state.epoch_state(world.state.epoch(Epoch(epoch)).unwrap()) == EpochState::Retired
-}
-
 /// Rotates at these gaps under traffic, which must not notice.
 fn hand_over(coins: &[u64], gaps_s: &[u64]) {
     let mut world = World::funded(Params::default(), coins);
@@ -62,7 +58,7 @@ fn hand_over(coins: &[u64], gaps_s: &[u64]) {
     assert_eq!(turned_away, 0);
     assert!(overhead <= 25 * accepted as u64, "{overhead} vB for {accepted} withdrawals");
     assert!((1_000..4_000).contains(&pool), "{pool} coins");
-    assert!((0..gaps_s.len() as u64).all(|epoch| is_retired(&world, epoch)) && world.state.recount());
+    assert!((0..gaps_s.len() as u64).all(|epoch| world.is_retired(epoch)) && world.state.recount());
 }
 
 #[test]
@@ -87,7 +83,7 @@ fn chainflip_3222_empty_and_tiny_vaults_rotate() {
         let mut world = World::funded(Params::default(), coins);
         world.rotate(4..8);
         world.advance(24);
-        assert!(is_retired(&world, 0), "{coins:?}");
+        assert!(world.is_retired(0), "{coins:?}");
         assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
     }
 }
@@ -98,7 +94,7 @@ fn coins_worth_less_than_their_fee_are_reported_and_left() {
     world.market = FeeRate(10);
     world.rotate(4..8);
     world.advance(24);
-    assert!(is_retired(&world, 0));
+    assert!(world.is_retired(0));
     assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 2);
 }
 
@@ -110,11 +106,11 @@ fn keep_core_3812_an_epoch_waits_for_coins_on_their_way_to_it() {
     world.rotate(4..8);
     world.rotate(8..12);
     world.advance(30);
-    assert!(!is_retired(&world, 1), "it has no coin yet, but a sweep to it is planned");
+    assert!(!world.is_retired(1), "it has no coin yet, but a sweep to it is planned");
     assert!(world.state.is_serving(&world.members[4].card.identity));
     world.unsigned.clear();
     world.advance(30);
-    assert!(is_retired(&world, 0) && is_retired(&world, 1));
+    assert!(world.is_retired(0) && world.is_retired(1));
 }
 
 #[test]

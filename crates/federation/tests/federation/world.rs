@@ -276,6 +276,10 @@ impl World {
         self.ask(&request).unwrap()
     }
 
+    pub fn is_retired(&self, epoch: u64) -> bool {
+        self.state.epoch(Epoch(epoch)).unwrap().retired_time.is_some()
+    }
+
     pub fn planned(&self) -> impl DoubleEndedIterator<Item = &Planned> {
         self.events
             .iter()
