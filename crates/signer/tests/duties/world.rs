@@ -175,11 +175,16 @@ impl World {
         }
     }
 
+    pub fn start_rotation(&mut self, members: Range<usize>) {
+        let (parent, committee) =
+            (self.state.active().unwrap().epoch, Arc::new(committee(&self.net, members)));
+        self.vote(governance::Action::Rotate { parent, committee });
+    }
+
     /// Returns at activation.
     pub fn rotate(&mut self, members: Range<usize>) {
         let epochs = self.state.epochs().count();
-        let (parent, committee) = (Epoch(epochs as u64 - 1), Arc::new(committee(&self.net, members)));
-        self.vote(governance::Action::Rotate { parent, committee });
+        self.start_rotation(members);
         self.run_until("activation", |world| world.state.epochs().count() > epochs);
     }
 
