@@ -74,7 +74,7 @@ wait. It has two effects:
 - Gateways come back from an outage to 500 open requests, not to all that fell due. Chaos cannot reach their bound of 2,500.
   The outside check has no cap, but it has no partitions either, and even at 400 a second it drew no `busy`.
 
-To be as strict again, chaos needs its clients' relays in a process of their own, and should fail on `wait_max_ms`.
+To be as strict again, chaos needs its clients' relays in a process of their own, and should fail on `wait_max_ms`. ([Done since](chaos.md#clients-without-a-cap).)
 
 No other fault test has been weakened since the first check; `c74f089` and `f399bba` only add cases or follow the code.
 

@@ -97,7 +97,7 @@ been no links at all. Our tests' relay delays bytes, but not the connection itse
 
 `a30a256` waits `view_timeout_ms` between calls: 900 ms in regions, which should do up to round trips of about 500 ms. In the next run each
 replica had its three links, and none of the 16 runs in regions that we finished since has been slow. **We read the cause from the
-engine's source, and did not count the links before the fix.** It has no test of its own yet, and no metric shows a missing link.
+engine's source, and did not count the links before the fix.** It has since got [a test](lying-replicas-and-gateways.md), but no metric shows a missing link.
 
 ## Waits against fees
 

@@ -10,6 +10,8 @@ Each row is one run, on 32 vCPUs (Xeon at 2.3 GHz) shared with other builds. The
 |---|---|---|---|---|---|---|
 | decided requests as (id, account), commit 02f25e0 | 1,070,503 | 80 MiB | 323 MiB | 2.6 s | 2.8 s | 130 |
 | as time and hash in one `u128`, commit 2f3ccc1 | 5,045,009 | 112 MiB | 442 MiB | 3.5 s | 6.3 s | 250 |
+| after the snapshot's format had changed, commit f779fcb | 5,056,210 | 127 MiB | 487 MiB | 3.2 s | 5.8 s | 40 to 100 |
+| with hints in each request, commit 4d3fd2d and tests | 5,000,119 | 111 MiB | 485 MiB | 2.9 s | 5.7 s | 100 to 200 |
 
 **The decided set was most of the state.** In the first run each 100,000 requests added 7.7 MB to the snapshot. Of that, 49 bytes a
 request were the set. The rest was payouts in the 64 settled blocks that a rewind can reach, which does not grow with the log.
@@ -29,5 +31,7 @@ and two older ones stand behind it. This was reasoned, not measured.
 **Signatures are checked on scoped threads, not in a pool.** A block of under 128 entries is checked on the follower's own thread,
 with no hand-off. A pool's idle threads spin, and up to 130 followers share a host. We did not build the pool to compare.
 
-**What still grows with the log:** a wiped node under `trust = "founders"` reads all of it, here about 5 s for 5 million
-withdrawals with the download included ([trusting-a-snapshot.md](trusting-a-snapshot.md)); and a wiped gateway replays all of it.
+**What still grows with the log:** a wiped node under `trust = "founders"` reads all of it, and a wiped gateway replays all of it.
+In the last run the wiped signer's 5.7 s were 2.1 s to read 1.6 GiB of log, 1.1 s to fetch and decode the snapshot, and 2.0 s to
+replay what followed. But that is loopback, and at 50 withdrawals a
+second such a log is a day's. [Why we left it so](trusting-a-snapshot.md#could-the-price-be-fixed).

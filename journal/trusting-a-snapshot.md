@@ -35,3 +35,21 @@ believed, which shows that nothing else was wrong with the forgery.
 
 A side effect that we kept: every node takes the same snapshots, so one that differs from the signed checkpoint has a bad bit
 or a bad build. It stops. Nothing else would notice a state machine that is not deterministic until it signed differently.
+
+## Could the price be fixed?
+
+We measured it later: 2.1 s over loopback for 5 million withdrawals, or 1.6 GiB. By arithmetic, a year at 50 a second is at least 500 GiB,
+which is over an hour at 1 Gbit/s. So we looked again, on paper. The node must learn that a committee had *not* been replaced, and nothing
+that it is merely handed can show that: it must see every block, or hear from someone who cannot have lied.
+
+| The node | Why not |
+|---|---|
+| reads only the blocks that a replica's index names | a replica that leaves out one hand-over restores the retired committee. Ceremonies' deadlines also depend on every block's time |
+| reads only headers | still linear, and a header does not say whether its block holds a motion |
+| reads the last minute, and believes the committee that it hears from | while the true committee is down or cut off, one lying leader and the retired one can fill that minute |
+| keeps its last checkpoint beside its key file | it goes with the machine, and sources delete that snapshot within minutes |
+| checks each hand-over's approvals, kept in the snapshot, **and** has f + 1 replicas sign which epoch is active | sound, we think, under the same assumptions as today, and it grows only with the rotations |
+
+The last is the one to build. It needs signatures kept in the state, a new signed answer from replicas, and a second account of
+who succeeds whom, which is what `Succession` spares us. That is too much new code at the root of trust for a cost that naming
+a checkpoint already removes, so **the default still grows with the log**, and the documents say when to stop relying on it.
