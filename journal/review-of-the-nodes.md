@@ -75,7 +75,8 @@ Paths start at `crates/`. A star marks what the first review covered, and this o
 
 ## Left open
 
-None of these was tested; they come from reading. `SECURITY.md` lacked the first four, and now has them.
+[A later round](the-reviews-open-findings.md) reproduced and fixed the floods, and says what stays. As the review left
+them, none was tested; they come from reading. `SECURITY.md` lacked the first four, and now has them.
 
 - **Old keys and a corrupt bulletin.** More than f replicas, with t custodian keys of *any* past committee, can certify a history
   in which that committee handed over to them, and vouch there for an invented snapshot that spends today's coins. A wiped

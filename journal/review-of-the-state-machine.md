@@ -52,7 +52,8 @@ each earlier set of keys, so the test's members now do too, and the protocol doc
 
 ## Left open
 
-None of these was tested; they come from reading.
+[A later round](the-reviews-open-findings.md) reproduced and fixed most of these, and says why the rest stay. As the review left
+them, none was tested; they come from reading.
 
 - **The reserve can be drained by paying customers.** The withdrawal fee and `min_deposit` are fixed at genesis, and ledger
   fees are not. Once a payout or an input costs more than they bring in, small withdrawals take the reserve to its floor, and

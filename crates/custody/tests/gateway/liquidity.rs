@@ -57,3 +57,28 @@ async fn a_request_that_the_log_deferred_is_accepted_when_it_is_sent_again() -> 
     assert_eq!(bank.ask(0, &request).await?.sequence.0, accepted);
     bank.close(accepted + 1).await
 }
+
+/// The withdrawal fee is flat, so customers can drain the reserve. Refusals begin while it is still above its floor.
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_are_warned_before_high_fees_drain_the_reserve_and_told_when_they_have() -> Result<()> {
+    let bank = bank_with(20, 300_000, Options::quick().with("liquidity_patience_ms", 500_000)).await?;
+    let is_raised = async |code: &str| {
+        bank.gateways[0]
+            .alarms()
+            .await
+            .is_ok_and(|alarms| alarms.items.iter().any(|alarm| alarm.code == code))
+    };
+    assert!(!is_raised("reserve_short").await && !is_raised("reserve_low").await);
+    bank.devnet.ledger().fee_market(400.0, 0.0).await?;
+    let (mut accepted, mut warned) = (0, 0);
+    loop {
+        warned += u64::from(is_raised("reserve_short").await);
+        match verdict(&bank.ask(0, &bank.request(0, 1_000)).await).as_str() {
+            "200" => accepted += 1,
+            other => break assert_eq!(other, "422 reserve_low"),
+        }
+    }
+    eventually("the alarm", async || is_raised("reserve_low").await.then_some(())).await?;
+    assert!(warned > 3 && bank.gateways[0].reserves().await?.reserve.is_positive());
+    bank.close(accepted).await
+}

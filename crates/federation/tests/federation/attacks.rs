@@ -143,3 +143,18 @@ fn a_lost_deposit_that_a_payout_has_already_spent_is_reported() {
     world.vote(Action::Resume { height: fork });
     assert_eq!((world.state.vault().orphaned_coins().count(), world.state.vault().orphans().count()), (0, 1));
 }
+
+#[test]
+fn a_halt_beyond_what_is_remembered_ends_if_the_old_chain_returns() {
+    let mut world = World::funded(Params { reorg_memory_blocks: 4, ..Params::default() }, &[150_000; 40]);
+    world.advance(20);
+    let (chain, settled) = (world.chain.clone(), world.state.settled_height());
+    world.reorganise(20);
+    world.advance(21);
+    assert!(world.state.is_halted());
+    world.chain = chain;
+    world.vote(Action::Resume { height: settled });
+    world.advance(2);
+    assert_eq!(world.state.settled_height(), settled + 2);
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+}
