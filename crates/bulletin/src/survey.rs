@@ -1,10 +1,16 @@
-//! Who is at the replicas' addresses, for a client that wants to know why it hears nothing.
+//! Asking replicas for their heads: to learn how far the log goes, or why a client hears nothing.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::io::AsyncWriteExt;
 
-use crate::{Cluster, ReplicaInfo, wire};
+use crate::{
+    Cluster, ReplicaInfo,
+    block::Malformed,
+    head::Head,
+    wire::{self, Connection, Request, Response},
+};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -20,6 +26,26 @@ pub enum Sighting {
 }
 
 impl Cluster {
+    /// Asks this replica for its head, on a connection of its own.
+    pub(crate) async fn head_of(&self, replica: &ReplicaInfo) -> io::Result<Head> {
+        self.ask_head(replica, &mut wire::connect(&replica.client_address, self.namespace).await?).await
+    }
+
+    /// The answer is this replica's, and was given after the call began. Its certificate is not checked.
+    pub(crate) async fn ask_head(&self, replica: &ReplicaInfo, link: &mut Connection) -> io::Result<Head> {
+        let ((frames, write), challenge) = (link, rand::random());
+        write.write_all(&Request::Head { challenge }.frame()).await?;
+        match wire::receive(frames).await? {
+            Response::Head { head, signature } if head.is_signed(self, replica, &challenge, &signature) => {
+                Ok(*head)
+            }
+            Response::Head { .. } => {
+                Err(Malformed("a head that is not this replica's answer to this question").into())
+            }
+            other => Err(other.unexpected()),
+        }
+    }
+
     /// Calls one replica.
     pub async fn sight(&self, replica: &ReplicaInfo) -> Sighting {
         match tokio::time::timeout(PATIENCE, self.head_of(replica)).await {
@@ -43,7 +69,7 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use tokio::{io::AsyncWriteExt, net::TcpListener};
+    use tokio::net::TcpListener;
 
     use super::*;
 
@@ -57,10 +83,10 @@ mod tests {
             tokio::spawn(async move {
                 let (mut socket, _) = listener.accept().await?;
                 if index < foreign {
-                    socket.write_all(&wire::Response::Error(wire::OTHER_NAMESPACE.into()).frame()).await?;
+                    socket.write_all(&Response::Error(wire::OTHER_NAMESPACE.into()).frame()).await?;
                     tokio::io::copy(&mut socket, &mut tokio::io::sink()).await?;
                 }
-                std::io::Result::Ok(())
+                io::Result::Ok(())
             });
             replicas.push(ReplicaInfo {
                 name: String::new(),
