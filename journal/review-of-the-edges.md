@@ -33,6 +33,10 @@ signatures. We did not measure that. Neither alternative was built.
 The relay that lies in `liars.rs` now signs the heads that it alters. Otherwise its false head would fail on the signature, and
 the check of its certificate would go untested.
 
+The two tests of the wiped replica first waited for 400 blocks, as a way of waiting ten seconds. Both failed once, at a load average
+of 250. We kept only the end of that run's output; it fits a disk so busy that 400 blocks took over two minutes. They now wait by
+the clock, and cut the network when the replica's marker shows that its first survey is done, where they had guessed a second.
+
 One member could also fill the replicas' queue for ceremonies and reports with well-signed junk. Half of each queue is now kept
 for authors that have nothing waiting.
 

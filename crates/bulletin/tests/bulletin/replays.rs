@@ -10,7 +10,7 @@ use bulletin::{Cluster, Reader};
 use tokio::{net::TcpStream, time::timeout};
 
 use crate::{
-    frames::{self, ASK_HEAD, FOLLOW, HEAD, HELLO},
+    frames::{self, APPEND, ASK_HEAD, HEAD, HELLO},
     load::{started, until},
     testnet::relay,
 };
@@ -20,7 +20,8 @@ enum Mode {
     /// Passes on everything.
     #[default]
     Open,
-    /// Passes on no block, until a feed is asked for. Then it cuts, or repeats.
+    /// Passes on no block, and waits for a starting replica's marker, which follows its first survey. Then it cuts,
+    /// or repeats.
     Ambush { repeats: bool },
     /// Closes every connection.
     Cut,
@@ -57,7 +58,9 @@ async fn serve(tap: Shared, index: usize, client: TcpStream, replica: String) ->
             match (mode, request[0]) {
                 (Mode::Cut, _) => return Ok(()),
                 (Mode::Open, _) | (_, HELLO | ASK_HEAD) => frames::send(&mut to_replica, &request).await?,
-                (Mode::Ambush { repeats }, FOLLOW) => return spring(&tap, repeats).await,
+                (Mode::Ambush { repeats }, APPEND) => {
+                    tap.lock().unwrap().mode = if repeats { Mode::Repeats } else { Mode::Cut };
+                }
                 _ => {}
             }
         }
@@ -80,13 +83,6 @@ async fn serve(tap: Shared, index: usize, client: TcpStream, replica: String) ->
         }
     };
     tokio::select! { end = up => end, end = down => end }
-}
-
-/// Leaves a starting replica the time to finish its first survey.
-async fn spring(tap: &Shared, repeats: bool) -> io::Result<()> {
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    tap.lock().unwrap().mode = if repeats { Mode::Repeats } else { Mode::Cut };
-    Ok(())
 }
 
 /// A gateway would otherwise go on handing out the address of an epoch that has long retired.
@@ -114,8 +110,9 @@ async fn a_wiped_replica_does_not_vote(repeats: bool) {
     let tap = tap(&mut net.setups[3].cluster, 3, Mode::Ambush { repeats });
     net.start(3);
     until("the ambush", || matches!(tap.lock().unwrap().mode, Mode::Cut | Mode::Repeats)).await;
-    // At 25 ms a block, this is beyond twice the 4.5 s after which it would vote in a log that stood still.
-    load.flows(400).await;
+    // Beyond the 4.5 s after which it asks whether the log stands still, and the 4.5 s that it waits for answers.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    load.flows(10).await;
     assert_eq!(net.log(3).matches("voting").count(), 1, "it voted while the log went on without it");
 }
 
