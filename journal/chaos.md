@@ -62,6 +62,26 @@ drawn as before, so each seed has the faults that it had. We tried both ends by 
 | `--signers 4 --replace 1 --coins 5000 --depositors 20000 --set block_interval_ms=500 --handovers 1 --rate 800 --faults partition,pause --seed 5` | passes. The clients' process held up to 11,872 descriptors and the relays 25,134. Gateways said `busy` 106 times, which 500 requests could never make them do |
 | 5 requests a second, with both gateways frozen from outside for 125 s | fails, for the wait of 125.2 s and nothing else: counted from acceptance, P4 held. The capped test ran out of descriptors here too, so the cap had not even cured that |
 
+Seven runs then tried the new relays on a debug build, while other work took the load average up to 340. Full 15, which had run out of
+descriptors, passed with 5,871 `busy` answers and a longest wait of 85 s. So did medium 103 and small 1, 4 and 5. **Small 2 and 3 failed.**
+
+## A killed replica that would not end
+
+In both, a restarted replica found its port or its folder taken, and no promise was broken. The faults before each came 20 s late, which
+is how long the devnet waits for a killed process. The last thread to end frees the memory, and only then the files and sockets, and a
+replica's snapshot thread had been in the idle class since 896f939, which meant it for the sweep. We timed a kill of a 50 MiB process
+that shares a processor with ten busy ones, twice each:
+
+| Its second thread | The lock is free after |
+|---|---|
+| normal | 0.06 s |
+| nice 19 | 4.8 to 5.0 s |
+| idle class | 22 s |
+
+Snapshots are back at nice 19, and the test's limits are unchanged. **Signers and the stand-in ledger keep idle-class threads,** so on a
+host that overloaded they can still fail a run in this way, and their restart waits as long. Small 2 and 3 passed once after the
+change, but at a load average of 50 or less, which does not show that it suffices.
+
 ## Liars on a busy host
 
 The test with 21 stalling or lying signers passed at first, but with a wait of 112 s of the 120 allowed (32 vCPUs at a load

@@ -45,7 +45,8 @@ impl Taker {
         let worker =
             Worker { store, cluster: federation.cluster.clone(), identity, runtime: Handle::current() };
         thread::Builder::new().name("snapshots".into()).spawn(move || {
-            service::lower_thread_priority();
+            // Not the idle class: a killed node keeps its folder and ports until this thread has had the processor.
+            service::set_thread_niceness(19);
             let outcome = rings.iter().try_for_each(|()| {
                 let work = std::mem::take(&mut *inbox.lock());
                 worker.handle(work)
