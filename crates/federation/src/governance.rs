@@ -127,10 +127,11 @@ impl State {
     /// Says why a motion could not be carried now.
     pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
         self.check_applies(motion)?;
-        match &motion.action {
-            Action::Rotate { committee, .. } => Ok(committee.check()?),
-            _ => Ok(()),
-        }
+        let Action::Rotate { committee, .. } = &motion.action else { return Ok(()) };
+        // A payout waits behind this, and most cards were checked when the active committee took them in.
+        let checked = self.active().map_or(&[][..], |active| &active.committee.members);
+        let mut new_cards = committee.members.iter().filter(|card| !checked.contains(card));
+        Ok(new_cards.try_for_each(|card| card.check())?)
     }
 
     /// All but the cards' signatures. Those wait for the last approval, or one custodian, and anyone who copies its
