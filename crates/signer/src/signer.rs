@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Duties set no timers: they look at the clock in every step, and steps come at least this often.
-const URGENT_TICK: Duration = Duration::from_millis(15);
+const URGENT_TICK: Duration = Duration::from_millis(5);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
 /// One member, without its I/O. The same inputs at the same times always give the same actions.

@@ -9,6 +9,8 @@ use crate::Time;
 
 /// Scheduling noise on a busy host stays below this.
 const MIN_TIMEOUT: Duration = Duration::from_millis(40);
+/// A payout's second session is cheap and blames nobody, so it does not wait for noise to pass.
+const MIN_HEDGE: Duration = Duration::from_millis(5);
 const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A committee's members, measured against one another.
@@ -38,6 +40,11 @@ impl Pace {
     /// Whether a member is unreachable, or later than the timeout by more than `grace`.
     pub(super) fn is_silent(&self, member: MemberIndex, grace: Duration) -> bool {
         self.delay(member) > self.timeout + grace
+    }
+
+    /// How long a payout waits for the last few of its members, before it also tries others.
+    pub(super) fn hedge_after(&self) -> Duration {
+        self.timeout - MIN_TIMEOUT + MIN_HEDGE
     }
 
     /// How long a coordinator gets before the next wave of stand-bys steps in: enough to hedge once, nearby.
