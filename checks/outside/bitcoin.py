@@ -66,6 +66,7 @@ class Transaction:
     outputs: list  # (amount, script)
     witnesses: list
     lock_time: bytes
+    vbytes: int
 
     def is_coinbase(self):
         return self.inputs[0][0] == "00" * 32
@@ -88,7 +89,7 @@ def push(data):
 
 
 def read_transaction(reader):
-    version = reader.take(4)
+    first, version = reader.at, reader.take(4)
     segwit = reader.data[reader.at] == 0
     reader.take(2 if segwit else 0)
     start, inputs, sequences = reader.at, [], b""
@@ -101,7 +102,8 @@ def read_transaction(reader):
     witnesses = [[reader.take(reader.compact()) for _ in range(reader.compact())] if segwit else [] for _ in inputs]
     lock_time = reader.take(4)
     txid = display_hash(version + body + lock_time)
-    return Transaction(txid, version, inputs, sequences, outputs, witnesses, lock_time)
+    weight = 3 * (8 + len(body)) + reader.at - first
+    return Transaction(txid, version, inputs, sequences, outputs, witnesses, lock_time, (weight + 3) // 4)
 
 
 @cache

@@ -3,6 +3,7 @@
 from functools import cache
 from types import SimpleNamespace
 
+from coincurve import PublicKey
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
@@ -11,6 +12,13 @@ from bitcoin import Reader, sha256, tagged, verifies
 
 def block_hash(height, time, parent, body):
     return sha256(b"bulletin/block/v1" + height.to_bytes(8) + time.to_bytes(8) + parent + sha256(body))
+
+
+def is_signed(key, message, signature):
+    try:
+        return bool(VerifyKey(key).verify(message, signature))
+    except BadSignatureError:
+        return False
 
 
 def certifies(reader, digest, namespace, replicas):
@@ -23,17 +31,33 @@ def certifies(reader, digest, namespace, replicas):
     signers = [key for index, key in enumerate(sorted(replicas)) if bitmap >> index & 1]
     if named != digest or reader.leb128() != len(signers):
         return False
-    try:
-        for key in signers:
-            VerifyKey(key).verify(message, reader.take(64))
-    except BadSignatureError:
-        return False
-    return len(signers) >= len(replicas) - (len(replicas) - 1) // 3
+    is_quorum = len(signers) >= len(replicas) - (len(replicas) - 1) // 3
+    return is_quorum and all(is_signed(key, message, reader.take(64)) for key in signers)
+
+
+def ask_head(namespace, challenge):
+    return b"".join(len(frame).to_bytes(4) + frame for frame in (b"\x01\x01" + namespace, b"\x03" + challenge))
+
+
+@cache
+def read_head(text, challenge, key, namespace, replicas):
+    """The position and hash of a replica's newest block, if it has one, and whether the answer is `sound`."""
+    reader, head = Reader(bytes.fromhex(text)), SimpleNamespace(position=0, hash=b"", sound=False)
+    if reader.take(1) != b"\x82":
+        return head
+    live, signature = reader.take(1), reader.take(64)
+    if not reader.done():
+        header = reader.take(80)
+        head.position, head.hash = int.from_bytes(header[:8]), sha256(b"bulletin/block/v1" + header)
+    message = b"\x31bulletin/v1/" + namespace + b"_HEAD" + challenge + live + head.hash
+    is_final = not head.hash or certifies(reader, head.hash, namespace, replicas)
+    head.sound = is_final and is_signed(key, message, signature)
+    return head
 
 
 @cache
 def read_export(text, federation, replicas):
-    """The blocks by position, each with its time, its well-signed entries, and whether it is `sound`."""
+    """The blocks by position, each with its time, its hash, its well-signed entries, and whether it is `sound`."""
     reader, blocks = Reader(bytes.fromhex(text)), {}
     if reader.take(56) != b"bulletin-log-v1\n" + federation + (1).to_bytes(8):
         raise ValueError("not this federation's log from its start")
@@ -48,7 +72,8 @@ def read_export(text, federation, replicas):
         # Only the last block needs a certificate of its own.
         if not frame.done() or reader.done():
             sound = sound and not frame.done() and certifies(frame, previous, federation, replicas)
-        blocks[height] = SimpleNamespace(time=time, sound=sound, entries=list(entries(body, height, federation)))
+        opened = list(entries(body, height, federation))
+        blocks[height] = SimpleNamespace(time=time, hash=previous, sound=sound, entries=opened)
     return blocks
 
 
@@ -59,14 +84,18 @@ def entries(body, position, federation):
         entry = reader.take(reader.number(4))
         if not entry:
             continue
-        # A request's hints only speed up a check, so they are skipped.
         author, signature, body = entry[1:33], entry[33:97], entry[97 if entry[0] else 161 :]
         tag = "custody/statement/v1" if entry[0] else "ledgerline/withdrawal/v1"
-        if verifies(author, tagged(tag, federation + author + body), signature):
+        is_valid = verifies(author, tagged(tag, federation + author + body), signature)
+        if is_valid and (entry[0] or entry[97:161] == even_y(author) + even_y(signature[:32])):
             fields = statement(Reader(body)) if entry[0] else {"kind": "request"}
         else:
             fields = {"kind": "forged"}
         yield SimpleNamespace(position=position, author=author.hex(), entry_signature=signature.hex(), **fields)
+
+
+def even_y(x):
+    return PublicKey(b"\x02" + x).format(compressed=False)[33:]
 
 
 def counted(reader):
@@ -92,6 +121,9 @@ def statement(reader):
             for _ in ("position", "tip", "fee rate", "relayed", "watched keys"):
                 reader.leb128()
             return {"kind": "report", "blocks": [summary(reader) for _ in range(reader.leb128())]}
+        case 8:
+            checkpoint = {"position": reader.leb128(), "bytes": reader.leb128(), "digest": reader.take(32).hex()}
+            return {"kind": "checkpoint", "checkpoint": checkpoint}
     return {"kind": "other"}
 
 

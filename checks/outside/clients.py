@@ -1,11 +1,14 @@
 """Depositors who withdraw and read, honestly and otherwise. Every exchange goes into the record."""
 
 import asyncio
+import contextlib
+import os
 import random
 import uuid
 
 from coincurve import PrivateKey
 
+import bulletin
 from bitcoin import random_destination, segwit_address, tagged, taproot_script
 from devnet import now_ms
 
@@ -120,6 +123,27 @@ class Clients:
             for request in self.routes.choices(self.sent[-150:], k=3) if self.sent else []:
                 await self.get("/v1/withdrawals/{account}/{id}".format(**request), gateway)
             await asyncio.sleep(0.15)
+
+    async def ask_who_may_leave(self, gateway):
+        while True:
+            await self.get("/v1/members", gateway)
+            await asyncio.sleep(0.5)
+
+    async def ask_for_heads(self, replica):
+        """`replica` is as in the genesis file. One that is down or paused gives no answer, and that is all."""
+        namespace = bytes.fromhex(self.net.manifest["federation_id"])
+        while True:
+            with contextlib.suppress(OSError, EOFError):
+                challenge = os.urandom(16)
+                async with asyncio.timeout(5):
+                    answers, requests = await asyncio.open_connection(*replica["client_address"].split(":"))
+                    with contextlib.closing(requests):
+                        requests.write(bulletin.ask_head(namespace, challenge))
+                        frame = await answers.readexactly(int.from_bytes(await answers.readexactly(4)))
+                self.net.record(
+                    "head", key=replica["key"], challenge=challenge.hex(), hex=frame.hex(), received=now_ms()
+                )
+            await asyncio.sleep(0.2)
 
     async def learn_epochs(self, gateway):
         answer = await self.get("/v1/epochs", gateway)

@@ -9,6 +9,9 @@ from types import SimpleNamespace
 import bitcoin
 import bulletin
 
+# The position of what did not happen.
+NEVER = 2**62
+
 
 def memo_after(transaction, vout):
     """An account's key, "reserve", or None."""
@@ -29,6 +32,7 @@ class Facts:
         self.opening, self.genesis = setup["opening"], tomllib.loads(setup["genesis"])
         self.federation = bitcoin.sha256(setup["genesis"].encode())
         self.params = SimpleNamespace(**self.genesis["params"])
+        self.replicas = tuple(bytes.fromhex(replica["key"]) for replica in self.genesis["replicas"])
         self.requests = self.rows["request"]
         self.events = self.rows["events"][0]["items"]
         self.epochs, self.ceremonies = (self.last(f"/v1/{name}")["items"] for name in ("epochs", "ceremonies"))
@@ -46,10 +50,13 @@ class Facts:
     def epoch_at(self, position):
         return [epoch for epoch in self.epochs if epoch["activated_at"] <= position][-1]
 
+    @staticmethod
+    def time_of(request):
+        return int(request["id"].replace("-", "")[:12], 16)
+
     @cached_property
     def log(self):
-        replicas = tuple(bytes.fromhex(replica["key"]) for replica in self.genesis["replicas"])
-        return dict(bulletin.read_export(self.rows["log"][0]["hex"], self.federation, replicas))
+        return dict(bulletin.read_export(self.rows["log"][0]["hex"], self.federation, self.replicas))
 
     @cached_property
     def entries(self):
@@ -129,6 +136,30 @@ class Facts:
         return {event["height"]: event["position"] for event in self.happened("block_settled")}
 
     @cached_property
+    def mined_at(self):
+        return {transaction.txid: height for height, transaction in self.mined}
+
+    def settlement_of(self, txid):
+        return self.settled_at.get(self.mined_at.get(txid), NEVER)
+
+    @cached_property
+    def planned_at(self):
+        return {event["transaction"]["txid"]: event["position"] for event in self.happened("planned")}
+
+    def fee(self, transaction):
+        spent = sum(self.coins[coin][0] for coin in transaction.inputs)
+        return spent - sum(amount for amount, _ in transaction.outputs)
+
+    @cached_property
+    def held(self):
+        """The coins of held deposits, and those that they were moved to."""
+        held = {(each["txid"], each["vout"]) for each in self.deposits if each["status"] == "held"}
+        for _, transaction in self.mined:
+            if held.issuperset(transaction.inputs):
+                held |= {(transaction.txid, vout) for vout in range(len(transaction.outputs))}
+        return held
+
+    @cached_property
     def highest_tips(self):
         rows, tips = self.rows["mined"], []
         for row in rows:
@@ -200,7 +231,7 @@ class Facts:
         movements = defaultdict(list, {key: [((0, 0), amount)] for key, amount in self.opening.items()})
         for deposit in self.deposits:
             if deposit["status"] == "credited":
-                movements[deposit["account"]].append(((self.settled_at[deposit["height"]], 2**62), deposit["amount"]))
+                movements[deposit["account"]].append(((self.settled_at[deposit["height"]], NEVER), deposit["amount"]))
         for request in self.accepted:
             place = self.place(request, request["position"]) or (request["position"], 0)
             movements[request["account"]].append((place, -request["amount"] - self.params.withdrawal_fee))

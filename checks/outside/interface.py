@@ -1,17 +1,22 @@
 """The commands, devnet.json, the HTTP API and the ledger's RPC, held to their documented names, shapes and codes."""
 
 import base64
+import contextlib
+import http.client
 import json
 import os
 import random
 import re
+import select
 import signal
+import socket
 import subprocess
 import time
 import tomllib
 import urllib.error
 import urllib.parse
 import urllib.request
+from pathlib import Path
 
 import bitcoin
 from clients import Account, uuid7
@@ -164,6 +169,44 @@ class Interface:
             first = json.loads(next(line for line in stream if line.startswith(b"data:"))[5:])
             is_stream = stream.headers.get_content_type() == "text/event-stream"
         self.expect("events come after the position", is_stream and first["position"] > epoch["activated_at"], first)
+
+    def limits(self):
+        url = urllib.parse.urlsplit(self.manifest["gateways"][1])
+        self.mute = socket.create_connection((url.hostname, url.port), timeout=60)
+        with contextlib.ExitStack() as stack:
+
+            def stream():
+                connection = stack.enter_context(contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=60)))
+                connection.request("GET", f"/v1/events?after={2**40}")
+                return connection.getresponse()
+
+            streams = [stream() for _ in range(513)]
+            self.expect("a gateway holds 512 streams", [each.status for each in streams] == [200] * 512 + [503])
+            is_busy = streams[-1].status == 503 and json.load(streams[-1])["code"] == "busy"
+            self.expect("the next is `busy`, with Retry-After", is_busy and streams[-1].getheader("retry-after"))
+            self.expect("and reads go on", has(self.get("status", 1), "epoch"))
+        self.expect("closed streams make room", until(lambda: self.opens_a_stream(url.netloc)))
+
+    def opens_a_stream(self, address):
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+            connection.request("GET", "/v1/events")
+            return connection.getresponse().status == 200
+
+    def mute_connection(self):
+        """It has been open since `limits`, so little of its 30 s is left to wait for."""
+        with self.mute:
+            is_closed = select.select([self.mute], [], [], 60)[0] and not self.mute.recv(1)
+        self.expect("a connection that says nothing is closed", is_closed)
+
+    def secrets(self):
+        files = [
+            path for host in HOSTS for name in ("*.key", "passphrase") for path in (self.folder / host).rglob(name)
+        ]
+        self.expect("key files are private", files and not any(path.stat().st_mode & 0o077 for path in files))
+        manifests = [json.loads((self.folder / host / "devnet.json").read_text()) for host in HOSTS]
+        pids = {node["pid"] for manifest in manifests for node in manifest["nodes"]} - {None}
+        limits = [re.search(r"Max core file size +0 +0 ", Path(f"/proc/{pid}/limits").read_text()) for pid in pids]
+        self.expect("no node can dump its core", len(pids) == len(self.nodes) and all(limits), pids)
 
     def request(self, amount=50_000, age_s=0, account=None, to=None):
         id, (address, script, _) = (
@@ -331,10 +374,10 @@ class Interface:
 def report(binary, folder):
     run, restarted = Interface(binary, folder), None
     try:
-        for step in (run.usage, run.init, run.bundles, run.reads, run.withdrawals, run.ledger):
+        for step in (run.usage, run.init, run.bundles, run.secrets, run.reads, run.limits, run.withdrawals, run.ledger):
             step()
         restarted = run.rotations()
-        for step in (run.bench, run.deep_reorganisation, run.audit, run.down_and_up):
+        for step in (run.bench, run.deep_reorganisation, run.audit, run.mute_connection, run.down_and_up):
             step()
     finally:
         for host in HOSTS:

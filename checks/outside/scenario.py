@@ -1,11 +1,14 @@
 """The first step: load, rotations and faults on a new devnet, written down. It judges nothing."""
 
 import asyncio
+import functools
 import hashlib
+import itertools
 import json
 import random
 import re
 import sys
+import tomllib
 import traceback
 
 import aiohttp
@@ -36,6 +39,11 @@ async def record(options, folder, path):
 
 def say(text):
     print(f"  {text}", file=sys.stderr, flush=True)
+
+
+async def decided(exchange):
+    answer = await exchange
+    return answer["status"] not in (0, 503) and answer
 
 
 class Scenario:
@@ -82,8 +90,11 @@ class Scenario:
     async def storm(self):
         """Lasts for `seconds`, and then until the last rotation's key is active."""
         options, start = self.options, now_ms()
+        replicas = tomllib.loads(self.net.genesis.read_text())["replicas"]
         async with asyncio.TaskGroup() as tasks:
             load = [tasks.create_task(self.clients.read(gateway)) for gateway in self.gateways]
+            load += [tasks.create_task(self.clients.ask_who_may_leave(gateway)) for gateway in self.gateways]
+            load += [tasks.create_task(self.clients.ask_for_heads(replica)) for replica in replicas]
             load.append(tasks.create_task(self.clients.withdraw(options.rate)))
             rotating = tasks.create_task(self.rotate())
             await self.faults.run(lambda: rotating.done() and now_ms() > start + options.seconds * 1000)
@@ -150,6 +161,7 @@ class Scenario:
 
             await until("a gateway to catch up", is_level)
         await asyncio.gather(*map(self.question, self.gateways))
+        await self.list_withdrawals()
         await net.must("log", "export", "--genesis", net.genesis, "--out", folder / "log.bin")
         net.record("log", hex=(folder / "log.bin").read_bytes().hex())
         await net.custody("audit", "--genesis", net.genesis)
@@ -158,23 +170,29 @@ class Scenario:
         await asyncio.gather(*map(net.end, net.nodes))
         self.copy_disks()
 
+    async def list_withdrawals(self):
+        query = ""
+        for gateway in itertools.cycle(self.gateways):
+            page = await self.read(f"/v1/withdrawals?{query}", gateway)
+            if not page["body"]["items"]:
+                return
+            query = "after={next}".format(**page["body"])
+
+    def read(self, path, gateway):
+        return until(path, lambda: decided(self.clients.get(path, gateway, final=True)))
+
     async def question(self, gateway):
-        clients = self.clients
+        clients, read = self.clients, functools.partial(self.read, gateway=gateway)
 
         async def ask_again(numbers):
             for number in numbers:
                 await until("an answer", lambda: decided(clients.post(number, gateway, final=True)))
                 await read("/v1/withdrawals/{account}/{id}".format(**clients.sent[number]))
 
-        async def decided(exchange):
-            answer = await exchange
-            return answer["status"] not in (0, 503) and answer
-
-        def read(path):
-            return until(path, lambda: decided(clients.get(path, gateway, final=True)))
-
         await asyncio.gather(*(ask_again(range(first, len(clients.sent), 8)) for first in range(8)))
-        for path in ["epochs", "ceremonies", "reserves"] + [f"accounts/{each.key}" for each in clients.accounts]:
+        for path in ["epochs", "ceremonies", "reserves", "members"] + [
+            f"accounts/{each.key}" for each in clients.accounts
+        ]:
             await read(f"/v1/{path}")
         page = await read("/v1/deposits")
         while page["body"]["items"]:

@@ -1,6 +1,6 @@
 """Falsifies a good record once for each clause, and expects that very clause to notice."""
 
-import json
+import multiprocessing
 from dataclasses import replace
 
 from coincurve import PrivateKey
@@ -9,6 +9,7 @@ import bitcoin
 from facts import Facts
 from promises import PROMISES
 
+AT_ONCE = 4
 SECRET = PrivateKey(b"\x07" * 32)
 
 
@@ -103,6 +104,53 @@ def settle_too_soon(facts):
     row["body"]["status"] = "settled"
 
 
+def rewrite(change):
+    """Changes the first payout as the ledger took it."""
+
+    def tamper(facts):
+        transaction, time = facts.taken[facts.payments[0].txid]
+        facts.taken[transaction.txid] = replace(transaction, **change(facts, transaction)), time
+
+    return tamper
+
+
+def change_to_a_later_key(facts, payout):
+    later = bitcoin.taproot_script(bytes.fromhex(facts.epochs[-1]["group_key"]))
+    return {"outputs": [*payout.outputs[:-1], (payout.outputs[-1][0], later)]}
+
+
+def keep_the_fee(facts, payout):
+    *others, (amount, script) = payout.outputs
+    return {"outputs": [*others, (amount + facts.fee(payout), script)]}
+
+
+def plan_before_settlement(facts):
+    payout, _ = facts.taken[facts.payments[0].txid]
+    facts.planned_at[payout.txid] = facts.settlement_of(payout.inputs[0][0]) - 1
+
+
+def close_batches_late(facts):
+    for txid in {payment.txid for payment in facts.payments}:
+        facts.planned_at[txid] += 1
+
+
+def replay_a_head(facts):
+    first, *_, last = (row for row in facts.rows["head"] if row["key"] == facts.rows["head"][0]["key"])
+    last["hex"] = first["hex"]
+
+
+def misname_a_snapshot(facts):
+    position = facts.happened("checkpoint_signed")[0]["checkpoint"]["position"]
+    names = (entry.checkpoint for entry in facts.entries["checkpoint"])
+    bump(next(name for name in names if name["position"] == position), "bytes")
+
+
+def unsettle(facts):
+    row = next(row for row in facts.reads("/v1/withdrawals/") if row["body"]["status"] == "settled")
+    later = {**row["body"], "status": "broadcast", "position": row["body"]["position"] + 1}
+    facts.rows["read"].append({**row, "body": later})
+
+
 TAMPERINGS = {
     "once": lambda facts: resubmit(facts, rival),
     "signed": lambda facts: resubmit(facts, other_signature),
@@ -134,25 +182,48 @@ TAMPERINGS = {
     "nonces": lambda facts: resubmit(facts, other_signature),
     "disks": leak("file", hex="abcdef" + SECRET.to_hex() + "00"),
     "logs": leak("printed", words=[SECRET.to_hex()]),
+    "form": rewrite(change_to_a_later_key),
+    "fee": rewrite(keep_the_fee),
+    "ripe": plan_before_settlement,
+    "apart": rewrite(lambda facts, payout: {"inputs": [*payout.inputs, min(facts.held)]}),
+    "landed": unmine_a_payout,
+    "batched": close_batches_late,
+    "heads": replay_a_head,
+    "clock": lambda facts: [bump(row, "received", -2_000) for row in facts.rows["head"]],
+    "snapshots": misname_a_snapshot,
+    "checkpoint": lambda facts: bump(facts.happened("checkpoint_signed")[0], "position", -1),
     "shape": lambda facts: answers(facts, lambda row, _: row["status"] == 422)[0].update(type="text/plain"),
     "progress": settle_too_soon,
+    "onward": unsettle,
+    "pages": lambda facts: facts.reads("/v1/withdrawals?")[0]["body"]["items"].pop(),
     "events": lambda facts: facts.rows["events"][-1]["items"].pop(5),
     "books": lambda facts: bump(facts.last("/v1/reserves"), "balances"),
+    "reserve": lambda facts: bump(facts.last("/v1/reserves"), "reserve"),
     "backed": lambda facts: bump(facts.last("/v1/reserves"), "assets"),
     "retired": lambda facts: facts.happened("retired")[0].update(position=facts.epochs[1]["activated_at"]),
+    "leave": lambda facts: facts.reads("/v1/members")[0]["body"]["items"][0].update(switch_off="for_good"),
     "alive": lambda facts: facts.rows["life"][0].update(alive=False),
     "healed": lambda facts: facts.rows["ending"][0].update(failure="a payout is stuck"),
 }
 
 
+def try_to_deceive(promise, clause, rows):
+    facts = Facts(rows)
+    TAMPERINGS[clause](facts)
+    if not any(name == clause and not holds for name, holds, _ in promise.check(facts)):
+        raise SystemExit(f"a falsified record passed: {promise.CLAUSES[clause]}")
+
+
 def report(rows):
-    text, missed = json.dumps(rows), 0
-    for promise in PROMISES.values():
-        for clause in promise.CLAUSES:
-            facts = Facts(json.loads(text))
-            TAMPERINGS[clause](facts)
-            if not any(name == clause and not holds for name, holds, _ in promise.check(facts)):
-                print(f"a falsified record passed: {promise.CLAUSES[clause]}")
-                missed += 1
-    print(f"tampering: {len(TAMPERINGS) - missed} passed, {missed} failed")
+    """Each falsification has a process of its own, and so its own copy of the record and of all that is cached."""
+    fork, missed = multiprocessing.get_context("fork").Process, 0
+    cases = [(promise, clause, rows) for promise in PROMISES.values() for clause in promise.CLAUSES]
+    for first in range(0, len(cases), AT_ONCE):
+        processes = [fork(target=try_to_deceive, args=case) for case in cases[first : first + AT_ONCE]]
+        for process in processes:
+            process.start()
+        for process in processes:
+            process.join()
+            missed += process.exitcode != 0
+    print(f"tampering: {len(cases) - missed} passed, {missed} failed")
     return not missed

@@ -8,9 +8,10 @@ from collections import Counter, defaultdict
 
 from facts import Facts
 
-from . import coins, deposits, keys, reads, secrets, withdrawals
+from . import coins, deposits, keys, log, reads, secrets, transactions, withdrawals
 
-PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets, "Reads and recovery": reads}
+PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets}
+PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads}
 
 
 def load(path):

@@ -1,15 +1,26 @@
 """What the documents promise besides: true reads, books that match the ledger, and failures that cost only time."""
 
+from collections import defaultdict
+from itertools import pairwise
+
+from facts import NEVER
+
 CLAUSES = {
     "shape": "an answer has a documented status and a position, and an error is problem+json with a code",
     "progress": "a withdrawal that was read is as decided, and no further along than the ledger had it",
+    "onward": "a withdrawal's status never goes back from one position to a later one, at any gateway",
+    "pages": "the list of withdrawals, with each page from another gateway, is that of the 200s",
     "events": "a gateway's event stream is the same as every other's, a wiped one's too",
     "books": "reserves that were read add up, and owe what our own books owe at that position",
+    "reserve": "the reserve that was read is what was paid in, plus withdrawal fees, less the ledger fees planned",
     "backed": "at the end, the reported assets are exactly the federation's unspent coins on the ledger",
     "retired": "an epoch retired only once its window and every spend of its coins had settled",
+    "leave": "a member was told that it may leave only while every epoch that it was in had retired",
     "alive": "a node ran until we ended it",
     "healed": "after the faults, all was decided, settled and retired with no operator's help",
 }
+
+STAGES = ["accepted", "broadcast", "settled"]
 
 
 def check(facts):
@@ -17,9 +28,13 @@ def check(facts):
         if row["status"]:
             yield "shape", is_well_formed(row), row
     yield from check_progress(facts)
+    yield from check_onward(facts)
+    yield from check_pages(facts)
     for row in facts.rows["events"]:
         yield "events", row["items"] == facts.events, row["gateway"]
     yield from check_books(facts)
+    yield from check_reserve(facts)
+    yield from check_leaving(facts)
     for row in facts.rows["life"]:
         yield "alive", row["alive"], row
     (ending,) = facts.rows["ending"]
@@ -44,18 +59,36 @@ def check_progress(facts):
         for request, answers in zip(facts.requests, facts.decisions)
         if answers and answers[0]["status"] == 422 and answers[0]["body"]["code"] != "expired"
     }
-    heights = {transaction.txid: height for height, transaction in facts.mined}
     for row in facts.reads("/v1/withdrawals/", (200, 404)):
         read, (request, paid) = row["body"], accepted.get(row["path"], (None, None))
         if request and request["position"] <= read["position"]:
-            is_settled = facts.settled_at.get(heights.get(paid.txid), 2**62) <= read["position"]
+            is_settled = facts.settlement_of(paid.txid) <= read["position"]
             due = ["settled"] if is_settled else ["accepted"] + ["broadcast"] * (paid.time <= row["received"])
             outputs = [(paid.txid, paid.vout)] + [(None, None)] * (read["status"] == "accepted")
             holds = read["status"] in due and read["sequence"] == request["sequence"]
             holds = holds and (read["txid"], read["vout"]) in outputs
         else:
-            holds = read["status"] == ("refused" if refused.get(row["path"], 2**62) <= read["position"] else 404)
+            holds = read["status"] == ("refused" if refused.get(row["path"], NEVER) <= read["position"] else 404)
         yield "progress", holds, (row, request, paid)
+
+
+def check_onward(facts):
+    seen = defaultdict(set)
+    for row in facts.reads("/v1/withdrawals/"):
+        if row["body"]["status"] != "refused":
+            seen[row["path"]].add((row["body"]["position"], STAGES.index(row["body"]["status"])))
+    for path, reads in seen.items():
+        for (position, stage), (later, its_stage) in pairwise(sorted(reads)):
+            yield "onward", position < later and stage <= its_stage, (path, position, later)
+
+
+def check_pages(facts):
+    listed = [item for row in facts.reads("/v1/withdrawals?") for item in row["body"]["items"]]
+    yield "pages", len(listed) == len(facts.accepted), (len(listed), len(facts.accepted))
+    for item, request, paid in zip(listed, facts.accepted, facts.payments):
+        due = {field: request[field] for field in ("account", "id", "address", "amount", "sequence")}
+        due |= {"decided_at": request["position"], "txid": paid.txid, "vout": paid.vout}
+        yield "pages", due.items() <= item.items(), (item, due)
 
 
 def check_books(facts):
@@ -73,18 +106,43 @@ def check_books(facts):
         yield "books", holds, (books, balances, held)
 
     spent_at = {coin: height for height, transaction in facts.mined for coin in transaction.inputs}
-    made_at = {transaction.txid: height for height, transaction in facts.mined}
-    coins = {coin: output for coin, output in facts.coins.items() if made_at.get(coin[0]) in facts.settled_at}
+    coins = {coin: output for coin, output in facts.coins.items() if facts.settlement_of(coin[0]) < NEVER}
     unspent = sum(amount for coin, (amount, _) in coins.items() if spent_at.get(coin) not in facts.settled_at)
     yield "backed", facts.last("/v1/reserves")["assets"] == unspent, (facts.last("/v1/reserves"), unspent)
 
     # Moving a held coin is a best effort.
-    held = {(each["txid"], each["vout"]) for each in facts.deposits if each["status"] == "held"}
-    for _, transaction in facts.mined:
-        if held.issuperset(transaction.inputs):
-            held |= {(transaction.txid, vout) for vout in range(len(transaction.outputs))}
+    coins = {coin: output for coin, output in coins.items() if coin not in facts.held}
     for event in facts.happened("retired"):
         epoch = facts.epochs[event["epoch"]]
-        its = [coin for coin, (_, script) in coins.items() if facts.epoch_of[script] is epoch and coin not in held]
+        its = [coin for coin, (_, script) in coins.items() if facts.epoch_of[script] is epoch]
         for height in [epoch["last_grace_height"]] + [spent_at.get(coin) for coin in its]:
-            yield "retired", facts.settled_at.get(height, 2**62) <= event["position"], (event, height)
+            yield "retired", facts.settled_at.get(height, NEVER) <= event["position"], (event, height)
+
+
+def check_reserve(facts):
+    """Every output to us from outside that is no listed deposit is the reserve's."""
+    listed = {(each["txid"], each["vout"]) for each in facts.deposits}
+    changes = defaultdict(int, {0: -sum(facts.opening.values())})
+    for (txid, vout), (amount, _) in facts.coins.items():
+        if txid not in facts.taken and (txid, vout) not in listed:
+            changes[facts.settlement_of(txid)] += amount
+    for request in facts.accepted:
+        changes[request["position"]] += facts.params.withdrawal_fee
+    for txid, (transaction, _) in facts.taken.items():
+        changes[facts.planned_at.get(txid, 0)] -= facts.fee(transaction)
+    for event in facts.happened("coin_left"):
+        changes[event["position"]] -= event["coin"]["amount"]
+    for books in (row["body"] for row in facts.reads("/v1/reserves")):
+        due = sum(change for position, change in changes.items() if position <= books["position"])
+        yield "reserve", books["reserve"] == due, (books["position"], books["reserve"], due)
+
+
+def check_leaving(facts):
+    retired_at = {event["epoch"]: event["position"] for event in facts.happened("retired")}
+    for read in (row["body"] for row in facts.reads("/v1/members")):
+        begun = (epoch for epoch in facts.epochs if epoch["activated_at"] <= read["position"])
+        unretired = (epoch for epoch in begun if read["position"] < retired_at.get(epoch["epoch"], NEVER))
+        needed = {name for epoch in unretired for name in epoch["members"]}
+        for member in read["items"]:
+            if member["switch_off"] == "for_good":
+                yield "leave", member["name"] not in needed, member

@@ -25,10 +25,6 @@ REFUSED = {
 }
 
 
-def time_of(request):
-    return int(request["id"].replace("-", "")[:12], 16)
-
-
 def outcome(answer):
     return answer["status"], answer["body"].get("code"), answer["body"].get("sequence")
 
@@ -51,7 +47,7 @@ def is_fitting(facts, request, answer):
     if request["intent"] in INVALID:
         return status == 400 and not facts.places[request["signature"]] and not facts.entries["forged"]
     if (status, code) == (422, "expired"):
-        return answer["received"] > time_of(request) + facts.params.request_lifetime_s * 1000
+        return answer["received"] > facts.time_of(request) + facts.params.request_lifetime_s * 1000
     if request["intent"] in REFUSED:
         return (status, code) == (422, REFUSED[request["intent"]])
     is_refusal = status == 422 and code in ("insufficient_balance", "insufficient_liquidity")
@@ -89,6 +85,6 @@ def check_order(facts):
         yield "numbered", request["sequence"] == sequence and (not (before and place) or before < place), request
         yield "real_time", latest_send <= request["told"], request
         latest_send = max(latest_send, first_sent[request["number"]])
-        age_ms = facts.log[request["position"]].time - time_of(request)
+        age_ms = facts.log[request["position"]].time - facts.time_of(request)
         yield "logged", place and -2000 <= age_ms <= facts.params.request_lifetime_s * 1000, request
         yield "funded", is_covered(facts, request, request["position"]), request

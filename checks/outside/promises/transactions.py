@@ -1,0 +1,93 @@
+"""What the federation's transactions are made of, and when. P1, P3 and P4 rest on these rules of docs/protocol.md."""
+
+from bisect import bisect_right
+from itertools import accumulate, groupby, pairwise
+
+from facts import NEVER
+
+CLAUSES = {
+    "form": "a transaction spends one key's coins, and has its payments and then change to the active key",
+    "fee": "it is of standard size, and pays a rate within the genesis bounds; a child only more",
+    "ripe": "its coins had settled when it was planned, but for a child's first, which is its parent's last output",
+    "apart": "held coins are spent only with each other, and only to the federation, one output for each",
+    "landed": "a planned transaction is in the final chain, and was shown as settled with its block",
+    "batched": "a batch stays open for `batch_interval_ms`, unless that is waived, and no longer than it must",
+}
+
+MAX_VBYTES, QUIET_MS, LONGEST_GAP_MS = 100_000, 1_000, 30_000
+
+
+def check(facts):
+    for txid, (transaction, _) in facts.taken.items():
+        if txid in facts.planned_at and all(coin in facts.coins for coin in transaction.inputs):  # Else P1 fails.
+            yield from check_transaction(facts, transaction, facts.planned_at[txid])
+    shown = {event["transaction"]["txid"]: (event["height"], event["position"]) for event in facts.happened("settled")}
+    for txid in facts.planned_at:
+        yield "landed", shown.get(txid) == (facts.mined_at.get(txid), facts.settlement_of(txid)), txid
+    yield from check_batches(facts)
+
+
+def check_transaction(facts, transaction, position):
+    txid, inputs, outputs = transaction.txid, transaction.inputs, transaction.outputs
+    owners = [facts.epoch_of.get(script) for _, script in outputs]
+    payments = owners.count(None)
+    # A request can close a batch before an activation in the same block.
+    active = [facts.epoch_at(position), facts.epoch_at(position - bool(payments))]
+    is_plain = (transaction.version, transaction.lock_time) == (b"\2\0\0\0", bytes(4))
+    is_plain = is_plain and set(transaction.sequences) == {255} and len({facts.coins[coin][1] for coin in inputs}) == 1
+    has_change = payments < len(owners) and all(owner in active for owner in owners[payments:])
+    yield "form", is_plain and has_change, txid
+
+    early = [coin for coin in inputs if facts.settlement_of(coin[0]) > position]
+    parent, _ = facts.taken.get(inputs[0][0], (None, None))
+    is_child = early == inputs[:1] and not payments and parent and inputs[0][1] == len(parent.outputs) - 1
+    yield "ripe", not early or is_child, (txid, early)
+
+    # What is too small to be change goes to the miner, so the rate is rounded down.
+    rate = facts.fee(transaction) // transaction.vbytes
+    is_bounded = facts.params.min_fee_rate <= rate and (is_child or rate <= facts.params.max_fee_rate)
+    yield "fee", is_bounded and transaction.vbytes <= MAX_VBYTES, (txid, rate, transaction.vbytes)
+
+    if not facts.held.isdisjoint(inputs):
+        yield "apart", facts.held.issuperset(inputs) and not payments and len(outputs) == len(inputs), txid
+
+
+def uptimes(facts):
+    """By position."""
+    cap = min(1000, facts.params.phase_deadline_ms // 4)
+    times = [0] + [block.time for block in facts.log.values()]
+    return list(accumulate((min(cap, now - before) for before, now in pairwise(times)), initial=0))
+
+
+def longest_gap(facts, uptime):
+    """By position, the most that 2S ÷ F can be: we take the longest time to settle, and the fewest free coins."""
+    spans = [(position, facts.settlement_of(txid)) for txid, position in facts.planned_at.items()]
+    settle_ms = max(uptime[min(settled, len(uptime) - 1)] - uptime[planned] for planned, settled in spans)
+    freed = sorted(facts.settlement_of(coin[0]) for coin in facts.coins if coin not in facts.held)
+    spent = [(coin, txid) for txid, (transaction, _) in facts.taken.items() for coin in transaction.inputs]
+    gone = [facts.planned_at.get(txid, 0) for coin, txid in spent if coin not in facts.held]
+    gone = sorted(gone + [event["position"] for event in facts.happened("coin_left")])
+
+    def at(position):
+        free = bisect_right(freed, position) - bisect_right(gone, position + 1)
+        return min(LONGEST_GAP_MS, 2 * settle_ms // max(1, free))
+
+    return at
+
+
+def check_batches(facts):
+    uptime, interval = uptimes(facts), facts.params.batch_interval_ms
+    gap_at = longest_gap(facts, uptime)
+    batches = groupby(zip(facts.payments, facts.accepted), lambda pair: pair[0].txid)
+    firsts = [(txid, next(pairs)[1]) for txid, pairs in batches if txid in facts.planned_at]
+    last_close = -NEVER
+    for (txid, first), (_, following) in pairwise([*firsts, (None, {})]):
+        start, close = first["position"], facts.planned_at[txid]
+        age_ms = max(0, facts.log[start].time - facts.time_of(first))
+        opened = max(uptime[start] - age_ms, uptime[start - 1])
+        due = opened if opened - last_close >= max(QUIET_MS, interval) else opened + interval
+        # A request that needs another key's coins, or more room, starts the next batch at once.
+        may_be_cut = following.get("position") == close or facts.taken[txid][0].vbytes > MAX_VBYTES // 3
+        is_late = close > start and uptime[close - 1] >= max(due, last_close + gap_at(close - 1))
+        yield "batched", (uptime[close] >= due or may_be_cut) and not is_late, (txid, start, close)
+        last_close = uptime[close]
