@@ -269,4 +269,15 @@ mod tests {
             pool.finalize(&RawBlock::new(heartbeat.tag, 0, [0; 32], &[heartbeat]));
         }
     }
+
+    #[test]
+    fn authors_with_one_entry_each_fill_a_queue_to_its_limit_and_no_further() {
+        let limits = Limits { queue_bytes: 100 * MIN_COST_BYTES, ..Limits::default() };
+        let (mut pool, waiter) = (Pool::new(limits), mpsc::channel(1).0);
+        for author in 0..200 {
+            let append = tagged(author.into(), 1);
+            let admitted = Admitted { class: Class::Bulk, author: [author; 32] };
+            assert_eq!(pool.insert((append.id(), &append), admitted, HOME, 0, &waiter).is_ok(), author < 100);
+        }
+    }
 }

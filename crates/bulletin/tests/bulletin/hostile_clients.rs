@@ -150,7 +150,8 @@ async fn flood(stream: TcpStream, namespace: [u8; 32], authors: u64, reasons: wa
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() {
     let mut net = Testnet::new(4);
-    let limits = Limits { queue_bytes: 8 << 20, author_bytes_per_s: 256 << 10, ..Limits::default() };
+    // A few authors can fill only half of a queue.
+    let limits = Limits { queue_bytes: 16 << 20, author_bytes_per_s: 256 << 10, ..Limits::default() };
     net.setups.iter_mut().for_each(|setup| setup.config.limits = limits);
     // Two replicas are no quorum, so nothing leaves their queues.
     net.start(0);
@@ -168,7 +169,7 @@ async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() 
     }
     assert!(net.peak_memory_mib(0) < 200, "{} MiB", net.peak_memory_mib(0));
 
-    // It is sent after 4 MiB of bulk at each replica, and must overtake nearly all of it.
+    // It is sent after 8 MiB of bulk at each replica, and must overtake nearly all of it.
     for index in 0..2 {
         let mut stream = connect(&net, index).await;
         let requests = [hello(&net.cluster.namespace), append(1, b"ctrl: urgent"), framed(&[ASK_HEAD; 17])];
