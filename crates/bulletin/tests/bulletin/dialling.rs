@@ -41,7 +41,9 @@ async fn carry(near: TcpStream, target: String, calls: Arc<Mutex<Calls>>) -> io:
     sleep(Duration::from_millis(ROUND_TRIP_MS)).await;
     let mut call = Box::pin(Route::new(ROUND_TRIP_MS).connect(near, target));
     if let Ok(ended) = timeout(LINKED_AFTER, &mut call).await {
-        calls.lock().unwrap().failed += 1;
+        // A replica that is still starting has not turned the call away.
+        let is_unheard = ended.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
+        calls.lock().unwrap().failed += usize::from(!is_unheard);
         return ended;
     }
     calls.lock().unwrap().is_linked = true;
