@@ -99,7 +99,7 @@ struct Draft {
 impl State {
     /// Runs at the end of each block of the log. Payouts come first.
     pub(crate) fn plan(&mut self) {
-        self.planner.last_block = self.uptime;
+        self.count_block();
         self.planner.demand.advance(self.uptime);
         if self.is_batch_due() {
             self.close_batch();

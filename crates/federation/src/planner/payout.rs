@@ -14,6 +14,8 @@ use crate::{
 pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
 /// This long after a payout, no more requests are expected.
 const QUIET_MS: u64 = 1_000;
+/// The least time between two blocks of an honest bulletin.
+const BLOCK_MS: u64 = 25;
 /// A batch looks for a coin this many times its expected outflow, as a second input costs half as much again.
 const HEADROOM: u64 = 6;
 
@@ -30,12 +32,15 @@ pub(super) struct Batch {
     surplus: Amount,
     /// When its first request was made.
     opened: Uptime,
+    /// How long it has waited while the log's clock stood still, judging by the number of blocks.
+    untimed_ms: u64,
 }
 
 impl Batch {
     fn new(epoch: Epoch, fee_rate: FeeRate, opened: Uptime) -> Self {
         Self {
             opened,
+            untimed_ms: 0,
             epoch,
             inputs: Vec::new(),
             payments: Vec::new(),
@@ -144,6 +149,14 @@ impl State {
         batch.payments.push(Payment { sequence, amount: request.amount, script: request.script.clone() });
     }
 
+    /// After a block stamped ahead, the log's clock stands still until real time catches up. Payouts must not.
+    pub(super) fn count_block(&mut self) {
+        let stood_still = std::mem::replace(&mut self.planner.last_block, self.uptime) == self.uptime;
+        if let Some(batch) = self.planner.batch.as_mut().filter(|_| stood_still) {
+            batch.untimed_ms += BLOCK_MS;
+        }
+    }
+
     pub(super) fn is_batch_due(&self) -> bool {
         let is_full = |batch: &Batch| batch.size.vbytes() >= self.max_vbytes() / 2;
         self.batch_deadline() == Some(self.now) || self.planner.batch.as_ref().is_some_and(is_full)
@@ -151,13 +164,14 @@ impl State {
 
     /// The first block from this time on closes the open batch. The bulletin times one for it.
     pub fn batch_deadline(&self) -> Option<Timestamp> {
-        let (opened, interval_ms) = (self.planner.batch.as_ref()?.opened, self.params.batch_interval_ms);
+        let batch = self.planner.batch.as_ref()?;
+        let (opened, interval_ms) = (batch.opened, self.params.batch_interval_ms);
         let due = self.planner.last_close.map_or(opened, |last| {
             // A request that ends a quiet spell would only wait for company that is unlikely to come.
             let is_alone = opened.since(last) >= QUIET_MS.max(interval_ms);
             (last + self.payout_gap_ms()).max(if is_alone { opened } else { opened + interval_ms })
         });
-        Some(self.now + due.since(self.uptime))
+        Some(self.now + due.since(self.uptime + batch.untimed_ms))
     }
 
     /// Each payout keeps a coin in flight until it settles. This far apart they tie up at most half of the free ones.

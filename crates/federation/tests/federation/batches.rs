@@ -56,3 +56,25 @@ fn few_free_coins_space_payouts_out() {
     // Twice the eight seconds to settle, over the coins that are left.
     assert_eq!(open(&mut after_a_payout(20, 0), 0), 16_000 / 18);
 }
+
+/// A leader may stamp its block a second ahead, and the next forty then repeat its time.
+#[test]
+fn a_batch_closes_while_the_logs_clock_stands_still() {
+    let mut world = after_a_payout(1_000, 50);
+    open(&mut world, 25);
+    let blocks = (1..=100).find(|_| {
+        world.step_by(0);
+        world.planned().count() == 1
+    });
+    assert_eq!(blocks, Some(INTERVAL_MS.div_ceil(25)));
+}
+
+#[test]
+fn a_clock_that_stands_still_does_not_use_up_the_free_coins() {
+    let mut world = after_a_payout(20, 0);
+    let gap_ms = open(&mut world, 0) - 25;
+    (1..gap_ms.div_ceil(25)).for_each(|_| drop(world.step_by(0)));
+    assert_eq!(world.planned().count(), 0);
+    world.step_by(0);
+    assert_eq!(world.planned().count(), 1);
+}
