@@ -2,6 +2,8 @@
 //!
 //! All of it is one ordered keyspace, and each block of the log is one atomic batch that also moves the [`Head`].
 //! So after any crash the index is the log up to some position, with no holes. That is why nothing here syncs.
+//! Rot can make a hole, as the store drops the damaged end of one journal and reads on in the next. So each start
+//! counts the blocks.
 
 mod events;
 mod read;
@@ -25,6 +27,8 @@ const CACHE_BYTES: u64 = 32 << 20;
 /// This much is read back after a crash, and held in memory meanwhile.
 const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
+/// No block takes under 64 bytes of a journal. Older ones are in tables, where rot makes a read fail.
+const JOURNAL_BLOCKS: u64 = JOURNAL_BYTES / 64;
 
 /// Why the index cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +36,9 @@ pub enum Error {
     /// The disk or the store failed.
     #[error("cannot use the index: {0}")]
     Store(#[from] fjall::Error),
+    /// Part of the store's journal is lost.
+    #[error("the index lacks some blocks before its last")]
+    Hole,
     /// The bulletin has forked, or has lost its history.
     #[error("the log's block {0} is not the one that this gateway has indexed")]
     Fork(Position),
@@ -47,12 +54,22 @@ impl Index {
     /// Opens the index in this data folder, or starts an empty one.
     pub fn open(data_dir: &Path) -> Result<Self, Error> {
         let folder = data_dir.join(FOLDER);
-        let (database, keyspace) = open_store(&folder).or_else(|error| {
+        Self::open_whole(&folder).or_else(|error| {
             tracing::warn!(%error, "the index is damaged, and will be rebuilt from the log");
-            std::fs::remove_dir_all(&folder)?;
-            open_store(&folder)
-        })?;
-        let head = keyspace.get(Table::Head.key(&[]))?.as_deref().map(decode).unwrap_or_default();
+            std::fs::remove_dir_all(&folder).map_err(fjall::Error::from)?;
+            Self::open_whole(&folder)
+        })
+    }
+
+    fn open_whole(folder: &Path) -> Result<Self, Error> {
+        let (database, keyspace) = open_store(folder)?;
+        let head: Head = keyspace.get(Table::Head.key(&[]))?.as_deref().map(decode).unwrap_or_default();
+        let (last, expected) = (head.position.0, head.position.0.min(JOURNAL_BLOCKS));
+        let mut blocks =
+            keyspace.range(Table::Blocks.numbered(last + 1 - expected)..Table::Blocks.numbered(last + 1));
+        if blocks.try_fold(0, |count, block| block.key().map(|_| count + 1))? != expected {
+            return Err(Error::Hole);
+        }
         Ok(Self { database, keyspace, head: Arc::new(head) })
     }
 

@@ -32,6 +32,8 @@ pub(super) enum Table {
     HeldNumbers,
     /// position ‖ index → the event as JSON
     Events,
+    /// A block's position → nothing. A hole in the index shows here
+    Blocks,
 }
 
 impl Table {

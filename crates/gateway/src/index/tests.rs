@@ -89,6 +89,24 @@ fn a_torn_journal_leaves_a_prefix_of_the_log_and_a_replay_mends_it() {
     assert!(survivors[..3].is_sorted_by(|a, b| a < b) && survivors[2] < BLOCKS, "{survivors:?}");
 }
 
+/// The store drops what is damaged of one journal, and reads on in the next.
+#[test]
+fn rot_in_an_older_journal_leaves_no_hole() {
+    let folder = tempfile::tempdir().unwrap();
+    replay(&mut Index::open(folder.path()).unwrap());
+    let older = journal(folder.path());
+    let mut bytes = fs::read(&older).unwrap();
+    let cut = bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    add(&mut Index::open(folder.path()).unwrap(), BLOCKS + 1, &[]);
+    fs::write(older.with_file_name("1.jnl"), &fs::read(&older).unwrap()[cut..]).unwrap();
+    bytes[cut / 2..].fill(0);
+    fs::write(older, bytes).unwrap();
+
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    assert_holds_exactly(&index, BLOCKS);
+}
+
 #[test]
 fn a_discarded_index_starts_again_from_genesis() {
     let folder = tempfile::tempdir().unwrap();

@@ -130,6 +130,7 @@ impl<'a> Batch<'a> {
     pub fn commit(self, database: &Database) -> Result<Head> {
         let mut batch = database.batch();
         batch.insert(self.keyspace, Table::Head.key(&[]), encode(&self.head));
+        batch.insert(self.keyspace, Table::Blocks.numbered(self.head.position.0), []);
         for (key, value) in self.changes {
             match value {
                 Some(value) => batch.insert(self.keyspace, key, value),
