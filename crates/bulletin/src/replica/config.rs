@@ -1,7 +1,8 @@
 //! A replica's own settings. Replicas of one cluster should use the same timing.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, time::Duration};
 
+use commonware_utils::NZU32;
 use serde::{Deserialize, Serialize};
 
 /// One replica's settings.
@@ -110,10 +111,31 @@ pub struct Limits {
     pub author_bytes_per_s: usize,
     /// Threads that run the admission hook.
     pub admission_threads: usize,
+    /// The most that the log carries, whoever leads. Every follower must be able to check as many signatures.
+    /// Replicas of one cluster should agree on it.
+    pub entries_per_s: NonZeroU32,
+}
+
+impl Limits {
+    /// The log's time that this many entries take up.
+    pub(super) fn time_for(&self, entries: usize) -> Duration {
+        Duration::from_secs(entries as u64) / self.entries_per_s.get()
+    }
+
+    /// How many entries this much of the log's time has room for.
+    pub(super) fn entries_in(&self, time: Duration) -> usize {
+        (time * self.entries_per_s.get()).as_secs() as usize
+    }
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 1024, queue_bytes: 16 << 20, author_bytes_per_s: 2 << 20, admission_threads: 4 }
+        Self {
+            connections: 1024,
+            queue_bytes: 16 << 20,
+            author_bytes_per_s: 2 << 20,
+            admission_threads: 4,
+            entries_per_s: NZU32!(30_000),
+        }
     }
 }

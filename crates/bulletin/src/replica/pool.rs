@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::Limits;
 use crate::admission::{Admitted, Class, Refusal};
@@ -74,6 +74,8 @@ pub(super) struct Pool {
     /// Keyed by address too, or anyone could use up an author's allowance by replaying its entries.
     spent: HashMap<(IpAddr, Class, [u8; 32]), usize>,
     spent_in_second: u64,
+    /// This replica's own marker, and who waits for its height.
+    watched: Option<(AppendId, oneshot::Sender<u64>)>,
 }
 
 fn cost(append: &Tagged) -> usize {
@@ -83,7 +85,14 @@ fn cost(append: &Tagged) -> usize {
 impl Pool {
     pub fn new(limits: Limits) -> Self {
         let (pending, queues, done, spent) = Default::default();
-        Self { limits, pending, queues, arrivals: 0, done, spent, spent_in_second: 0 }
+        Self { limits, pending, queues, arrivals: 0, done, spent, spent_in_second: 0, watched: None }
+    }
+
+    /// The height of the next final block that holds this append, whether or not it comes through this pool.
+    pub fn watch_for(&mut self, id: AppendId) -> oneshot::Receiver<u64> {
+        let (sender, height) = oneshot::channel();
+        self.watched = Some((id, sender));
+        height
     }
 
     /// If the append is already pending or final, sees that `waiter` learns its height.
@@ -146,7 +155,7 @@ impl Pool {
     }
 
     /// The next block's entries, oldest first within each class. They stay pending until final.
-    pub fn select(&self, proposed: &HashSet<AppendId>) -> Vec<Tagged> {
+    pub fn select(&self, proposed: &HashSet<AppendId>, max_entries: usize) -> Vec<Tagged> {
         let mut queues = [Class::Control, Class::Bulk, Class::Background]
             .map(|class| self.waiting(class, proposed).peekable());
         let (mut chosen, mut bytes) = (Vec::new(), 0);
@@ -154,7 +163,9 @@ impl Pool {
         let turns = [(Class::Control, 5), (Class::Background, 6), (Class::Bulk, 8), (Class::Control, 8)];
         for (class, eighths) in turns {
             let mark = MAX_BODY_BYTES / 8 * eighths;
-            while let Some(append) = queues[class as usize].next_if(|next| bytes + next.encoded_len() <= mark)
+            while chosen.len() < max_entries * eighths / 8
+                && let Some(append) =
+                    queues[class as usize].next_if(|next| bytes + next.encoded_len() <= mark)
             {
                 bytes += append.encoded_len();
                 chosen.push(append.clone());
@@ -177,6 +188,9 @@ impl Pool {
                 self.done[0].clear();
             }
             self.done[0].entry(id).or_insert(block.height);
+            if let Some((_, sender)) = self.watched.take_if(|(watched, _)| *watched == id) {
+                let _ = sender.send(block.height);
+            }
             let Some(pending) = self.pending.remove(&id) else { continue };
             self.queues[pending.admitted.class as usize].remove(&pending);
             for waiter in pending.waiters {
@@ -215,13 +229,13 @@ mod tests {
         assert!(!pool.wants_block(&[first.id()].into()));
         // A lying leader's other bytes under the same tag settle nothing.
         pool.finalize(&RawBlock::new(4, 0, [0; 32], &[tagged(1, 11)]));
-        pool.finalize(&RawBlock::new(5, 0, [0; 32], &pool.select(&none)));
+        pool.finalize(&RawBlock::new(5, 0, [0; 32], &pool.select(&none, 100)));
         offer(&mut pool, &first, Class::Bulk, HOME, &waiter);
         assert_eq!(std::iter::from_fn(|| told.try_recv().ok()).collect::<Vec<_>>(), [(1, 5), (1, 5)]);
         assert_eq!(pool.queued_bytes(), 0);
 
         offer(&mut pool, &second, Class::Bulk, HOME, &waiter);
-        assert_eq!(pool.select(&none), [second]);
+        assert_eq!(pool.select(&none, 100), [second]);
     }
 
     #[test]
@@ -243,8 +257,10 @@ mod tests {
             }
             assert_eq!(pool.wants_block(&HashSet::new()), class != Class::Background);
         }
-        let tags: Vec<_> = pool.select(&HashSet::new()).iter().map(|append| append.tag).collect();
+        let tags: Vec<_> = pool.select(&HashSet::new(), 100).iter().map(|append| append.tag).collect();
         assert_eq!(tags, (200..210).chain(0..2).chain(100..104).collect::<Vec<_>>());
+        let tags: Vec<_> = pool.select(&HashSet::new(), 8).iter().map(|append| append.tag).collect();
+        assert_eq!(tags, [200, 201, 202, 203, 204, 0, 100, 101]);
     }
 
     #[test]

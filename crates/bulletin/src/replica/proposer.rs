@@ -1,4 +1,7 @@
 //! What a replica proposes, when, and what it votes for.
+//!
+//! Every follower checks every entry, junk included, so entries take up the log's time. A leader proposes no more of
+//! them than the time since the last block has room for, and a vote for more waits until it has.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -39,8 +42,8 @@ const KEPT_CANDIDATES: usize = 4;
 #[derive(Clone)]
 pub(super) struct Proposer {
     node: Arc<Node>,
-    /// The last few blocks proposed or seen, and when. Pacing goes by these times, so that no clock's
-    /// skew enters it.
+    /// The last few blocks proposed or seen, and when: no sooner than there was room for them. Pacing goes by
+    /// these times, so that no clock's skew enters it.
     candidates: Arc<Mutex<VecDeque<Candidate>>>,
 }
 
@@ -57,10 +60,20 @@ impl Proposer {
         candidates.iter().find(|(_, block)| block.digest() == *hash).map(|(_, block)| block.inner().clone())
     }
 
-    fn saw(&self, block: &Digested<RawBlock>) {
+    fn saw(&self, block: &Digested<RawBlock>, at: Instant) {
         let mut candidates = lock(&self.candidates);
-        candidates.push_front((Instant::now(), block.clone()));
+        candidates.push_front((at, block.clone()));
         candidates.truncate(KEPT_CANDIDATES);
+    }
+
+    /// A pause earns no more than this, so no block is larger, and no vote waits longer.
+    fn max_room(&self) -> Duration {
+        Duration::from_millis(self.node.config.timing().idle_interval_ms)
+    }
+
+    /// The log's time that no block has taken up yet.
+    fn room(&self) -> Duration {
+        lock(&self.candidates).front().map_or(Duration::MAX, |(at, _)| at.elapsed()).min(self.max_room())
     }
 
     /// Waits out the pace, and then for an entry, for the application, or for the idle interval.
@@ -134,14 +147,15 @@ impl Application<Runtime> for Proposer {
             let proposed = proposed_above(final_height, parent, ancestry).await?;
             self.wait_for_cause(&proposed).await;
             self.wait_for_near_deadline().await;
-            lock(&self.node.pool).select(&proposed)
+            let max_entries = self.node.config.limits.entries_in(self.room());
+            lock(&self.node.pool).select(&proposed, max_entries)
         } else {
             self.wait_for_cause(&HashSet::new()).await;
             Vec::new()
         };
         let timestamp_ms = self.node.now_ms().max(parent.timestamp_ms);
         let block = digested(RawBlock::new(parent.height + 1, timestamp_ms, parent_hash, &appends));
-        self.saw(&block);
+        self.saw(&block, Instant::now());
         Some(block)
     }
 
@@ -150,7 +164,17 @@ impl Application<Runtime> for Proposer {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return false;
         };
-        self.saw(&block);
+        let needed = self.node.config.limits.time_for(block.inner().appends().count());
+        if needed > self.max_room() {
+            metrics::counter!("bulletin_overfull_proposals_total").increment(1);
+            return false;
+        }
+        let lacking = needed.saturating_sub(self.room());
+        self.saw(&block, Instant::now() + lacking);
+        // Even a sleep of no length waits for the timer's next tick.
+        if !lacking.is_zero() {
+            sleep(lacking).await;
+        }
         let (block, parent) = (block.inner(), parent.inner());
         let max_skew_ms = self.node.config.timing().max_clock_skew_ms;
         if !is_timely(block.timestamp_ms, parent.timestamp_ms, self.node.now_ms(), max_skew_ms) {

@@ -2,7 +2,7 @@
 //!
 //! Its disk may be empty or old, so it may have cast votes that it no longer knows of, and an old disk
 //! cannot be told from a good one. So whenever the others can go on without it, it first appends a
-//! marker, follows the log until that is final, and votes only in later views, which it cannot have
+//! marker, follows the log until it finds that there, and votes only in later views, which it cannot have
 //! seen before.
 //!
 //! If the log stands still instead, the others need its vote. It then votes on what its disk says; if
@@ -12,10 +12,17 @@ use std::{io, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::AsyncWriteExt,
+    time::{sleep, timeout},
+};
 
 use super::node::Node;
-use crate::Writer;
+use crate::{
+    block::Tagged,
+    lock,
+    wire::{self, Request},
+};
 
 /// Present once this disk has been voted from.
 const VOTED_FILE: &str = "voted";
@@ -40,9 +47,8 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     let others = survey_quorum(node, view_timeout).await;
     let lost_disk = !has_voted && others.height > 0;
     let catch_up = async {
-        if (others.any_live || lost_disk)
-            && let Ok(height) = Writer::new(node.cluster.clone()).order(Bytes::new()).await
-        {
+        if others.any_live || lost_disk {
+            let height = order_marker(node, view_timeout).await;
             // A certificate from here on is of a view that had not ended when this process started.
             while node.log.certified().is_none_or(|record| record.height() < height) {
                 node.log.reached(node.log.height() + 1).await;
@@ -56,6 +62,27 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
         () = standstill(node, others.height, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
     }
     if has_voted { Ok(()) } else { service::write_atomically(voted_file, []) }
+}
+
+/// Appends a marker, and gives its height. That comes from this replica's own log, as anyone can forge "final".
+async fn order_marker(node: &Node, pause: Duration) -> u64 {
+    let marker = Tagged { tag: rand::random(), entry: Bytes::new() };
+    let height = lock(&node.pool).watch_for(marker.id());
+    let frame = Request::Append(marker).frame();
+    let send = async |address| {
+        let (_, mut write) = wire::connect(address, node.cluster.namespace).await?;
+        write.write_all(&frame).await
+    };
+    let keep_sending = node.cluster.replicas.iter().map(async |replica| {
+        loop {
+            let _ = send(&replica.client_address).await;
+            sleep(pause).await;
+        }
+    });
+    tokio::select! {
+        height = height => height.expect("the pool outlives this call"),
+        _ = join_all(keep_sending) => unreachable!("the sending never ends"),
+    }
 }
 
 /// Resolves once neither this replica's log nor any other's has grown for `patience`.

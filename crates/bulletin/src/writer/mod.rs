@@ -98,11 +98,6 @@ impl Writer {
             let reason = format!("an entry has 1 to {MAX_ENTRY_BYTES} bytes, not {}", entry.len());
             return Err(Refused { reason });
         }
-        self.order(entry).await
-    }
-
-    /// As [`Self::append`], but an empty entry, which is a marker, may pass.
-    pub(crate) async fn order(&self, entry: Bytes) -> Result<u64, Refused> {
         loop {
             if let Some(outcome) = self.attempt(entry.clone()).await {
                 return outcome;

@@ -5,6 +5,7 @@
 mod crashes;
 mod dialling;
 mod exports;
+mod floods;
 mod frames;
 mod hostile_clients;
 mod in_process;

@@ -1,4 +1,4 @@
-//! The network stops one client's news, and may repeat what the replicas told it before. No replica lies.
+//! The network stops one client's news, and may repeat or alter what the replicas told it. No replica lies.
 
 use std::{
     fs, io,
@@ -7,11 +7,11 @@ use std::{
 };
 
 use bulletin::{Cluster, Reader};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 
 use crate::{
-    frames::{self, APPEND, ASK_HEAD, HEAD, HELLO},
-    load::{started, until},
+    frames::{self, APPEND, ASK_HEAD, FINAL, HEAD, HELLO},
+    load::{started, until, until_voting},
     testnet::relay,
 };
 
@@ -27,6 +27,8 @@ enum Mode {
     Cut,
     /// Answers each question for a head with the last true answer, and passes on nothing.
     Repeats,
+    /// Passes on everything, but spoils a marker, and says that it is final in the first block.
+    Forges,
 }
 
 #[derive(Default)]
@@ -57,7 +59,13 @@ async fn serve(tap: Shared, index: usize, client: TcpStream, replica: String) ->
             let mode = tap.lock().unwrap().mode;
             match (mode, request[0]) {
                 (Mode::Cut, _) => return Ok(()),
-                (Mode::Open, _) | (_, HELLO | ASK_HEAD) => frames::send(&mut to_replica, &request).await?,
+                (Mode::Forges, APPEND) => {
+                    let spoilt = frames::append(frames::u64_at(&request, 1), b"no marker");
+                    to_replica.write_all(&spoilt).await?;
+                }
+                (Mode::Open | Mode::Forges, _) | (_, HELLO | ASK_HEAD) => {
+                    frames::send(&mut to_replica, &request).await?
+                }
                 (Mode::Ambush { repeats }, APPEND) => {
                     tap.lock().unwrap().mode = if repeats { Mode::Repeats } else { Mode::Cut };
                 }
@@ -73,6 +81,7 @@ async fn serve(tap: Shared, index: usize, client: TcpStream, replica: String) ->
                 match (*mode, response[0]) {
                     (Mode::Repeats, HEAD) => heads[index].clone(),
                     (Mode::Repeats | Mode::Cut, _) => None,
+                    (Mode::Forges, FINAL) => Some([&response[..9], &1_u64.to_be_bytes()].concat()),
                     (_, HEAD) => Some(heads[index].insert(response).clone()),
                     _ => Some(response),
                 }
@@ -124,4 +133,18 @@ async fn a_wiped_replica_does_not_take_silence_for_a_standstill() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_wiped_replica_does_not_take_old_answers_for_a_standstill() {
     a_wiped_replica_does_not_vote(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_replica_takes_nobodys_word_that_its_marker_is_final() {
+    let (mut net, load) = started(4).await;
+    net.kill(3);
+    fs::remove_dir_all(net.data_dir(3)).unwrap();
+    let tap = tap(&mut net.setups[3].cluster, 3, Mode::Forges);
+    net.start(3);
+    until("its first survey", || tap.lock().unwrap().heads.iter().flatten().count() == 3).await;
+    load.flows(80).await;
+    assert_eq!(net.log(3).matches("voting").count(), 1, "it voted with no marker on the log");
+    tap.lock().unwrap().mode = Mode::Open;
+    until_voting(&net, 3, 2).await;
 }
