@@ -60,7 +60,8 @@ the answers that the interface gives.
 
 ## Left open
 
-These come from reading, but for the last.
+These come from reading, but for the last. [A later round](a-lying-leader.md) reproduced and fixed the log's stopped clock, "final"
+and the index's rot, and bounded the entries that the log can carry.
 
 - **The log can carry more than followers can check.** A lying replica can fill each of its turns with 1 MiB of junk, or of its own
   account's requests, which cost nothing when they are refused. By arithmetic that is up to 7,000 signatures ten times a second at
