@@ -40,7 +40,7 @@ pub struct Report {
     pub watched_keys: u64,
     /// The blocks after [`State::agreed_height`] that have `confirmation_depth` confirmations, in order.
     pub blocks: Vec<Summary>,
-    /// The hash of the last agreed block, if the member's node has another block at that height.
+    /// The hash of the last agreed block, if the member's node has another block at that height, as deep.
     pub lost: Option<BlockHash>,
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Attempt {
     signatures: Vec<Signature>,
     /// Whether a session has been started since they last grew.
     is_retrying: bool,
+    /// Since when we have been trying to make them grow.
+    trying: Option<Time>,
     /// Since when we have been waiting for nonces.
     gathering: Option<Time>,
 }
@@ -81,6 +83,7 @@ impl Attempt {
             sessions: Vec::new(),
             signatures: Vec::new(),
             is_retrying: false,
+            trying: None,
             gathering: None,
         }
     }
@@ -101,10 +104,14 @@ impl Attempt {
 
     /// Drops the sessions that cannot finish, and takes note of who is late in the others.
     pub fn need(&mut self, step: &mut Step, peers: &mut Peers) -> Need {
-        self.sessions.retain(|open| {
-            step.since(open.asked_at) < WRITE_OFF_AFTER && open.missing().all(|seat| peers.is_open(seat.link))
-        });
+        let in_vain = step.since(*self.trying.get_or_insert(step.now));
         let committee = &self.mandate.ceremony().committee;
+        self.sessions.retain(|open| {
+            // To hang up is to refuse, also before the request has gone out.
+            let gone: Vec<_> = open.missing().filter(|seat| !peers.is_open(seat.link)).collect();
+            gone.iter().for_each(|seat| peers.shun(&committee.card(seat.member).identity, step.now));
+            gone.is_empty() && step.since(open.asked_at) < WRITE_OFF_AFTER
+        });
         let (quorum, pace) = (committee.quorum(), Pace::measure(peers, committee, step.now));
         if !self.sessions.iter().all(|open| self.is_stalled(step, open, &pace)) {
             return Need::Patience;
@@ -114,7 +121,7 @@ impl Attempt {
         peers.probe(step, stalled_at);
         let is_awaited =
             |member| self.sessions.iter().flat_map(Open::missing).any(|seat| seat.member == member);
-        let mut candidates = team::candidates(step, &self.mandate, peers, &pace, stalled_at);
+        let mut candidates = team::candidates(step, &self.mandate, peers, &pace, stalled_at, in_vain);
         candidates.retain(|candidate| !is_awaited(candidate.member));
         if candidates.len() < quorum {
             return Need::Patience;
@@ -210,7 +217,7 @@ impl Attempt {
         // Sessions begin where the signatures ended at the time, so there is no gap.
         let known = self.signatures.len() - first;
         self.signatures.extend(signatures.into_iter().skip(known));
-        self.is_retrying = false;
+        (self.is_retrying, self.trying) = (false, None);
         self.sessions.retain(|open| open.part.end > self.signatures.len());
         (self.unsigned() == 0).then(|| std::mem::take(&mut self.signatures))
     }

@@ -75,10 +75,10 @@ impl Peers {
         });
     }
 
-    /// To hang up while an answer is owed is to refuse it. A new link must not clear the record.
+    /// To hang up while an answer or nonces are owed is to refuse them. A new link must not clear the record.
     pub fn closed(&mut self, now: Time, link: LinkId) {
         let Some((peer, lane)) = self.at(link) else { return };
-        if peer.lines[lane as usize].take().is_some_and(|line| !line.owed.is_empty()) {
+        if peer.lines[lane as usize].take().is_some_and(|line| line.oldest_debt().is_some()) {
             peer.shun(now);
         }
         if lane == Lane::Urgent {
@@ -98,6 +98,10 @@ impl Peers {
 
     pub(super) fn line(&mut self, link: LinkId) -> Option<&mut Line> {
         self.at(link).and_then(|(peer, lane)| peer.lines[lane as usize].as_mut())
+    }
+
+    pub(super) fn shun(&mut self, identity: &Key, now: Time) {
+        self.peers.entry(*identity).or_default().shun(now);
     }
 
     pub(super) fn blame(&mut self, identity: &Key, now: Time) {
@@ -232,13 +236,14 @@ impl Line {
         self.stock.len()
     }
 
+    /// When we asked for the oldest answer or nonces that it owes.
     fn oldest_debt(&self) -> Option<Time> {
-        self.owed.values().next().copied()
+        self.owed.values().next().copied().into_iter().chain(self.order.map(|(_, at)| at)).min()
     }
 
     /// Whether it still owes an answer or nonces that it owed then.
     pub fn has_owed_since(&self, then: Time) -> bool {
-        self.oldest_debt().into_iter().chain(self.order.map(|(_, at)| at)).any(|asked| asked <= then)
+        self.oldest_debt().is_some_and(|asked| asked <= then)
     }
 
     /// Orders what the stock lacks of `target`, unless an order is out.

@@ -1,7 +1,7 @@
 //! Tells a sweep whose coordinator has hung from one that is waiting its turn on a busy host.
 //!
 //! No fixed timeout can: the same sweep takes seconds on 32 cores and minutes on 2, and signing it twice makes a
-//! busy host busier. So this clock runs only while nothing reaches the ledger and we have next to no work.
+//! busy host busier. So this clock runs only while no sweep reaches the ledger and we have next to no work.
 
 use std::{collections::BTreeMap, time::Duration};
 

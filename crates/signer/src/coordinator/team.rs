@@ -28,11 +28,11 @@ pub(super) struct Candidate {
 struct Rank {
     /// A member that is late may yet sign. One that has lied is quick, and will lie again.
     has_lied: bool,
+    /// It has held up background work, and has still not delivered. It may never, where a silent one is only slow.
+    is_overdue: bool,
     is_silent: bool,
     /// Suspects get a turn each, or fast ones could keep a slow honest one out.
     last_fault: Option<Time>,
-    /// It has held up background work, and has still not delivered.
-    is_overdue: bool,
     last_late: Option<Time>,
     is_unproven: bool,
     /// For a payout.
@@ -42,18 +42,23 @@ struct Rank {
 }
 
 /// The members that are not shunned, and have been heard from `since`, best first.
+///
+/// The longer we have tried `in_vain`, the longer a fault keeps its author out. So liars that take turns end up all
+/// out at once, however slow the honest members are that must take their places.
 pub(super) fn candidates(
     step: &Step,
     mandate: &Mandate,
     peers: &Peers,
     pace: &Pace,
     since: Time,
+    in_vain: Duration,
 ) -> Vec<Candidate> {
     let (ceremony, lane) = (mandate.ceremony(), mandate.lane());
     let size = ceremony.committee.members.len();
     let first = first_member(step, size);
+    let lately = step.ago(in_vain / 4);
     let candidate = |member: MemberIndex, identity| {
-        let peer = peers.get(identity).filter(|peer| !peer.is_shunned(step.now) && peer.heard_at >= since)?;
+        let peer = peers.get(identity).filter(|peer| !peer.is_shunned(lately) && peer.heard_at >= since)?;
         let line = peer.line(lane)?;
         let (grace, last_late, delay) = match lane {
             Lane::Urgent => (Duration::ZERO, None, pace.delay(member)),
@@ -61,9 +66,9 @@ pub(super) fn candidates(
         };
         let rank = Rank {
             has_lied: peer.has_lied(step.now),
+            is_overdue: last_late.is_some_and(|at| line.has_owed_since(at)),
             is_silent: pace.is_silent(member, grace),
             last_fault: peer.last_fault(step.now),
-            is_overdue: last_late.is_some_and(|at| line.has_owed_since(at)),
             last_late,
             is_unproven: !ceremony.ready.contains_key(&member),
             delay,

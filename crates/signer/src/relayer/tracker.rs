@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use federation::{Height, PlanNumber, Planned};
+use federation::{Height, PlanNumber, Planned, Purpose};
 
 use crate::{Action, Time, io::Step, ledger::Question, watcher::Chain};
 
@@ -60,7 +60,7 @@ pub(crate) struct Tracker {
     asked_at: Time,
     /// Whether any flight's standing may be unknown.
     is_in_doubt: bool,
-    /// When the ledger was last seen to take something other than a payout.
+    /// When the ledger was last seen to take a sweep. Depositors can bring about other transactions without end.
     pub progress_at: Time,
 }
 
@@ -136,8 +136,11 @@ impl Tracker {
         if !standing.is_taken() {
             self.open.insert(number);
             self.open_payouts.extend(tracked.planned.is_payout().then_some(number));
-        } else if self.open.remove(&number) && !self.open_payouts.remove(&number) {
-            self.progress_at = now;
+        } else if self.open.remove(&number) {
+            self.open_payouts.remove(&number);
+            if tracked.planned.purpose == Purpose::Sweep {
+                self.progress_at = now;
+            }
         }
     }
 

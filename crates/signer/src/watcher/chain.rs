@@ -164,15 +164,19 @@ impl Chain {
         self.blocks.get(&height).map(|block| &block.summary)
     }
 
-    /// P3: the unagreed blocks that are deep enough to vote on. Depth counts only blocks that we have read and
-    /// found to descend from them: the tip alone may be on another branch.
+    /// P3: whether our block at this height has its confirmations. Only blocks that we have read and found to descend
+    /// from it count: the tip alone may be on another branch.
+    pub fn is_deep(&self, state: &State, height: Height) -> bool {
+        height + state.params().confirmation_depth <= self.top().unwrap_or_default() + 1
+    }
+
+    /// The unagreed blocks that are deep enough to vote on.
     pub fn deep_blocks(&self, state: &State) -> impl Iterator<Item = &Summary> {
-        let (top, depth) = (self.top().unwrap_or_default(), state.params().confirmation_depth);
         let watched_keys = state.watched_keys().len();
         let unagreed = self.blocks.range(state.agreed_height() + 1..).take(MAX_REPORT_BLOCKS);
         unagreed
             .take_while(move |(height, block)| {
-                **height + depth <= top + 1 && block.watched_keys == watched_keys
+                self.is_deep(state, **height) && block.watched_keys == watched_keys
             })
             .map(|(_, block)| &block.summary)
     }

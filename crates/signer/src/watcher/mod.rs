@@ -71,8 +71,11 @@ impl Watcher {
     }
 
     fn view(&self, state: &State, relayed: PlanNumber) -> Option<Report> {
-        // A node that has no block at that height yet is behind, and has lost nothing.
-        let ours = self.chain.summary(state.agreed_height()).map(|block| block.hash);
+        // A node that has no deep block at that height is behind or on a short fork, and has lost nothing. Its word
+        // and n − t liars' would be enough for a halt.
+        let height = state.agreed_height();
+        let ours =
+            self.chain.summary(height).filter(|_| self.chain.is_deep(state, height)).map(|block| block.hash);
         Some(Report {
             position: state.position(),
             observation: self.observation(state)?,

@@ -6,6 +6,7 @@ mod network;
 mod payouts;
 mod relaying;
 mod signing;
+mod slow_links;
 mod sweeps;
 mod watching;
 mod world;

@@ -15,6 +15,11 @@ use threshold::Secret;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Vice {
     WithholdsAnswers,
+    WithholdsNonces,
+    /// It hangs up on every order for a sweep's nonces, and is back at once.
+    HangsUpOnOrders,
+    /// The same, but once it has delivered, and before it can be asked to sign.
+    HangsUpAfterOrders,
     CorruptsAnswers,
     NeverCoordinates,
     ForgesSignatures,
@@ -36,6 +41,8 @@ pub struct Node {
     pub vice: Option<Vice>,
     /// The height that its ledger node is stuck at.
     pub stuck_at: Option<u32>,
+    /// Whether the block that it is stuck at is one that lost a race.
+    pub is_stale: bool,
     pub peers: BTreeSet<Key>,
     /// Counts restarts, so that nothing meant for the last process reaches the next.
     life: u32,
@@ -46,6 +53,10 @@ pub struct Network {
     pub now: Time,
     /// Each four members are in one of four regions, 70 to 210 ms apart. The log and the ledger are in the last.
     pub wide: bool,
+    /// How much longer the replies that a coordinator gets from a member take.
+    pub lag: fn(usize, usize) -> Duration,
+    /// Whether nodes with a vice coordinate nothing either.
+    pub liars_idle: bool,
     /// What a unit of background work takes, on one processor that all nodes share.
     pub background_cost: Duration,
     /// The partial signatures that coordinators have asked of others.
@@ -54,6 +65,7 @@ pub struct Network {
     due: BTreeMap<(Time, u64), (usize, u32, Input)>,
     serial: u64,
     links: BTreeMap<LinkId, (usize, usize)>,
+    background: BTreeSet<LinkId>,
     /// The sessions that a liar has spoilt, by their coordinator.
     spoilt: BTreeSet<(usize, SessionId)>,
     /// Every public nonce that any node has handed out.
@@ -81,6 +93,7 @@ impl Network {
                 paused: false,
                 vice: None,
                 stuck_at: None,
+                is_stale: false,
                 peers,
                 life: 0,
             }
@@ -89,12 +102,15 @@ impl Network {
             nodes: (0..size).map(node).collect(),
             now: Duration::from_secs(1),
             wide: false,
+            lag: |_, _| Duration::ZERO,
+            liars_idle: false,
             background_cost: Duration::from_micros(2),
             partials_asked: 0,
             background_free_at: Time::ZERO,
             due: BTreeMap::new(),
             serial: LinkId::FIRST.0,
             links: BTreeMap::new(),
+            background: BTreeSet::new(),
             spoilt: BTreeSet::new(),
             nonces: BTreeSet::new(),
         }
@@ -134,6 +150,7 @@ impl Network {
         let Some(&(from, to)) = self.links.get(&link) else { return };
         match (&mut call, self.nodes[from].vice) {
             (Call::Sign { .. }, Some(Vice::NeverCoordinates | Vice::ForgesSignatures)) => return,
+            (Call::Sign { .. }, Some(_)) if self.liars_idle => return,
             (Call::Sign { request, .. }, _) => self.partials_asked += request.message_count() as u64,
             (Call::Ping(_), Some(Vice::ForgesSignatures)) => self.forge(link, to),
             _ => {}
@@ -158,6 +175,18 @@ impl Network {
         let Some(&(to, from)) = self.links.get(&link) else { return };
         let reply = match (reply, self.nodes[from].vice) {
             (Reply::Answer(..), Some(Vice::WithholdsAnswers)) => return,
+            (Reply::Nonces(_), Some(Vice::WithholdsNonces)) => return,
+            (Reply::Nonces(_), Some(Vice::HangsUpOnOrders)) if self.background.contains(&link) => {
+                self.close(link);
+                return self.open(to, from, Lane::Background);
+            }
+            (reply @ Reply::Nonces(_), Some(Vice::HangsUpAfterOrders)) if self.background.contains(&link) => {
+                self.links.remove(&link);
+                self.deliver(to, Duration::from_millis(20), Input::Reply(link, reply));
+                self.deliver(to, Duration::from_millis(21), Input::Closed(link));
+                self.deliver(from, Duration::from_millis(21), Input::Closed(link));
+                return self.open_after(Duration::from_millis(21), to, from, Lane::Background);
+            }
             (Reply::Answer(id, Ok(answer)), Some(Vice::CorruptsAnswers)) => {
                 Reply::Answer(id, Ok(answer.corrupted()))
             }
@@ -178,7 +207,7 @@ impl Network {
             let is_new = |nonce| self.nonces.insert(postcard::to_stdvec(nonce).unwrap());
             assert!(nonces.iter().all(is_new), "a nonce was handed out twice");
         }
-        self.deliver(to, self.delay(from, to), Input::Reply(link, reply));
+        self.deliver(to, self.delay(from, to) + (self.lag)(to, from), Input::Reply(link, reply));
     }
 
     /// Links `node` with every peer that wants it too, and closes its links to all others.
@@ -202,11 +231,16 @@ impl Network {
     }
 
     fn open(&mut self, from: usize, to: usize, lane: Lane) {
+        self.open_after(Duration::ZERO, from, to, lane);
+    }
+
+    fn open_after(&mut self, pause: Duration, from: usize, to: usize, lane: Lane) {
         let (link, peer) = (LinkId(self.serial), self.nodes[to].card.identity);
         self.links.insert(link, (from, to));
-        self.deliver(from, Duration::ZERO, Input::Dialled { link, peer, lane });
+        self.background.extend((lane == Lane::Background).then_some(link));
+        self.deliver(from, pause, Input::Dialled { link, peer, lane });
         let peer = self.nodes[from].card.identity;
-        self.deliver(to, Duration::ZERO, Input::Accepted { link, peer, lane });
+        self.deliver(to, pause, Input::Accepted { link, peer, lane });
     }
 
     fn close(&mut self, link: LinkId) {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use federation::Purpose;
+use bitcoin::{Amount, TxOut};
+use federation::{Epoch, Purpose};
 
 use crate::{
     network::Vice,
@@ -175,4 +176,43 @@ fn after_an_outage_each_transaction_is_still_signed_by_its_owner_alone() {
     // Five sign each input, and its coordinator is one of them.
     let (asked, needed) = (world.net.partials_asked - before, 4 * planned_inputs(&world));
     assert!(asked * 10 <= needed * 11, "{asked} partial signatures for {needed}");
+}
+
+/// It owes nothing when it hangs up, since the session's nonces are still being added up.
+#[test]
+fn a_liar_that_hangs_up_just_before_it_is_asked_is_left_out() {
+    let mut world = World::funded(7, 7, 20);
+    world.net.background_cost = Duration::from_micros(200);
+    world.net.nodes[1].vice = Some(Vice::HangsUpAfterOrders);
+    world.rotate(0..7);
+    let before = world.net.total(|s| s.sessions);
+    world.await_retirement();
+    let sessions = world.net.total(|s| s.sessions) - before;
+    assert!(sessions <= 10, "{sessions} sessions");
+}
+
+/// Anyone can pay a retired address, and each block's late deposits are moved.
+#[test]
+fn a_stream_of_late_deposits_does_not_hide_a_hung_coordinator() {
+    let mut world = World::unfounded(4, 4, 1_000);
+    world.run_until("a key", |world| world.state.active().is_some());
+    let retired = world.state.active().unwrap().group_key.script();
+    world.rotate(0..4);
+    world.await_retirement();
+    world.fund(1_000);
+    world.net.nodes[2].vice = Some(Vice::NeverCoordinates);
+    world.mining = false;
+    for block in 0..60 {
+        if block == 10 {
+            world.start_rotation(0..4);
+        }
+        let late = TxOut { value: Amount::from_sat(10_000 + block), script_pubkey: retired.clone() };
+        world.ledger.pay(world.now_us(), vec![late; 101], world.now_us()).unwrap();
+        world.ledger.mine(world.now_us());
+        world.run_for(ms(500));
+    }
+    let planned = world.planned.iter().map(|(_, planned)| planned);
+    let sweeps: Vec<_> = planned.filter(|it| it.purpose == Purpose::Sweep && it.signer == Epoch(1)).collect();
+    assert!(sweeps.iter().any(|sweep| sweep.number.0 % 4 == 2), "the hung member owns one");
+    assert!(sweeps.iter().all(|sweep| world.taken.contains_key(&sweep.txid)));
 }

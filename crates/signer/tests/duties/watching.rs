@@ -1,5 +1,7 @@
 //! What members tell the log of their ledger nodes.
 
+use federation::{Statement, settlement::Report};
+
 use crate::world::{World, ms};
 
 #[test]
@@ -37,6 +39,26 @@ fn a_deep_reorganisation_halts_and_nodes_that_are_behind_do_not() {
     world.run_for(ms(2_000));
     world.ledger.invalidate(world.state.agreed_hash().unwrap());
     world.run_until("a halt", |world| world.state.is_halted());
+}
+
+/// A halt lasts until t cold keys have voted, and n − t members must not be able to bring one about.
+#[test]
+fn a_liar_and_a_node_on_one_stale_block_do_not_halt() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    let height = world.ledger.chain().height() + 1;
+    (world.net.nodes[3].stuck_at, world.net.nodes[3].is_stale) = (Some(height), true);
+    (0..2).for_each(|_| drop(world.ledger.mine(world.now_us())));
+    world.run_until("settlement", |world| world.state.settled_height().0 == u64::from(height));
+
+    world.net.kill(2);
+    world.run_for(ms(500));
+    let last = &world.state.heard(&world.net.nodes[2].card.identity).unwrap().report;
+    let lie =
+        Report { position: world.state.position(), lost: world.state.agreed_hash(), ..(**last).clone() };
+    world.post(2, &Statement::Report(lie));
+    world.run_for(ms(6_000));
+    assert!(!world.state.is_halted());
 }
 
 #[test]

@@ -274,16 +274,22 @@ impl World {
     fn ask(&mut self, node: usize, question: Question) -> (Answer, Duration) {
         let chain = self.ledger.chain();
         let top = chain.height().min(self.net.nodes[node].stuck_at.unwrap_or(u32::MAX));
+        let block_at = |height: u32| {
+            let mut block = chain.at(height).filter(|_| height <= top)?.to_bitcoin();
+            block.header.time += u32::from(height == top && self.net.nodes[node].is_stale);
+            Some(block)
+        };
         let answer = match question {
             Question::Tip { known } => {
-                let (hash, fee_rate) =
-                    (chain.at(top).unwrap().hash(), FeeRate(self.ledger.fee_estimate().0 / 1_000));
+                let stale = self.net.nodes[node].is_stale.then(|| block_at(top).unwrap().block_hash());
+                let hash = stale.unwrap_or(chain.at(top).unwrap().hash());
+                let fee_rate = FeeRate(self.ledger.fee_estimate().0 / 1_000);
                 let tip = Answer::Tip(Ok(Tip { height: Height(top.into()), hash, fee_rate: Some(fee_rate) }));
                 return (tip, if known == Some(hash) { ms(100) } else { ms(0) });
             }
             Question::Block { height, watched } => {
-                let block = chain.at(height.0 as u32).filter(|_| height.0 <= u64::from(top));
-                let scanned = block.map(|block| scan(&block.to_bitcoin(), height, watched.into_iter()));
+                let scanned =
+                    block_at(height.0 as u32).map(|block| scan(&block, height, watched.into_iter()));
                 Answer::Block(scanned.ok_or(refusal(chain::code::INVALID_PARAMETER)))
             }
             Question::Mempool(txids) => {
