@@ -16,9 +16,9 @@ use threshold::{
 };
 
 use crate::{
-    Action, Job, Lane, Mandate, Refusal,
-    io::{REPOST_AFTER, Retry, Step},
-    stagger,
+    Action, Job, Lane, Mandate, Refusal, stagger,
+    step::Step,
+    time::{REPOST_AFTER, Retry},
 };
 
 const READ_KEYS_EVERY: Duration = Duration::from_secs(2);

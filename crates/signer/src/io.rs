@@ -1,45 +1,11 @@
 //! All that passes between a [`Signer`](crate::Signer) and whoever drives it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use federation::{Key, State, Statement};
-use serde::{Deserialize, Serialize};
 use threshold::Secret;
 
-use crate::{Call, Done, Job, Reply, ledger};
-
-/// A reading of a clock that never goes back. Its origin does not matter.
-pub type Time = Duration;
-
-/// Urgent work has its own links and threads, so it never queues behind a sweep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Lane {
-    /// Payouts, ceremonies and pings.
-    Urgent,
-    /// Every other transaction.
-    Background,
-}
-
-impl Lane {
-    /// Both lanes.
-    pub const ALL: [Lane; 2] = [Lane::Urgent, Lane::Background];
-}
-
-/// One connection, on which the signer that dialled sends [`Call`]s and the other sends [`Reply`]s.
-///
-/// It delivers in order, and loses nothing unless it closes. Nonces belong to a link and end with it, which is why
-/// restarts and copies of a signer need no care. A driver gives out each id once, from [`LinkId::FIRST`] on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LinkId(pub u64);
-
-impl LinkId {
-    /// The ids below this are the signer's links to itself.
-    pub const FIRST: Self = Self(Lane::ALL.len() as u64);
-
-    pub(crate) fn loopback(lane: Lane) -> Self {
-        Self(lane as u64)
-    }
-}
+use crate::{Call, Done, Job, Lane, LinkId, Reply, ledger};
 
 /// Something that has happened.
 #[allow(missing_docs, reason = "the fields are described with their variant")]
@@ -80,46 +46,4 @@ pub enum Action {
     Run(Lane, Job),
     /// Ask the ledger node. Every question must come back as [`Input::Ledger`], in any order.
     Ledger(ledger::Question),
-}
-
-/// What a duty works with during one step.
-pub(crate) struct Step<'a> {
-    pub now: Time,
-    pub me: Key,
-    pub state: &'a State,
-    pub caught_up: bool,
-    pub actions: &'a mut Vec<Action>,
-}
-
-impl Step<'_> {
-    pub fn act(&mut self, action: Action) {
-        self.actions.push(action);
-    }
-
-    pub fn since(&self, earlier: Time) -> Duration {
-        self.now.saturating_sub(earlier)
-    }
-
-    /// The time that long ago.
-    pub fn ago(&self, span: Duration) -> Time {
-        self.now.saturating_sub(span)
-    }
-}
-
-/// A statement that has not shown up on the log after this long is posted again.
-pub(crate) const REPOST_AFTER: Duration = Duration::from_secs(3);
-
-/// Keeps something from being done again before it has had time to take effect.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Retry(Option<Time>);
-
-impl Retry {
-    /// True the first time, and then once in each `interval`.
-    pub fn is_due(&mut self, now: Time, interval: Duration) -> bool {
-        let due = self.0.is_none_or(|last| now >= last + interval);
-        if due {
-            self.0 = Some(now);
-        }
-        due
-    }
 }

@@ -4,30 +4,13 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bitcoin::Txid;
 use federation::{
-    KeyId, PlanNumber, Planned, State,
+    Planned, State,
     ceremony::{Ceremony, Phase},
 };
-use serde::{Deserialize, Serialize};
 use threshold::keygen::GroupKey;
 
-use crate::{Lane, Refusal};
-
-/// The name of something to sign.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Subject {
-    /// The proving message of this key.
-    Proof(KeyId),
-    /// Every input of a planned transaction. The txid keeps signers on a forked log from being taken for liars.
-    Transaction(PlanNumber, Txid),
-}
-
-impl Subject {
-    pub(crate) fn of(planned: &Planned) -> Self {
-        Self::Transaction(planned.number, planned.txid)
-    }
-}
+use crate::{Lane, Refusal, Subject};
 
 /// The log's order to sign something.
 #[derive(Clone, Debug)]

@@ -1,14 +1,27 @@
 //! What signers say to one another. No message carries anything to be signed, only its name.
 
-use bitcoin::secp256k1::schnorr::Signature;
-use federation::{PlanNumber, Position};
+use bitcoin::{Txid, secp256k1::schnorr::Signature};
+use federation::{KeyId, PlanNumber, Planned, Position};
 use serde::{Deserialize, Serialize};
 use threshold::signing::{Answer, PublicNonce, Request};
 
-use crate::Subject;
-
 /// The most nonces that one call can order: more than any planned transaction has inputs.
 pub(crate) const MAX_ORDER: usize = threshold::signing::MAX_MESSAGES;
+
+/// The name of something to sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The proving message of this key.
+    Proof(KeyId),
+    /// Every input of a planned transaction. The txid keeps signers on a forked log from being taken for liars.
+    Transaction(PlanNumber, Txid),
+}
+
+impl Subject {
+    pub(crate) fn of(planned: &Planned) -> Self {
+        Self::Transaction(planned.number, planned.txid)
+    }
+}
 
 /// A coordinator's number for one of its sessions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

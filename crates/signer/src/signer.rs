@@ -13,16 +13,16 @@ use crate::{
     Action, Done, Input, Lane, LinkId, Time,
     ceremony::Ceremonies,
     coordinator::{Coordinator, Turn},
-    io::Step,
     ledger::Answer,
     relayer::Relayer,
     signing::Signing,
+    step::Step,
     stockpile::Stockpile,
     watcher::Watcher,
     workload::Workload,
 };
 
-/// Duties set no timers: they look at the clock in every step, and steps come at least this often.
+/// Steps come at least this often.
 const URGENT_TICK: Duration = Duration::from_millis(5);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
@@ -224,7 +224,8 @@ impl Duties {
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
         let turn = self.coordinator.turn(step);
         self.rank = turn.as_ref().map(|turn| turn.rank);
-        self.relayer.reconcile(step, &self.coordinator.peers, turn.as_ref().is_some_and(Turn::is_on_call));
+        self.relayer.reconcile(step, turn.as_ref().is_some_and(Turn::is_on_call));
+        self.relayer.share(step, |lane| self.coordinator.peers.links_to_others(lane));
         // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
         let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
         let busy_until = if lags { step.now } else { self.workload.busy_until };

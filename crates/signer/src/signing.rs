@@ -10,7 +10,7 @@ use threshold::signing::{Answer, PublicNonce, SecretNonce};
 
 use crate::{
     Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time, ceremony::Ceremonies,
-    io::Step, message::MAX_ORDER, relayer::Relayer, stockpile::Stockpile,
+    message::MAX_ORDER, relayer::Relayer, step::Step, stockpile::Stockpile,
 };
 
 /// The most secret nonces kept for one link. The oldest go first, which clears out any that were skipped.

@@ -5,7 +5,7 @@
 
 use federation::{Committee, MemberIndex, State, ceremony::Ceremony};
 
-use crate::{Time, io::Step};
+use crate::{Time, step::Step};
 
 /// Members are a millisecond apart for each this many that there are, since the work grows with their square.
 const MEMBERS_PER_MS: u64 = 32;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use federation::epochs::EpochRecord;
 use threshold::signing::{PublicNonce, SecretNonce};
 
-use crate::{Action, Job, Lane, Time, io::Step, watcher::Chain};
+use crate::{Action, Job, Lane, Time, step::Step, watcher::Chain};
 
 /// At 240 bytes each, 120 MiB. A larger vault's sweep has the rest made as it goes.
 const MAX_NONCES: usize = 1 << 19;

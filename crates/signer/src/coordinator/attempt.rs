@@ -14,7 +14,7 @@ use super::{
     peers::{Peers, WRITE_OFF_AFTER},
     team::{self, BACKGROUND_GRACE, Candidate},
 };
-use crate::{Action, Job, Lane, LinkId, Mandate, SessionId, Time, io::Step};
+use crate::{Action, Job, Lane, LinkId, Mandate, SessionId, Time, step::Step};
 
 const MAX_SESSIONS: usize = 6;
 /// Background answers come from low-priority threads, so they are only ever late by comparison with one another.

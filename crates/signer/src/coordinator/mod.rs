@@ -17,16 +17,17 @@ use attempt::{Attempt, Need, Open};
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{CeremonyId, Epoch, KeyId, Statement, ceremony::Phase};
 use pace::Pace;
-pub(crate) use peers::Peers;
+use peers::Peers;
 use stake::Stake;
 use standstill::Standstill;
 use threshold::signing::{self, Answer, Session};
-pub(crate) use turn::{Turn, wave};
+pub(crate) use turn::Turn;
 
 use crate::{
     Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time,
-    io::{REPOST_AFTER, Retry, Step},
     relayer::{Relayer, Tracked},
+    step::Step,
+    time::{REPOST_AFTER, Retry, wave},
 };
 
 /// The nonces that the lead and its stand-bys hold from every peer, so that a payout takes one round trip.
@@ -135,7 +136,7 @@ impl Coordinator {
         }
     }
 
-    /// All three of these return how fresh our knowledge of the other coordinators must now be.
+    /// Each `take_up_` returns how long a peer may now go unheard before it is pinged.
     fn take_up_proof(&mut self, step: &Step, turn: &Turn) -> Duration {
         let key = unproven_key(step).filter(|_| step.caught_up);
         self.proving = key.map(|key| self.proving.filter(|(old, _)| *old == key).unwrap_or((key, step.now)));

@@ -1,4 +1,4 @@
-//! Timeouts that nobody sets.
+//! Timeouts, worked out from how fast the members are answering.
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use std::{
 use federation::Key;
 use threshold::signing::PublicNonce;
 
-use crate::{Action, Call, Lane, LinkId, SessionId, Time, io::Step};
+use crate::{Action, Call, Lane, LinkId, SessionId, Time, step::Step};
 
 /// A pong this late says nothing of the present, so the peer is asked again.
 const STALE_PONG: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use federation::MemberIndex;
 
 use super::{pace::Pace, peers::Peers};
-use crate::{Lane, LinkId, Mandate, Time, io::Step};
+use crate::{Lane, LinkId, Mandate, Time, step::Step};
 
 /// A sweep is costly to sign twice, so a member must be this much later than for a payout to count as gone.
 pub(super) const BACKGROUND_GRACE: Duration = Duration::from_millis(700);

@@ -10,17 +10,13 @@ use federation::{Committee, MemberIndex, PlanNumber};
 
 use super::{pace::Pace, team::BACKGROUND_GRACE};
 use crate::{
-    io::Step,
     relayer::{Standing, Tracked},
+    step::Step,
+    time::wave,
 };
 
 /// The lead and this many stand-bys hold nonces, and submit payouts at once.
 const STAND_BYS: usize = 2;
-
-/// Stand-bys step in by waves that double in size: rank 1, then 2 and 3, then 4 to 7.
-pub(crate) fn wave(rank: usize) -> u32 {
-    usize::BITS - rank.leading_zeros()
-}
 
 /// Our place in one committee, at one moment.
 pub(crate) struct Turn {

@@ -11,7 +11,7 @@ use rand::Rng;
 use threshold::signing::{self, PublicNonce, Request, Session};
 
 use super::{Lie, Random};
-use crate::{Action, Call, Input, Lane, LinkId, Mandate, Reply, SessionId, Subject, Time, io::Retry};
+use crate::{Action, Call, Input, Lane, LinkId, Mandate, Reply, SessionId, Subject, Time, time::Retry};
 
 const ATTACK_EVERY: Duration = Duration::from_millis(700);
 /// Larger transactions would only make the attack slow.

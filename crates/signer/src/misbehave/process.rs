@@ -15,7 +15,7 @@ use service::config::resolve;
 use threshold::Secret;
 
 use super::{Config, Evidence, Liar};
-use crate::{Action, Input, Signer, Time, io::REPOST_AFTER};
+use crate::{Action, Input, Signer, Time, time::REPOST_AFTER};
 
 /// Takes the place of the [`Signer`] in the shell.
 pub(crate) struct Process {

@@ -14,7 +14,7 @@ use bitcoin::{Transaction, secp256k1::schnorr::Signature};
 use federation::{PlanNumber, Planned, Purpose, State};
 pub(crate) use tracker::{Standing, Tracked, Tracker};
 
-use crate::{Action, Call, Time, coordinator::Peers, io::Step, ledger::Question, mandate::lane_of};
+use crate::{Action, Call, Lane, LinkId, Time, ledger::Question, mandate::lane_of, step::Step};
 
 /// The most submissions under way at once, besides the next payout's.
 const MAX_UNORDERED: usize = 4;
@@ -48,8 +48,15 @@ struct Signed {
 }
 
 impl Signed {
-    fn new(signatures: Vec<Signature>, eager: bool, unshared: bool) -> Self {
-        Self { signatures, eager, unshared, failures: 0, retry_at: Time::ZERO, needs_child: false }
+    fn new(signatures: Vec<Signature>) -> Self {
+        Self {
+            signatures,
+            eager: false,
+            unshared: false,
+            failures: 0,
+            retry_at: Time::ZERO,
+            needs_child: false,
+        }
     }
 }
 
@@ -81,13 +88,13 @@ impl Relayer {
     /// Takes the signatures from a session of our own.
     pub fn made(&mut self, number: PlanNumber, signatures: Vec<Signature>) {
         tracing::trace!(%number, "signed");
-        self.signed.insert(number, Signed::new(signatures, true, true));
+        self.signed.insert(number, Signed { eager: true, unshared: true, ..Signed::new(signatures) });
     }
 
     /// Takes signatures that a peer has shared, once they are verified.
     pub fn received(&mut self, number: PlanNumber, signatures: Vec<Signature>, sender_ledger_ms: u32) {
         let eager = sender_ledger_ms > self.ledger_ms().saturating_mul(2).saturating_add(FAR_MS);
-        self.signed.entry(number).or_insert(Signed::new(signatures, eager, false));
+        self.signed.entry(number).or_insert(Signed { eager, ..Signed::new(signatures) });
     }
 
     fn ledger_ms(&self) -> u32 {
@@ -95,7 +102,7 @@ impl Relayer {
     }
 
     /// Submits what is due. The lead and its stand-bys are `on_call`.
-    pub fn reconcile(&mut self, step: &mut Step, peers: &Peers, on_call: bool) {
+    pub fn reconcile(&mut self, step: &mut Step, on_call: bool) {
         let state = step.state;
         let is_eager = |tracked: &Tracked| {
             self.signed
@@ -121,7 +128,6 @@ impl Relayer {
             self.submit(step, &planned);
         }
         self.tracker.check(step, waiting);
-        self.share(step, peers);
     }
 
     /// Drops the signatures of every transaction that has settled.
@@ -179,7 +185,11 @@ impl Relayer {
 
     /// Payouts and children go to everyone at once. A sweep costs the others too much to verify, so they learn of
     /// it from their ledger nodes, and are sent it only if ours turns it down and they would sign it again.
-    fn share(&mut self, step: &mut Step, peers: &Peers) {
+    pub fn share<L: Iterator<Item = LinkId>>(
+        &mut self,
+        step: &mut Step,
+        links_to_others: impl Fn(Lane) -> L,
+    ) {
         let ledger_ms = self.ledger_ms();
         for (number, signed) in self.signed.iter_mut().filter(|(_, signed)| signed.unshared) {
             let Some(Tracked { planned, .. }) = self.tracker.get_open(*number) else { continue };
@@ -187,9 +197,7 @@ impl Relayer {
                 signed.unshared = false;
                 let call =
                     Call::Signed { number: planned.number, signatures: signed.signatures.clone(), ledger_ms };
-                peers
-                    .links_to_others(lane_of(planned))
-                    .for_each(|link| step.act(Action::Call(link, call.clone())));
+                links_to_others(lane_of(planned)).for_each(|link| step.act(Action::Call(link, call.clone())));
             }
         }
     }

@@ -8,7 +8,7 @@ use std::{
 
 use federation::{Height, PlanNumber, Planned, Purpose};
 
-use crate::{Action, Time, io::Step, ledger::Question, watcher::Chain};
+use crate::{Action, Time, ledger::Question, step::Step, watcher::Chain};
 
 /// A flight that we first see this soon after it was planned cannot have been signed long ago.
 const FRESH_MS: u64 = 1_000;

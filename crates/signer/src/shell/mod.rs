@@ -1,141 +1,46 @@
-//! Sockets, threads and the clock around a [`Signer`]. Nothing here decides anything.
+//! Sockets, threads and the clock around a [`Signer`](crate::Signer). Nothing here decides anything.
 //!
 //! The duties, their links and their submissions share one thread, so a payout crosses no other. Reading the log and
 //! serving probes happen on a second, reading blocks on a third, greeting strangers on a fourth,
 //! and large jobs on the `workers`.
 
+mod error;
 mod gauges;
 mod ledger;
 mod links;
+mod start;
 mod workers;
 
 use std::{
     borrow::Borrow,
     collections::BTreeMap,
-    io,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
+pub use error::Error;
 use federation::{Digest, Key, Statement};
-use follower::{Follower, Options, Update, Writer};
+use follower::{Follower, Update, Writer};
 use keys::{KeyFile, Passphrase, SignerKeys};
 use links::Links;
-use service::{DataDir, Probes, config::resolve};
+use service::Probes;
+pub use start::run;
 use threshold::Secret;
 use tokio::{
-    runtime::{Builder, Handle},
+    runtime::Handle,
     sync::{mpsc, watch},
     time::{Instant, interval, sleep_until, timeout},
 };
 use workers::Workers;
 
-use crate::{
-    Action, Config, Input, Signer, checkup::Health, io::REPOST_AFTER, ledger::Answer, ledger::Question,
-};
+use crate::{Action, Input, checkup::Health, ledger::Answer, ledger::Question, time::REPOST_AFTER};
 
 /// When this many inputs wait, links stop reading, and TCP holds their peers back.
 const QUEUED_INPUTS: usize = 256;
 /// A job this light takes less time than waking a thread on a busy host.
 const INLINE_WEIGHT: usize = 16;
-/// Every signer on a host reads a new block at the same moment. That must yield to payouts, and still outrun a sweep.
-const READER_NICENESS: i32 = 10;
 const PUBLISH_EVERY: Duration = Duration::from_millis(200);
-
-/// Why a signer cannot start, or has stopped.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum Error {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Keys(#[from] keys::Error),
-    #[error(transparent)]
-    Log(#[from] follower::Error),
-    #[error(transparent)]
-    Ledger(#[from] chain::Error),
-    #[error("the ledger node is on the network {theirs:?}, and the federation on {ours:?}")]
-    WrongNetwork { ours: &'static str, theirs: String },
-}
-
-/// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
-pub fn run(config: &Config, file: &Path) -> Result<(), Error> {
-    let aside = Builder::new_multi_thread().worker_threads(1).thread_name("aside").enable_all().build()?;
-    let reader = (Builder::new_multi_thread().worker_threads(1).thread_name("reader").enable_all())
-        .on_thread_start(|| service::set_thread_niceness(READER_NICENESS))
-        .build()?;
-    let main = Builder::new_current_thread().enable_all().build()?;
-    let outcome = main.block_on(async {
-        let shutdown = service::shutdown();
-        tokio::select! {
-            () = shutdown => Ok(()),
-            outcome = start(config, file, aside.handle().clone(), reader.handle().clone()) => outcome,
-        }
-    });
-    aside.shutdown_background();
-    reader.shutdown_background();
-    main.shutdown_background();
-    outcome
-}
-
-async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> Result<(), Error> {
-    let federation = config.follower.load(file)?;
-    let key_file = resolve(file, &config.key_file);
-    let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
-    let passphrase = Passphrase::find(passphrase_file.as_deref(), &key_file)?;
-    let SignerKeys { identity, encryption } = SignerKeys::open(&key_file, &passphrase)?;
-    let (id, identity) = (federation.genesis.id, Arc::new(identity));
-    let data_dir = DataDir::lock(resolve(file, &config.data_dir))?;
-
-    let listener = service::bind(config.listen)?;
-    let probes = Probes::install();
-    gauges::describe();
-    let writer = {
-        let _aside = aside.enter();
-        aside.spawn(probes.clone().serve(service::bind(config.metrics)?));
-        federation.writer()
-    };
-    // Each thread has connections of its own, so that none waits for another.
-    let connect = || chain::Client::new(&config.ledger);
-    let (relay_client, watch_client, block_client) = (connect()?, connect()?, connect()?);
-    ledger::check(&relay_client, federation.genesis.charter.network).await?;
-    let options = Options {
-        data_dir: Some(data_dir.path().into()),
-        anchored: true,
-        identity: Some(Arc::clone(&identity)),
-        ..Options::default()
-    };
-    let follower = aside.spawn(async move { Follower::start(&federation, options).await });
-    let follower = follower.await.map_err(io::Error::other)??;
-
-    let (inputs, inbox) = mpsc::channel(QUEUED_INPUTS);
-    let health =
-        watch::Sender::new(Health { federation: id, encryption: public(&encryption), ..Health::default() });
-    let signer = Signer::new(identity.public().into(), encryption.into_iter().map(Arc::new).collect());
-    #[cfg(feature = "misbehave")]
-    let signer = crate::misbehave::Process::new(signer, config.misbehave.as_ref(), file, &identity, &writer)?;
-    let shell = Shell {
-        signer,
-        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe())?,
-        endpoints: config.endpoints.clone(),
-        health,
-        workers: Workers::start(&inputs)?,
-        key_file: Arc::new((key_file, passphrase)),
-        keys_modified: None,
-        origin: Instant::now(),
-        federation: id,
-        identity,
-        writer,
-        relay_client,
-        watch_client,
-        block_client,
-        inputs,
-        aside,
-        reader,
-    };
-    shell.serve(follower, inbox, probes).await
-}
 
 fn public(keys: &[impl Borrow<Secret>]) -> Vec<Key> {
     keys.iter().map(|key| key.borrow().public().into()).collect()
@@ -143,7 +48,7 @@ fn public(keys: &[impl Borrow<Secret>]) -> Vec<Key> {
 
 struct Shell {
     #[cfg(not(feature = "misbehave"))]
-    signer: Signer,
+    signer: crate::Signer,
     #[cfg(feature = "misbehave")]
     signer: crate::misbehave::Process,
     /// When the signer's clock read 0.
@@ -161,7 +66,9 @@ struct Shell {
     watch_client: chain::Client,
     block_client: chain::Client,
     inputs: mpsc::Sender<Input>,
+    /// The thread that reads the log and serves probes.
     aside: Handle,
+    /// The thread that reads the ledger's blocks.
     reader: Handle,
 }
 

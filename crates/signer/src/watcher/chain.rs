@@ -13,9 +13,9 @@ use federation::{
 
 use crate::{
     Action, Time,
-    io::Step,
     ledger::{Question, Tip},
     stagger,
+    step::Step,
 };
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -108,10 +108,10 @@ impl Chain {
 
     /// Keeps the last settled block, which shows whether it has been lost, and those after it.
     fn trim(&mut self, state: &State) {
-        while let Some(first) = self.first().filter(|first| *first < floor(state)) {
+        while let Some(first) = self.first().filter(|first| *first < first_needed(state)) {
             self.remove(first);
         }
-        if self.first().is_some_and(|first| first > floor(state)) {
+        if self.first().is_some_and(|first| first > first_needed(state)) {
             self.drop_from(Height(0));
         }
     }
@@ -121,7 +121,7 @@ impl Chain {
         let needed = MAX_REPORT_BLOCKS as u64 + state.params().confirmation_depth;
         let unagreed = self.blocks.range(agreed + 1..).take(needed as usize);
         let mut stale = unagreed.filter(|(_, block)| block.watched_keys != state.watched_keys().len());
-        let next = self.top().map_or(floor(state), |top| top + 1);
+        let next = self.top().map_or(first_needed(state), |top| top + 1);
         let has_room = next <= agreed + needed || self.held < MAX_HELD;
         stale.next().map(|(height, _)| *height).or((next <= tip.height && has_room).then_some(next))
     }
@@ -194,7 +194,8 @@ impl Chain {
     }
 }
 
-fn floor(state: &State) -> Height {
+/// The last settled block, or the one after it while the state does not know that block's hash.
+fn first_needed(state: &State) -> Height {
     state.settled_height() + u64::from(state.settled_hash(state.settled_height()).is_none())
 }
 

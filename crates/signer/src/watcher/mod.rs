@@ -12,8 +12,8 @@ use federation::{
 
 use crate::{
     Action, Time,
-    coordinator::wave,
-    io::{REPOST_AFTER, Retry, Step},
+    step::Step,
+    time::{REPOST_AFTER, Retry, wave},
 };
 
 /// Every node verifies every report, so they are paced.

@@ -27,8 +27,9 @@ use crate::{Input, Lane, LinkId, checkup::Health};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The first and the longest pause between two tries. A peer that dials us ends the pause.
-const REDIAL_PAUSE: (Duration, Duration) = (Duration::from_millis(25), Duration::from_secs(2));
+/// The pause between two tries doubles. A peer that dials us ends it.
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// A link is given up when what we sent has gone unacknowledged for this long. TCP's own backing off would keep
 /// it useless long after a partition has healed.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(5);
@@ -139,7 +140,7 @@ impl Shared {
         is_back: Arc<Notify>,
         wanted: oneshot::Sender<()>,
     ) {
-        let mut pause = REDIAL_PAUSE.0;
+        let mut pause = FIRST_PAUSE;
         while !wanted.is_closed() {
             let (woken, began) = (is_back.notified(), Instant::now());
             let dial = async {
@@ -149,15 +150,15 @@ impl Shared {
             match dial.await {
                 Ok(stream) if !wanted.is_closed() => {
                     self.carry(stream, true, Input::Reply).await;
-                    if began.elapsed() > REDIAL_PAUSE.1 {
-                        pause = REDIAL_PAUSE.0;
+                    if began.elapsed() > LONGEST_PAUSE {
+                        pause = FIRST_PAUSE;
                     }
                 }
                 Ok(_) => return,
                 Err(error) => tracing::debug!(endpoint, %error, "a peer could not be reached"),
             }
             let _ = timeout(pause, woken).await;
-            pause = REDIAL_PAUSE.1.min(pause * 2);
+            pause = LONGEST_PAUSE.min(pause * 2);
         }
     }
 

@@ -1,0 +1,96 @@
+//! Starts the threads, opens the keys, the folder and the ports, and hands them to the [`Shell`].
+
+use std::{io, path::Path, sync::Arc};
+
+use follower::{Follower, Options};
+use keys::{KeyFile, Passphrase, SignerKeys};
+use service::{DataDir, Probes, config::resolve};
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::{mpsc, watch},
+    time::Instant,
+};
+
+use super::{Error, QUEUED_INPUTS, Shell, gauges, ledger, links::Links, public, workers::Workers};
+use crate::{Config, Signer, checkup::Health};
+
+/// Every signer on a host reads a new block at the same moment. That must yield to payouts, and still outrun a sweep.
+const READER_NICENESS: i32 = 10;
+
+/// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
+pub fn run(config: &Config, file: &Path) -> Result<(), Error> {
+    let aside = Builder::new_multi_thread().worker_threads(1).thread_name("aside").enable_all().build()?;
+    let reader = (Builder::new_multi_thread().worker_threads(1).thread_name("reader").enable_all())
+        .on_thread_start(|| service::set_thread_niceness(READER_NICENESS))
+        .build()?;
+    let main = Builder::new_current_thread().enable_all().build()?;
+    let outcome = main.block_on(async {
+        let shutdown = service::shutdown();
+        tokio::select! {
+            () = shutdown => Ok(()),
+            outcome = start(config, file, aside.handle().clone(), reader.handle().clone()) => outcome,
+        }
+    });
+    aside.shutdown_background();
+    reader.shutdown_background();
+    main.shutdown_background();
+    outcome
+}
+
+async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> Result<(), Error> {
+    let federation = config.follower.load(file)?;
+    let key_file = resolve(file, &config.key_file);
+    let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
+    let passphrase = Passphrase::find(passphrase_file.as_deref(), &key_file)?;
+    let SignerKeys { identity, encryption } = SignerKeys::open(&key_file, &passphrase)?;
+    let (id, identity) = (federation.genesis.id, Arc::new(identity));
+    let data_dir = DataDir::lock(resolve(file, &config.data_dir))?;
+
+    let listener = service::bind(config.listen)?;
+    let probes = Probes::install();
+    gauges::describe();
+    let writer = {
+        let _aside = aside.enter();
+        aside.spawn(probes.clone().serve(service::bind(config.metrics)?));
+        federation.writer()
+    };
+    // Each thread has connections of its own, so that none waits for another.
+    let connect = || chain::Client::new(&config.ledger);
+    let (relay_client, watch_client, block_client) = (connect()?, connect()?, connect()?);
+    ledger::check(&relay_client, federation.genesis.charter.network).await?;
+    let options = Options {
+        data_dir: Some(data_dir.path().into()),
+        anchored: true,
+        identity: Some(Arc::clone(&identity)),
+        ..Options::default()
+    };
+    let follower = aside.spawn(async move { Follower::start(&federation, options).await });
+    let follower = follower.await.map_err(io::Error::other)??;
+
+    let (inputs, inbox) = mpsc::channel(QUEUED_INPUTS);
+    let health =
+        watch::Sender::new(Health { federation: id, encryption: public(&encryption), ..Health::default() });
+    let signer = Signer::new(identity.public().into(), encryption.into_iter().map(Arc::new).collect());
+    #[cfg(feature = "misbehave")]
+    let signer = crate::misbehave::Process::new(signer, config.misbehave.as_ref(), file, &identity, &writer)?;
+    let shell = Shell {
+        signer,
+        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe())?,
+        endpoints: config.endpoints.clone(),
+        health,
+        workers: Workers::start(&inputs)?,
+        key_file: Arc::new((key_file, passphrase)),
+        keys_modified: None,
+        origin: Instant::now(),
+        federation: id,
+        identity,
+        writer,
+        relay_client,
+        watch_client,
+        block_client,
+        inputs,
+        aside,
+        reader,
+    };
+    shell.serve(follower, inbox, probes).await
+}

@@ -1,0 +1,31 @@
+//! One pass through the duties.
+
+use std::time::Duration;
+
+use federation::{Key, State};
+
+use crate::{Action, Time};
+
+/// What a duty works with during one step.
+pub(crate) struct Step<'a> {
+    pub now: Time,
+    pub me: Key,
+    pub state: &'a State,
+    pub caught_up: bool,
+    pub actions: &'a mut Vec<Action>,
+}
+
+impl Step<'_> {
+    pub fn act(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn since(&self, earlier: Time) -> Duration {
+        self.now.saturating_sub(earlier)
+    }
+
+    /// The time that long ago.
+    pub fn ago(&self, span: Duration) -> Time {
+        self.now.saturating_sub(span)
+    }
+}
