@@ -62,4 +62,4 @@ after the changes to `simulator`, `federation` and `signer`. Every `--help` page
 
 ## Not read
 
-The dashboard's HTML and CSS, `deploy/`, and part of what others landed during the reading.
+Some of `deploy/`, and part of what others landed during the reading.

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use federation::{Amount, Event, Position, Purpose, State};
 use lab::{
     Devnet, Options, Recorder, Role,
-    bench::{self, Figures},
+    bench::handover::{self, Figures},
     load::Profile,
 };
 use serde_json::{Value, json};
@@ -78,7 +78,7 @@ async fn show(devnet: &Devnet, say: &dyn Fn(String)) -> Result<Value> {
 
     let history = recorder.finish().await?;
     let (requests, Figures { wait_p50_ms, wait_max_ms, .. }) =
-        (history.exchanges.len(), bench::overall(&history));
+        (history.exchanges.len(), handover::overall(&history));
     ensure!(wait_max_ms < lab::history::ENDLESS, "a withdrawal was not paid");
     say(format!(
         "all {requests} withdrawals are paid: half within {wait_p50_ms:.0} ms, and all within {wait_max_ms:.0} ms"

@@ -86,7 +86,7 @@ impl Books {
     }
 
     /// Whether the two sides are equal. They are kept apart, so this is a real check.
-    pub fn balance(&self) -> bool {
+    pub fn is_balanced(&self) -> bool {
         signed(self.assets()) == signed(self.liabilities()) + self.reserve
     }
 }

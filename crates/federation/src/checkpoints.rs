@@ -93,7 +93,7 @@ impl State {
         let votes = &mut self.checkpoints.votes;
         votes.insert(*author, checkpoint);
         let agreed = committee.members.iter().filter(|card| votes.get(&card.identity) == Some(&checkpoint));
-        if agreed.count() >= committee.quorum() {
+        if agreed.count() >= committee.threshold() {
             votes.clear();
             self.checkpoints.signed = Some(checkpoint);
             self.emit(Event::CheckpointSigned { checkpoint });

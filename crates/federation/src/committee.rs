@@ -117,7 +117,7 @@ impl Committee {
     pub fn new(members: Vec<Card>, threshold: Option<u16>, min_ready: Option<u16>) -> Self {
         let size = members.len().min(MAX_MEMBERS) as u16;
         let threshold = threshold.unwrap_or(least_threshold(size.into()) as u16);
-        // A quarter of the slack, so that a key does not start life one failure from frozen.
+        // A quarter of the way from the threshold to everyone, so that a key does not start life one failure from frozen.
         let min_ready = min_ready.unwrap_or(threshold + size.saturating_sub(threshold).div_ceil(4));
         Self { threshold, min_ready, members }
     }
@@ -135,10 +135,10 @@ impl Committee {
             return Err(BadCommittee::Size(size));
         }
         let least = least_threshold(size);
-        if !(least..=size).contains(&self.quorum()) {
+        if !(least..=size).contains(&self.threshold()) {
             return Err(BadCommittee::Threshold { least, size });
         }
-        if !(self.quorum()..=size).contains(&self.min_ready.into()) {
+        if !(self.threshold()..=size).contains(&self.min_ready.into()) {
             return Err(BadCommittee::MinReady);
         }
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
@@ -152,13 +152,13 @@ impl Committee {
     }
 
     /// The threshold, as a count.
-    pub fn quorum(&self) -> usize {
+    pub fn threshold(&self) -> usize {
         self.threshold.into()
     }
 
     /// How many members may fail without stopping the rest.
-    pub fn slack(&self) -> usize {
-        self.members.len() - self.quorum()
+    pub fn max_faulty(&self) -> usize {
+        self.members.len() - self.threshold()
     }
 
     /// Every member with its index.

@@ -123,7 +123,7 @@ impl State {
     }
 
     /// For the planner, which runs only once there is an active key, and only on epochs that hold coins.
-    pub(crate) fn record(&self, epoch: Epoch) -> &EpochRecord {
+    pub(crate) fn activated(&self, epoch: Epoch) -> &EpochRecord {
         self.epoch(epoch).expect("coins belong to activated epochs")
     }
 
@@ -132,7 +132,7 @@ impl State {
     }
 
     pub(crate) fn is_retired(&self, epoch: Epoch) -> bool {
-        self.record(epoch).retired_time.is_some()
+        self.activated(epoch).retired_time.is_some()
     }
 
     /// Whether it spends a coin that reached its key after retirement. The operators may have left, so nothing
@@ -164,7 +164,7 @@ impl State {
         });
         self.motions.void_all();
         self.held.reconsider_all();
-        self.planner.review();
+        self.planner.request_review();
         self.emit(Event::Activated { epoch: ceremony.epoch, group_key, last_grace_height });
     }
 

@@ -194,14 +194,15 @@ impl State {
 
     pub(crate) fn approve(&mut self, author: &Key, id: Digest) {
         let (Some(member), Some(active)) = (self.custodian(author), self.active()) else { return };
-        let (custodian, quorum) = (active.committee.card(member).name.clone(), active.committee.quorum());
+        let (custodian, threshold) =
+            (active.committee.card(member).name.clone(), active.committee.threshold());
         let Some(open) = self.motions.open.get_mut(&id).map(Arc::make_mut) else { return };
         if !open.approvals.insert(member) {
             return;
         }
         let (approvals, motion) = (open.approvals.len(), open.motion.clone());
         self.emit(Event::MotionApproved { motion: id, custodian, approvals });
-        if approvals >= quorum {
+        if approvals >= threshold {
             self.motions.open.remove(&id);
             self.motions.closed.insert(id, motion.expires);
             self.carry(id, motion);

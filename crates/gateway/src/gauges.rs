@@ -162,7 +162,7 @@ fn record_books(state: &State, books: &Books) {
         "The least reserve at which withdrawals are accepted.",
         state.params().reserve_floor.to_sat() as f64,
     );
-    flag("federation_books_balanced", "Whether assets equal liabilities and reserve.", books.balance());
+    flag("federation_books_balanced", "Whether assets equal liabilities and reserve.", books.is_balanced());
     set("federation_held_deposits", "Deposits that wait for the custodians.", books.held.count as f64);
     set("federation_held_sats", "Their sum.", books.held.amount.to_sat() as f64);
     set(

@@ -68,7 +68,7 @@ fn wanted(step: &Step, chain: &Chain) -> usize {
         if record.last_grace_height.is_none() {
             coins += chain.outputs_above(state.settled_height());
         }
-        Some(coins * record.committee.quorum() / record.committee.members.len() * 9 / 8)
+        Some(coins * record.committee.threshold() / record.committee.members.len() * 9 / 8)
     };
     MAX_NONCES.min(state.epochs().filter(|record| record.retired_time.is_none()).filter_map(our_part).sum())
 }

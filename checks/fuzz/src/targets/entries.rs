@@ -33,7 +33,7 @@ pub fn run(input: &[u8]) {
     };
     let mut state = world.state.clone();
     state.apply(world.now + 25, [&entry]);
-    assert!(state.books().balance());
+    assert!(state.books().is_balanced());
 }
 
 fn authors(world: &World) -> impl Iterator<Item = &threshold::Secret> {

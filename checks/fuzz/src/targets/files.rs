@@ -64,7 +64,7 @@ pub fn run(input: &[u8]) {
 fn found(genesis: &Genesis) {
     let mut state = State::new(genesis, Accounts::default());
     state.apply(STAGES[0].now, []);
-    assert!(state.books().balance());
+    assert!(state.books().is_balanced());
 }
 
 /// The genesis file's author chooses the hash too, so it is made to fit.

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use lab::{
     Devnet, Options,
-    bench::{Plan, Report},
+    bench::handover::{Plan, Report},
     history::Wait,
 };
 
@@ -74,7 +74,7 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
         }
     };
     let running = devnet.processes();
-    let report = lab::bench::run(&devnet, plan, &say).await;
+    let report = lab::bench::handover::run(&devnet, plan, &say).await;
     let still: Vec<&String> = devnet.processes().iter().map(|(node, _)| &node.name).collect();
     // The federation is built to hide a crash from its clients, so the figures would not show one.
     for (node, _) in running.iter().filter(|(node, _)| !still.contains(&&node.name)) {

@@ -38,7 +38,7 @@ async fn hand_over(coins: u64, lies: &[&[&str]]) -> Result<(Ceremony, History)> 
     load.stop().await;
     let history = History { nonce_uses: evidence::nonce_uses(&devnet)?, ..recorder.finish().await? };
     assert_eq!(lab::check(&history), []);
-    let longest_ms = lab::bench::overall(&history).wait_max_ms;
+    let longest_ms = lab::bench::handover::overall(&history).wait_max_ms;
     assert!(
         longest_ms <= lab::history::MAX_WAIT_MS as f64,
         "a request was refused, or waited {longest_ms} ms"

@@ -57,7 +57,7 @@ impl State {
         let ceremony = self.ceremony_mut(id);
         if ceremony.awaited().next().is_none() {
             self.end_dealing(id);
-        } else if ceremony.deadline().is_none() && ceremony.dealings.len() >= ceremony.committee.quorum() {
+        } else if ceremony.deadline().is_none() && ceremony.dealings.len() >= ceremony.committee.threshold() {
             ceremony.phase = Phase::Dealing { deadline: Some(deadline) };
         }
     }
@@ -127,7 +127,7 @@ impl State {
     /// The counted dealers together know the key, so there must be a threshold of them.
     fn lacks_dealers(&self) -> bool {
         let ceremony = self.newest_ceremony();
-        ceremony.dealings.len() < ceremony.committee.quorum()
+        ceremony.dealings.len() < ceremony.committee.threshold()
     }
 
     fn open_proving(&mut self, id: CeremonyId, deadline: Uptime) {

@@ -58,7 +58,8 @@ impl Planner {
         }
     }
 
-    pub(crate) fn review(&mut self) {
+    /// Coins or keys have changed, so the next block must look at more than payouts.
+    pub(crate) fn request_review(&mut self) {
         self.review_due = true;
     }
 
@@ -130,11 +131,11 @@ impl State {
             txid: Txid::all_zeros(),
             purpose,
             signer,
-            signer_key: self.record(signer).group_key,
+            signer_key: self.activated(signer).group_key,
             inputs,
             payments,
             destination,
-            destination_key: self.record(destination).group_key,
+            destination_key: self.activated(destination).group_key,
             change,
             fee,
             vbytes,
@@ -156,7 +157,7 @@ impl State {
         self.emit(Event::Settled { transaction: Arc::clone(planned), height });
         if let Purpose::Move { deposits, .. } = &planned.purpose {
             for (deposit, coin) in deposits.iter().zip(flight.arriving()) {
-                self.held.arrive(deposit, coin, self.record(planned.destination).key_id);
+                self.held.arrive(deposit, coin, self.activated(planned.destination).key_id);
                 self.emit(Event::HeldMoved { deposit: *deposit, epoch: planned.destination });
             }
         } else {
@@ -188,8 +189,8 @@ impl State {
 
     /// Whether we may count on this epoch's signature. A payout under a dead key would hold up all later ones.
     fn can_sign(&self, epoch: Epoch) -> bool {
-        let quorum = self.record(epoch).committee.quorum();
-        epoch == self.active_epoch() || (!self.is_retired(epoch) && self.able_members(epoch) >= quorum)
+        let threshold = self.activated(epoch).committee.threshold();
+        epoch == self.active_epoch() || (!self.is_retired(epoch) && self.able_members(epoch) >= threshold)
     }
 
     /// No transaction of ours is larger, so each fits a block beside others.

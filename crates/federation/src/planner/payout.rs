@@ -193,8 +193,9 @@ impl State {
             return;
         };
         self.planner.last_close = Some(self.uptime);
-        let pieces = self.pieces(surplus);
-        let change = self.cut(surplus, pieces, size, fee_rate).expect("acceptance left room for change");
+        let pieces = self.piece_count(surplus);
+        let change =
+            self.cut_into_change(surplus, pieces, size, fee_rate).expect("acceptance left room for change");
         self.launch(Draft { purpose: Purpose::Payout, signer: epoch, inputs, payments, change });
     }
 }

@@ -19,7 +19,7 @@ const MAX_SPLITS_PER_REVIEW: usize = 64;
 
 impl State {
     /// How many coins `value` should become. It is one, unless `value` is giant beside the rest of the vault.
-    pub(super) fn pieces(&self, value: Amount) -> u64 {
+    pub(super) fn piece_count(&self, value: Amount) -> u64 {
         // Coins are left alone up to twice this, so their value is spread over at least 3/10 of `pool_coins`.
         let piece = (self.planner.vault_value * 5 / (3 * self.params.pool_coins)).max(MIN_PIECE);
         (value.to_sat() / piece.to_sat()).max(1)
@@ -29,7 +29,7 @@ impl State {
     /// fit beside `size` and are worth their fee. `None` if not even one stays above dust.
     ///
     /// Only the first output is needed. The reserve must be able to pay for any more.
-    pub(super) fn cut(
+    pub(super) fn cut_into_change(
         &self,
         value: Amount,
         pieces: u64,
@@ -53,7 +53,7 @@ impl State {
     pub(super) fn plan_splits(&mut self) {
         let epoch = self.active_epoch();
         let Some(pool) = self.vault.pool(epoch) else { return };
-        let giants = pool.largest_first().take_while(|coin| self.pieces(coin.amount) > 1);
+        let giants = pool.largest_first().take_while(|coin| self.piece_count(coin.amount) > 1);
         let giants: Vec<Coin> = giants.take(MAX_SPLITS_PER_REVIEW).collect();
 
         let idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > IDLE_MS);
@@ -64,9 +64,10 @@ impl State {
 
         let fee_rate = self.sweep_fee_rate();
         for coin in giants {
-            let pieces = self.pieces(coin.amount);
-            let change =
-                self.cut(coin.amount, pieces, Size::of(1, 0), fee_rate).filter(|change| change.len() > 1);
+            let pieces = self.piece_count(coin.amount);
+            let change = self
+                .cut_into_change(coin.amount, pieces, Size::of(1, 0), fee_rate)
+                .filter(|change| change.len() > 1);
             if let (Some(change), Some(left)) = (change, budget.checked_sub(coin.amount)) {
                 budget = left;
                 self.vault.take(epoch, &[coin]);

@@ -104,8 +104,9 @@ impl State {
             // Each sweep makes its part of the new pool, so that rotations neither shrink nor bloat it.
             let (count, value) = (inputs.len() as u64, value_of(&inputs));
             let part = (self.params.pool_coins * count).div_ceil(pool.count() + flying_coins).min(count);
-            let pieces = part.max(self.pieces(value));
-            let Some(change) = self.cut(value, pieces, Size::of(inputs.len(), 0), fee_rate) else {
+            let pieces = part.max(self.piece_count(value));
+            let Some(change) = self.cut_into_change(value, pieces, Size::of(inputs.len(), 0), fee_rate)
+            else {
                 if float.is_empty() {
                     self.leave_the_rest(epoch);
                 }
@@ -124,7 +125,7 @@ impl State {
                 change,
             });
         }
-        self.planner.review();
+        self.planner.request_review();
     }
 
     /// How many coins this epoch's unsettled sweeps spend, and how large they are.
@@ -137,7 +138,7 @@ impl State {
 
     /// Writes off coins that are not worth their fee, but only in the final pass and in no spike: fees may yet fall.
     fn leave_the_rest(&mut self, epoch: Epoch) {
-        if self.epoch_state(self.record(epoch)) == EpochState::Grace || self.is_fee_spike() {
+        if self.epoch_state(self.activated(epoch)) == EpochState::Grace || self.is_fee_spike() {
             return;
         }
         let coins: Vec<Coin> =

@@ -182,7 +182,7 @@ impl State {
             by_transaction.map(|outputs| self.settle_transaction(outputs, height)).collect();
         let ours = transactions.iter().filter_map(|(_, planned)| planned.as_deref());
         self.planner.time_settlement(ours, self.uptime);
-        self.planner.review();
+        self.planner.request_review();
         let recent = &mut self.settlement.recent;
         recent.push_back(Arc::new(SettledBlock { height, hash, transactions }));
         if recent.len() as u64 > self.params.reorg_memory_blocks + 1 {

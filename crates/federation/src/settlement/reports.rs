@@ -87,7 +87,7 @@ impl State {
         let present = committee.members.iter().filter(|card| self.is_present(&card.identity));
         let reports: Vec<&Report> =
             present.filter_map(|card| Some(&*self.heard(&card.identity)?.report)).collect();
-        if reports.len() < committee.quorum() {
+        if reports.len() < committee.threshold() {
             return;
         }
         let tip = median(reports.iter().map(|report| report.observation.tip));
@@ -108,12 +108,15 @@ impl State {
                 *votes.entry(summary).or_default() += 1;
             }
         }
-        votes.into_iter().find(|(_, count)| *count >= committee.quorum()).map(|(summary, _)| summary.clone())
+        votes
+            .into_iter()
+            .find(|(_, count)| *count >= committee.threshold())
+            .map(|(summary, _)| summary.clone())
     }
 
     /// Whether so many members have lost this block that one of them is honest, and the rest cannot settle.
     pub(super) fn is_lost(&self, committee: &Committee, hash: BlockHash) -> bool {
         let since_resume = self.reports_of(committee).filter(|r| r.position >= self.settlement.resumed_at);
-        since_resume.filter(|report| report.lost == Some(hash)).count() > committee.slack()
+        since_resume.filter(|report| report.lost == Some(hash)).count() > committee.max_faulty()
     }
 }

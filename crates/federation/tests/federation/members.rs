@@ -71,7 +71,7 @@ impl World {
         let (motion, committee) = (self.motion(action), Arc::clone(&self.state.active().unwrap().committee));
         let voters =
             (0..self.members.len()).filter(|i| committee.member(&self.members[*i].card.identity).is_some());
-        for voter in voters.take(committee.quorum()).collect::<Vec<_>>() {
+        for voter in voters.take(committee.threshold()).collect::<Vec<_>>() {
             self.custodian_says(voter, Statement::Propose(motion.clone()));
         }
         self.step();
@@ -148,7 +148,7 @@ impl World {
     pub fn sign_together(&mut self, message: [u8; 32]) -> Option<Signature> {
         let ceremony = self.ceremony();
         let (key, seats) = (ceremony.key().unwrap(), self.seats(&ceremony.committee));
-        let seats = seats.get(..ceremony.committee.quorum())?;
+        let seats = seats.get(..ceremony.committee.threshold())?;
         let (secret, public): (Vec<_>, Vec<_>) =
             seats.iter().map(|_| signing::nonces(1, &mut self.rng)).unzip();
         let public = seats.iter().map(|(seat, _)| *seat).zip(public).collect();

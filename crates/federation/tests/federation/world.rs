@@ -139,7 +139,7 @@ impl World {
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.apply(self.now, &entries).len(), events.len());
         }
-        assert!(self.state.books().balance(), "{:#?}", self.state.books());
+        assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
         for event in &events {
             if let Event::Planned { transaction } = event {
                 self.take(transaction);

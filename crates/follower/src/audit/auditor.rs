@@ -77,7 +77,7 @@ impl Auditor {
 
     /// Adds up every account and coin afresh, which is too slow to do at each block.
     pub fn finish(&self) -> Result<(), Failure> {
-        let sound = self.state.recount() && self.state.books().balance();
+        let sound = self.state.recount() && self.state.books().is_balanced();
         require(sound, || "the books differ from a recount of accounts and coins".into())
             .map_err(|reason| Failure::at(self.state.position().0, reason))
     }
@@ -107,7 +107,7 @@ impl Auditor {
             }
         }
         // Money never moves without an event.
-        require(events.is_empty() || self.state.books().balance(), || "the books do not balance".into())
+        require(events.is_empty() || self.state.books().is_balanced(), || "the books do not balance".into())
     }
 
     /// P2: the key follows from a threshold of dealings, and a threshold of members has proven its share.
@@ -116,7 +116,7 @@ impl Auditor {
         let sound = ceremony.is_some_and(|ceremony| {
             let derived = GroupKey::derive(&ceremony.context, &ceremony.counted());
             derived.is_ok_and(|key| Key::from(key.output_key()) == *group_key)
-                && ceremony.dealings.len().min(ceremony.ready.len()) >= ceremony.committee.quorum()
+                && ceremony.dealings.len().min(ceremony.ready.len()) >= ceremony.committee.threshold()
         });
         require(sound, || format!("the key of epoch {epoch} does not follow from its transcript"))
     }

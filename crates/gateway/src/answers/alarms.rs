@@ -41,7 +41,7 @@ pub(crate) fn check(
         (
             "books_unbalanced",
             Critical,
-            when(!books.balance(), "The coins do not equal the liabilities and the reserve."),
+            when(!books.is_balanced(), "The coins do not equal the liabilities and the reserve."),
         ),
         ("key_frozen", Critical, each_key(|key| key.margin < 0, "cannot sign: it lacks")),
         ("rotate_now", Critical, bad_shares(state)),

@@ -65,7 +65,7 @@ pub(crate) fn reserves(state: &State) -> Reserves {
         reserve: books.reserve,
         reserve_floor: state.params().reserve_floor,
         sweep_cost: state.sweep_cost(),
-        balanced: books.balance(),
+        balanced: books.is_balanced(),
     }
 }
 

@@ -62,7 +62,8 @@ pub async fn run(devnet: &Devnet, withdrawals: u64, say: &dyn Fn(String)) -> Res
     let fill_s = started.elapsed().as_secs_f64();
     client.pay_one().await?;
     let state = client.state();
-    for spare in devnet.names(Role::Signer).iter().skip(state.active().context("no key")?.committee.quorum())
+    for spare in
+        devnet.names(Role::Signer).iter().skip(state.active().context("no key")?.committee.threshold())
     {
         devnet.kill(spare).await?;
     }

@@ -10,6 +10,7 @@ mod handover;
 mod machines;
 mod report;
 mod script;
+mod world;
 
 use std::{
     fs,
@@ -25,7 +26,7 @@ use rand_chacha::ChaCha8Rng;
 pub use report::{Blow, Report};
 pub use script::{Fault, Kind, Phase};
 
-use self::{handover::Handover, machines::Machines, script::Script};
+use self::{handover::Handover, machines::Machines, script::Script, world::World};
 use crate::{Devnet, History, Options, Recorder, Role, evidence, load::Profile, lock, network::Network};
 
 const WARM_UP: Duration = Duration::from_secs(2);
@@ -52,14 +53,6 @@ pub struct Plan {
     /// The lies that the signers' build can tell. If there are any, some signers lie and all trace their nonces.
     #[arg(skip)]
     pub lies: Vec<String>,
-}
-
-struct World {
-    machines: Machines,
-    network: Network,
-    recorder: Recorder,
-    blows: Mutex<Vec<Blow>>,
-    say: Box<dyn Fn(String) + Send + Sync>,
 }
 
 /// Runs the plan on a temporary devnet of `binary`'s processes. It needs Linux and a multi-threaded runtime.
@@ -123,14 +116,6 @@ impl World {
         }
         load.stop().await;
         self.machines.hands().await.check_for_crashes()
-    }
-
-    async fn await_health(&self) -> Result<()> {
-        let devnet = &self.machines.devnet;
-        for node in devnet.nodes().iter().filter(|node| node.name != machines::TWIN) {
-            devnet.await_ready(&node.name).await?;
-        }
-        Ok(())
     }
 
     /// A run that did not come to its end is still judged, on what it did.

@@ -168,7 +168,7 @@ impl Script {
         let count = self.rng.gen_range(1..=size - min_ready);
         // A member that faults keep from complaining in time is left with its bad share. A threshold of honest
         // members then has good ones only if it fits into `min_ready` beside the liars.
-        let may_deal_badly = count + self.committee.quorum() <= min_ready;
+        let may_deal_badly = count + self.committee.threshold() <= min_ready;
         let lies: Vec<&String> = lies.iter().filter(|lie| may_deal_badly || *lie != "bad_shares").collect();
         let names: Vec<String> = self.signers.choose_multiple(&mut self.rng, count).cloned().collect();
         let mut some_lies = || lies.choose_multiple(&mut self.rng, 3).map(|lie| lie.to_string()).collect();
@@ -219,7 +219,7 @@ impl Script {
             Kind::Partition | Kind::Mute | Kind::Deaf | Kind::Lag | Kind::LostReplies => &self.exposed,
             _ => &self.signers,
         };
-        let spare = [self.committee.slack(), (self.replicas.len() - 1) / 3, self.gateways.len() - 1];
+        let spare = [self.committee.max_faulty(), (self.replicas.len() - 1) / 3, self.gateways.len() - 1];
         let mut nodes = Vec::new();
         while nodes.is_empty() {
             for (role, spare) in [signers, replicas, &self.gateways].into_iter().zip(spare) {

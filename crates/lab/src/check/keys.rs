@@ -95,7 +95,7 @@ fn check_authority(history: &History, activation: &Activation, parent: &Activati
         })
         .filter_map(|(author, _)| custodians.custodian(author))
         .collect();
-    require(approvals.len() >= custodians.quorum(), "too few custodians approved its motion")
+    require(approvals.len() >= custodians.threshold(), "too few custodians approved its motion")
 }
 
 fn check_transcript(history: &History, activation: &Activation, committee: &Committee) -> Verdict {
@@ -147,7 +147,7 @@ fn check_transcript(history: &History, activation: &Activation, committee: &Comm
             }
             _ => {}
         }
-        if signed && ready.len() >= committee.quorum().max(committee.min_ready.into()) {
+        if signed && ready.len() >= committee.threshold().max(committee.min_ready.into()) {
             return Ok(());
         }
     }

@@ -12,10 +12,10 @@ pub(super) fn check(history: &History, ledger: &Ledger, activations: &[Activatio
     // Both a threshold of members and the counted dealers together know the key.
     for Activation { epoch, committee, dealers, .. } in activations {
         let Some(committee) = committee else { continue };
-        if 3 * committee.quorum() <= 2 * committee.members.len() {
+        if 3 * committee.threshold() <= 2 * committee.members.len() {
             found.push(format!("epoch {epoch}'s threshold is not above two thirds"));
         }
-        if dealers.len() < committee.quorum() {
+        if dealers.len() < committee.threshold() {
             found.push(format!("epoch {epoch}'s key is known to only {} dealers", dealers.len()));
         }
     }

@@ -121,7 +121,7 @@ impl Devnet {
     fn custodian_keys(&self, committee: &Committee) -> Result<Vec<CustodianKey>> {
         let folder = self.dir.join(CUSTODIANS);
         let files =
-            committee.members[..committee.quorum()].par_iter().map(|card| format!("{}.key", card.name));
+            committee.members[..committee.threshold()].par_iter().map(|card| format!("{}.key", card.name));
         files
             .map(|file| Ok(CustodianKey::unlock(folder.join(file), Some(&folder.join(PASSPHRASE)))?))
             .collect()

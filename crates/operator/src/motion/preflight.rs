@@ -55,7 +55,7 @@ async fn call(state: &State, card: &Card) -> Result<String> {
 
 fn old_key_can_sign(state: &State) -> Result<String> {
     let active = state.active().context("there is none yet")?;
-    let (able, needed) = (state.able_members(active.epoch), active.committee.quorum());
+    let (able, needed) = (state.able_members(active.epoch), active.committee.threshold());
     let count = format!("{able} members can sign the sweep, and it needs {needed}");
     ensure!(able >= needed, count);
     Ok(count)

@@ -121,7 +121,7 @@ impl Difference {
         let strength = |committee: &Committee| Strength {
             members: committee.members.len(),
             threshold: committee.threshold,
-            margin: committee.slack(),
+            margin: committee.max_faulty(),
         };
         Self {
             before: strength(before),

@@ -112,7 +112,7 @@ impl Attempt {
             gone.iter().for_each(|seat| peers.shun(&committee.card(seat.member).identity, step.now));
             gone.is_empty() && step.since(open.asked_at) < WRITE_OFF_AFTER
         });
-        let (quorum, pace) = (committee.quorum(), Pace::measure(peers, committee, step.now));
+        let (quorum, pace) = (committee.threshold(), Pace::measure(peers, committee, step.now));
         if !self.sessions.iter().all(|open| self.is_stalled(step, open, &pace)) {
             return Need::Patience;
         }
@@ -148,7 +148,7 @@ impl Attempt {
         }
         match self.mandate.lane() {
             Lane::Urgent => {
-                let lacks_few = open.missing().count() <= self.mandate.ceremony().committee.slack();
+                let lacks_few = open.missing().count() <= self.mandate.ceremony().committee.max_faulty();
                 let wait =
                     if lacks_few && self.sessions.len() == 1 { pace.hedge_after() } else { pace.timeout };
                 step.since(open.asked_at) > wait + work_time(open.part.len())
@@ -164,7 +164,7 @@ impl Attempt {
     fn is_straggling(&self, step: &Step, asked_at: Time, last_at: Time, missing: usize) -> bool {
         let taken = last_at.saturating_sub(asked_at);
         self.mandate.lane() == Lane::Background
-            && missing <= self.mandate.ceremony().committee.slack()
+            && missing <= self.mandate.ceremony().committee.max_faulty()
             && step.since(last_at.max(asked_at)) > MIN_BACKGROUND_TIMEOUT + 2 * taken
     }
 

@@ -142,7 +142,7 @@ impl Coordinator {
         self.proving = key.map(|key| self.proving.filter(|(old, _)| *old == key).unwrap_or((key, step.now)));
         let Some((key, since)) = self.proving else { return PROBE_AT_REST };
         // Liars may hold the first n−t places. An honest member's wave must still come early in the phase.
-        let liars = step.state.newest_ceremony().committee.slack();
+        let liars = step.state.newest_ceremony().committee.max_faulty();
         let quarter = Duration::from_millis(step.state.params().phase_deadline_ms / 4);
         let patience = (turn.pace.patience() + PROOF_PATIENCE).min(quarter / wave(liars).max(1));
         if step.now >= since + patience * wave(turn.rank) {

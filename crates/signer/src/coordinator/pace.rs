@@ -28,7 +28,7 @@ impl Pace {
     pub(super) fn measure(peers: &Peers, committee: &Committee, now: Time) -> Self {
         let delay = |identity| peers.get(identity).and_then(|peer| peer.delay(now)).unwrap_or(Duration::MAX);
         let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
-        let quorum = *delays.clone().select_nth_unstable(committee.quorum() - 1).1;
+        let quorum = *delays.clone().select_nth_unstable(committee.threshold() - 1).1;
         let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
         Self { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
     }

@@ -23,7 +23,7 @@ pub(super) fn is_due(lies: &BTreeSet<Lie>, state: &State, statement: &Statement)
             .iter()
             .any(|lie| lies.contains(lie));
     let waits = lies.contains(&Lie::LastMoment)
-        || needs_others && ceremony.dealings.len() < ceremony.committee.quorum();
+        || needs_others && ceremony.dealings.len() < ceremony.committee.threshold();
     is_last_moment || !waits
 }
 
@@ -54,7 +54,7 @@ fn false_dealing(
     honest: &[u8],
     rng: &mut impl Random,
 ) -> Option<Vec<u8>> {
-    let (context, others, t) = (&*ceremony.context, ceremony.counted(), ceremony.committee.quorum());
+    let (context, others, t) = (&*ceremony.context, ceremony.counted(), ceremony.committee.threshold());
     Some(match lie {
         Lie::BadShares => {
             let members = ceremony.committee.iter().map(|(member, _)| member).filter(|member| *member != me);

@@ -138,7 +138,7 @@ fn request(
     let committee = &mandate.ceremony().committee;
     let victim = committee.member(victim)?;
     let (_, made_up) = signing::nonces(nonces.len(), rng);
-    let others = (0..).map(MemberIndex).filter(|member| *member != victim).take(committee.quorum() - 1);
+    let others = (0..).map(MemberIndex).filter(|member| *member != victim).take(committee.threshold() - 1);
     let seats = others.map(|member| (member, made_up.clone())).chain([(victim, nonces.to_vec())]);
     let session = Session::start(mandate.key(), mandate.messages(), seats.collect()).ok()?;
     Some(session.request().clone())

@@ -66,7 +66,7 @@ impl World {
         }
         if !block.record.events.is_empty()
             && self.findings.failures.is_empty()
-            && !block.state.books().balance()
+            && !block.state.books().is_balanced()
         {
             self.findings.failures.push(format!("the books do not balance at {}", block.record.position));
         }

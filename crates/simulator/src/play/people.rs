@@ -172,7 +172,7 @@ impl World {
             expires: state.now() + MOTION_LIFETIME_MS,
             action,
         };
-        for (index, card) in committee.members.iter().take(committee.quorum()).enumerate() {
+        for (index, card) in committee.members.iter().take(committee.threshold()).enumerate() {
             let statement =
                 if index == 0 { Statement::Propose(motion.clone()) } else { Statement::Approve(motion.id()) };
             let entry = statement

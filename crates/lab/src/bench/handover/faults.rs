@@ -69,7 +69,7 @@ impl<'a> Targets<'a> {
         let committees = || state.unretired_epochs().map(|epoch| &epoch.committee);
         let mut members = shuffled(Role::Signer);
         members.retain(|node| committees().all(|all| all.members.iter().any(|card| card.name == node.name)));
-        members.truncate(committees().map(|committee| committee.slack()).min().unwrap_or(0));
+        members.truncate(committees().map(|committee| committee.max_faulty()).min().unwrap_or(0));
         Self {
             members,
             replica: shuffled(Role::Bulletin).pop(),

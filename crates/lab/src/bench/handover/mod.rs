@@ -1,0 +1,206 @@
+//! The handover benchmark: load, one or more rotations, perhaps a failure in mid-sweep, and then the checker.
+
+mod faults;
+mod figures;
+mod surge;
+mod usage;
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+pub use faults::Fault;
+pub use figures::Figures;
+use serde::Serialize;
+pub use surge::Surge;
+use tokio::time::sleep;
+
+use self::{
+    figures::{Run, Span},
+    usage::{Usage, Used},
+};
+use crate::{
+    Answer, Devnet, History, Recorder, Violation,
+    devnet::Carried,
+    history::Wait,
+    load::{Load, On503, Profile},
+};
+
+/// Load before the first rotation, so that it meets a federation with payouts in flight.
+const WARM_UP: Duration = Duration::from_secs(5);
+
+/// What the benchmark does.
+#[derive(clap::Args, Clone, Debug)]
+#[command(about = None, long_about = None)]
+pub struct Plan {
+    /// Withdrawals a second, on average.
+    #[arg(long, value_name = "N", default_value_t = 50.0, value_parser = rate)]
+    pub rate: f64,
+    /// Fixes the load [default: a new one].
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// Leave the handover out, and send evenly for this long.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub steady: Option<u32>,
+    /// With --steady: send at this rate in the middle third of the run.
+    #[arg(long, value_name = "N", requires = "steady", value_parser = rate)]
+    pub surge: Option<f64>,
+    /// What a client does when it is told 503 [default: give-up with --surge, or else retry].
+    #[arg(long = "on-503", value_enum, value_name = "CHOICE")]
+    pub on_503: Option<On503>,
+    /// Handovers, each straight after the last one has ended.
+    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "steady", value_parser = clap::value_parser!(u16).range(1..))]
+    pub handovers: u16,
+    /// Members that each handover replaces with spare signers, as far as there are any.
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    pub replace: u16,
+    /// A failure from mid-sweep to the end of each handover. It may be given several times.
+    #[arg(long, value_enum, conflicts_with = "steady")]
+    pub fault: Vec<Fault>,
+}
+
+fn rate(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|rate| (0.01..=1e6).contains(rate))
+        .ok_or("a rate is a number from 0.01 to 1000000")
+}
+
+/// What the benchmark found.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Whether the history keeps every promise.
+    pub correct: bool,
+    /// Requests, over the whole run.
+    pub sent: usize,
+    /// Those of them that were not accepted.
+    pub refused: usize,
+    /// With several handovers, the worst of each figure.
+    #[serde(flatten)]
+    pub figures: Figures,
+    /// How late the load generator was with its sends. It is part of the waits.
+    pub send_lag_p99_ms: f64,
+    /// How often a request was left undecided, by the code of the 503, or `no_answer`.
+    pub retries: BTreeMap<String, usize>,
+    /// What clients did with a 503.
+    pub on_503: On503,
+    /// What the surge did, if there was one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub surge: Option<Surge>,
+    /// The load's seed.
+    pub seed: u64,
+    /// Each handover's own figures.
+    pub handovers: Vec<Figures>,
+    /// How promises were broken.
+    pub violations: Vec<Violation>,
+    /// Every request, in the order of the schedule.
+    #[serde(skip)]
+    pub waits: Vec<Wait>,
+}
+
+/// Runs the plan on a devnet that is up and funded. `say` is told of its progress.
+pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<Report> {
+    let recorder = Recorder::start(devnet).await?;
+    let profile =
+        Profile { rate: plan.rate, bursty: plan.steady.is_none(), seed: plan.seed, ..Profile::default() };
+    say(format!("sending {} withdrawals a second, with seed {}", plan.rate, plan.seed));
+    let mut usage = Usage::new(devnet).await;
+    // Clients that never gave up would keep an overload going long after its cause.
+    let on_503 = plan.on_503.unwrap_or(if plan.surge.is_some() { On503::GiveUp } else { On503::Retry });
+    let load = recorder.load_with(profile, on_503).await?;
+    let (mut spans, mut middle_us) = (Vec::new(), 0..0);
+    if let Some(seconds) = plan.steady {
+        middle_us = hold_steady(&load, plan, Duration::from_secs(seconds.into())).await;
+    } else {
+        sleep(WARM_UP).await;
+        for _ in 0..plan.handovers {
+            usage.take().await;
+            let rotation = hand_over(devnet, &recorder, plan, &mut usage, say).await?;
+            spans.push((Some(rotation), usage.take().await));
+        }
+    }
+    ensure!(!load.has_run_dry(), "the depositors ran out of money: give the devnet more coins");
+    say("waiting for the last payouts to settle".into());
+    load.stop().await;
+    if plan.steady.is_some() {
+        spans.push((None, usage.take().await));
+    }
+    let history = recorder.finish().await?;
+
+    say("checking the promises".into());
+    let violations = crate::check(&history);
+    let run = Run::of(&history);
+    let measure = |(rotation, used): &(Option<Carried>, _)| {
+        let span = rotation.as_ref().map(|rotation| Span::of(&history, rotation)).transpose()?;
+        Ok(run.figures(span.as_ref(), *used))
+    };
+    let each = spans.iter().map(measure).collect::<Result<Vec<Figures>>>()?;
+    Ok(Report {
+        correct: violations.is_empty(),
+        sent: run.waits.len(),
+        refused: run.waits.iter().filter(|wait| wait.sequence.is_none()).count(),
+        figures: each.iter().copied().reduce(Figures::worse).context("nothing was measured")?,
+        send_lag_p99_ms: figures::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
+        retries: count_retries(&history),
+        on_503,
+        surge: plan.surge.map(|_| Surge::of(&run.waits, middle_us)),
+        seed: plan.seed,
+        handovers: if plan.steady.is_some() { Vec::new() } else { each },
+        violations,
+        waits: run.waits,
+    })
+}
+
+/// The figures of all the requests in a history, whatever else happened in it.
+pub fn overall(history: &History) -> Figures {
+    Run::of(history).figures(None, Used::default())
+}
+
+fn count_retries(history: &History) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for answer in history.exchanges.iter().flat_map(|exchange| &exchange.answers) {
+        let reason = match answer {
+            Answer::Undecided(code) => code,
+            Answer::None => "no_answer",
+            _ => continue,
+        };
+        *counts.entry(reason.to_string()).or_default() += 1;
+    }
+    counts
+}
+
+/// Gives the times of the middle third.
+async fn hold_steady(load: &Load, plan: &Plan, time: Duration) -> Range<u64> {
+    let third_at = async |rate| {
+        load.set_rate(rate);
+        sleep(time / 3).await;
+        service::now_us()
+    };
+    let middle_us = third_at(plan.rate).await..third_at(plan.surge.unwrap_or(plan.rate)).await;
+    third_at(plan.rate).await;
+    middle_us
+}
+
+async fn hand_over<'a>(
+    devnet: &'a Devnet,
+    recorder: &Recorder,
+    plan: &Plan,
+    usage: &mut Usage<'a>,
+    say: &dyn Fn(String),
+) -> Result<Carried> {
+    let rotation = devnet.rotate(&devnet.replacement(&recorder.state(), plan.replace.into())?).await?;
+    say(format!("the rotation to epoch {} is approved", rotation.epoch));
+    let state = recorder.await_activation(&rotation).await?;
+    say(format!("epoch {} is active", rotation.epoch));
+    let mut damage = faults::Damage::new(devnet);
+    if !plan.fault.is_empty() {
+        let prepared = faults::Targets::of(devnet, &state, plan.seed);
+        faults::await_mid_sweep(devnet, recorder, &rotation).await?;
+        for fault in &plan.fault {
+            say(damage.inflict(*fault, &prepared, usage).await?);
+        }
+    }
+    recorder.await_handover(&rotation).await?;
+    say("the old epoch has retired".into());
+    damage.heal().await?;
+    Ok(rotation)
+}
