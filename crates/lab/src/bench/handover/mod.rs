@@ -25,9 +25,6 @@ use crate::{
     load::{Load, On503, Profile},
 };
 
-/// Load before the first rotation, so that it meets a federation with payouts in flight.
-const WARM_UP: Duration = Duration::from_secs(5);
-
 /// What the benchmark does.
 #[derive(clap::Args, Clone, Debug)]
 #[command(about = None, long_about = None)]
@@ -47,6 +44,9 @@ pub struct Plan {
     /// What a client does when it is told 503 [default: give-up with --surge, or else retry].
     #[arg(long = "on-503", value_enum, value_name = "CHOICE")]
     pub on_503: Option<On503>,
+    /// Load before the first rotation. Meanwhile the signers, who have only just been funded, make their nonces.
+    #[arg(long, value_name = "SECONDS", default_value_t = 5, conflicts_with = "steady")]
+    pub warm_up: u32,
     /// Handovers, each straight after the last one has ended.
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "steady", value_parser = clap::value_parser!(u16).range(1..))]
     pub handovers: u16,
@@ -111,7 +111,7 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
     if let Some(seconds) = plan.steady {
         middle_us = hold_steady(&load, plan, Duration::from_secs(seconds.into())).await;
     } else {
-        sleep(WARM_UP).await;
+        sleep(Duration::from_secs(plan.warm_up.into())).await;
         for _ in 0..plan.handovers {
             usage.take().await;
             let rotation = hand_over(devnet, &recorder, plan, &mut usage, say).await?;
