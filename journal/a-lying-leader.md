@@ -30,7 +30,12 @@ about two cores to spare**, as the fourth row shows. A federation that pays 50 a
 
 At an even 5,000 a second with no liar (10 s, load 60 to 70, three pairs side by side), the median was 131, 133 and 122 ms with the limit,
 and 128, 130 and 121 with it set out of reach. The p99 was 232, 253 and 219 against 271, 244 and 223. Those blocks hold about 350
-entries where 2,250 are allowed, so we take the difference for noise. Bursts at that rate were not measured.
+entries where 2,250 are allowed, so we take the difference for noise.
+
+Bursts at that rate, in a handover, could not be timed on this machine (load 40 to 210). Three pairs with random seeds gave a p99 of
+11, 29 and 10 s with the limit and 1.4, 28 and 3.2 s without. That alarmed us, so we ran three with `--seed 1` to `3`, one side after the
+other: 5.1, 7.2 and 23 s against 5.2, 5.4 and 41. We then counted in the logs. With the limit or without, at most 6 blocks of 389 or
+more came within a tenth of it, as a gateway holds only 2,500 undecided requests. Several busy gateways would reach it more often.
 
 | Weighed | Why not |
 |---|---|
