@@ -75,6 +75,11 @@ def longest_gap(facts, uptime):
     return at
 
 
+def waited(uptime, start, position):
+    """The time at `position`, for a batch open since `start`: a block that does not move the clock counts as 25 ms."""
+    return uptime[position] + 25 * sum(uptime[at] == uptime[at - 1] for at in range(start, position + 1))
+
+
 def check_batches(facts):
     uptime, interval = uptimes(facts), facts.params.batch_interval_ms
     gap_at = longest_gap(facts, uptime)
@@ -88,6 +93,6 @@ def check_batches(facts):
         due = opened if opened - last_close >= max(QUIET_MS, interval) else opened + interval
         # A request that needs another key's coins, or more room, starts the next batch at once.
         may_be_cut = following.get("position") == close or facts.taken[txid][0].vbytes > MAX_VBYTES // 3
-        is_late = close > start and uptime[close - 1] >= max(due, last_close + gap_at(close - 1))
-        yield "batched", (uptime[close] >= due or may_be_cut) and not is_late, (txid, start, close)
+        is_late = close > start and waited(uptime, start, close - 1) >= max(due, last_close + gap_at(close - 1))
+        yield "batched", (waited(uptime, start, close) >= due or may_be_cut) and not is_late, (txid, start, close)
         last_close = uptime[close]
