@@ -16,7 +16,10 @@ use super::{
 };
 use crate::{Action, Job, Lane, LinkId, Mandate, SessionId, Time, step::Step};
 
-const MAX_SESSIONS: usize = 6;
+/// ROAST keeps all its sessions, at most n − t + 1, or liars could crowd out the one that is about to finish. Large
+/// ones take too much memory for that, so beyond this many, and this many messages in all, the oldest is dropped.
+const KEPT_SESSIONS: usize = 6;
+const KEPT_MESSAGES: usize = 1_024;
 /// Background answers come from low-priority threads, so they are only ever late by comparison with one another.
 const MIN_BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -91,6 +94,11 @@ impl Attempt {
     /// How many messages have no signature yet.
     pub fn unsigned(&self) -> usize {
         self.mandate.message_count() - self.signatures.len()
+    }
+
+    /// How many messages the open sessions are for, in all.
+    pub fn open_messages(&self) -> usize {
+        self.sessions.iter().map(|open| open.part.len()).sum()
     }
 
     /// Whether a new session would be for messages that the last has failed to sign.
@@ -192,8 +200,8 @@ impl Attempt {
         let (seats, nonces) = team.into_iter().map(seat).unzip();
         // Every open session has stalled, or we would need no other.
         self.sessions.iter().flat_map(Open::missing).for_each(|seat| peers.note_late(seat.link, step.now));
-        if self.sessions.len() == MAX_SESSIONS {
-            // ROAST drops no session. Whoever makes us drop one must not be free to stall the next.
+        if self.sessions.len() >= KEPT_SESSIONS && self.open_messages() + count > KEPT_MESSAGES {
+            // Whoever makes us drop a session must not be free to stall the next.
             for seat in self.sessions.remove(0).missing() {
                 peers.at(seat.link).into_iter().for_each(|(peer, _)| peer.shun(step.now));
             }

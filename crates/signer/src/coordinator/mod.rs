@@ -247,7 +247,7 @@ impl Coordinator {
                 Need::Nonces(_) | Need::Patience => {}
             }
             used.signing += usize::from(attempt.has_begun());
-            used.messages += attempt.sessions.iter().map(|open| open.part.len()).sum::<usize>();
+            used.messages += attempt.open_messages();
         }
     }
 

@@ -1,7 +1,7 @@
 //! Signers, their links and their threads.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -27,6 +27,8 @@ pub enum Vice {
     HangsUp,
     RefusesLate,
     AnswersLate,
+    /// They sign nothing, and hold back their pongs. Once a member that lags has been asked, six show up one by one.
+    Lurks,
 }
 
 pub struct Node {
@@ -66,6 +68,8 @@ pub struct Network {
     serial: u64,
     links: BTreeMap<LinkId, (usize, usize)>,
     background: BTreeSet<LinkId>,
+    /// For each coordinator, the links on which lurkers owe it a pong, and how many are yet to show up.
+    lurking: BTreeMap<usize, (VecDeque<LinkId>, usize)>,
     /// The sessions that a liar has spoilt, by their coordinator.
     spoilt: BTreeSet<(usize, SessionId)>,
     /// Every public nonce that any node has handed out.
@@ -111,6 +115,7 @@ impl Network {
             serial: LinkId::FIRST.0,
             links: BTreeMap::new(),
             background: BTreeSet::new(),
+            lurking: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             nonces: BTreeSet::new(),
         }
@@ -151,11 +156,28 @@ impl Network {
         match (&mut call, self.nodes[from].vice) {
             (Call::Sign { .. }, Some(Vice::NeverCoordinates | Vice::ForgesSignatures)) => return,
             (Call::Sign { .. }, Some(_)) if self.liars_idle => return,
-            (Call::Sign { request, .. }, _) => self.partials_asked += request.message_count() as u64,
+            (Call::Sign { request, .. }, _) => {
+                self.partials_asked += request.message_count() as u64;
+                self.ambush(from, to);
+            }
             (Call::Ping(_), Some(Vice::ForgesSignatures)) => self.forge(link, to),
             _ => {}
         }
         self.deliver(to, self.delay(from, to), Input::Call(link, call));
+    }
+
+    /// Lets the next lurker show up, if this request calls for it.
+    fn ambush(&mut self, coordinator: usize, asked: usize) {
+        let Some((pongs, left)) = self.lurking.get_mut(&coordinator) else { return };
+        if !(self.lag)(coordinator, asked).is_zero() {
+            *left = 6;
+        } else if self.nodes[asked].vice != Some(Vice::Lurks) || *left == 0 {
+            return;
+        }
+        *left -= 1;
+        if let Some(link) = pongs.pop_front() {
+            self.deliver(coordinator, Duration::from_millis(5), Input::Reply(link, Reply::Pong));
+        }
     }
 
     /// Claims that the next payouts are signed.
@@ -174,7 +196,8 @@ impl Network {
     pub fn reply(&mut self, link: LinkId, reply: Reply) {
         let Some(&(to, from)) = self.links.get(&link) else { return };
         let reply = match (reply, self.nodes[from].vice) {
-            (Reply::Answer(..), Some(Vice::WithholdsAnswers)) => return,
+            (Reply::Answer(..), Some(Vice::WithholdsAnswers | Vice::Lurks)) => return,
+            (Reply::Pong, Some(Vice::Lurks)) => return self.lurking.entry(to).or_default().0.push_back(link),
             (Reply::Nonces(_), Some(Vice::WithholdsNonces)) => return,
             (Reply::Nonces(_), Some(Vice::HangsUpOnOrders)) if self.background.contains(&link) => {
                 self.close(link);

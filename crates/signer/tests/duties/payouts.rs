@@ -157,7 +157,7 @@ fn liars_that_take_turns_to_hang_up_do_not_come_back_with_a_clean_record() {
     assert!(worst(&world.waits_over(ms(1_000))) < 100);
 }
 
-/// Each answers, correctly, just after its session has been dropped to make room for a newer one.
+/// Each answers, correctly, once six newer sessions have begun.
 #[test]
 fn liars_that_take_turns_to_answer_too_late_cannot_hold_up_a_payout_for_ever() {
     let mut world = warmed_up(46);
