@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code tried to steal, freeze or double-spend coins, with the powers that `SECURITY.md` grants: any
 depositor, the network, n − t members, f replicas and shallow reorganisations, **all at once**. It was one short review, and is no
-audit. It covers commit `9d2f7ea`.
+audit. It covers commit `2ebb117`.
 
 **Read line by line:** `threshold`, `federation`, `signer` and `follower`, without their tests and lying modes. Of `bulletin`, only
 signed heads and the last day's changes to the proposer, the pool and rejoining. **Not read:** the rest of it, `gateway`, `keys`,
@@ -13,7 +13,7 @@ liars or the network, and most of these take both.
 
 ## Found and fixed
 
-All were found by reading, and each has a test in `crates/signer/tests/duties` that failed first. The fix is `8327680`. Times are
+All were found by reading, and each has a test in `crates/signer/tests/duties` that failed first. The fixes are `8327680` and `2ebb117`. Times are
 simulated, from `cargo test -p signer --test duties -- --nocapture`; *never* means that the test gave up after 150 s.
 
 With n − t liars every honest member is needed. In `slow_links.rs`, 3 of 10 lie, and the network makes one honest member slower
@@ -26,6 +26,7 @@ than each coordinator's timeout. It then counted as *silent*, and liars that ans
 | They **hang up** on each order | never | that is a refusal | 6.9 s |
 | They **take turns to refuse** a payout. Each was out for a second, and back before the last had had its turn | never | a fault keeps its author out for a further quarter of the time tried in vain | 5.4 s |
 | The same for a sweep | never | the same | 24 s |
+| 13 of 43 lie low until the slow member (600 ms) has been asked, and then stall six more sessions, so that **its session is dropped** | 1,349 sessions in 20 s, and no payout | small sessions are all kept, as in ROAST | 612 ms |
 | One liar hangs up after its nonces and before the request, when it owes nothing | 326 sessions for one small handover | that is a refusal too | at most 10 |
 | Anyone **pays a retired address** in every block. The moves counted as progress, so nobody took over from a liar that sat on its sweeps | unsigned after 25 s, with two blocks a second | only a sweep is progress | signed |
 | n − t liars say that the last agreed block is lost. So did one honest member, whose node was on a **one-block fork** | **a halt**, until t cold keys have voted | a member says so only if its own block there has the full depth | no halt |
@@ -33,6 +34,9 @@ than each coordinator's timeout. It then counted as *silent*, and liars that ans
 The last broke the rule that shallow reorganisations never reach the state machine. The state machine was right that one of
 n − t + 1 reports is honest, but an honest report meant less than it assumed. A real deep reorganisation halts as soon as before,
 since its branch is the longer one. A branch that an operator makes with `invalidateblock` halts once it has the depth.
+
+*A wrong guess.* The dropped session was first tried with liars that only answer late. That paid in 958 ms, and was nearly listed as
+disproved. Liars that are asked early use themselves up; the attack needs ones that wait.
 
 *Weighed for the refusals: doubling each member's time out, as for bad answers.* Honest members refuse too, in bursts, and would
 then be kept from later transactions for half a minute. The chosen rule forgets with the transaction. Its price: where exactly t
@@ -93,7 +97,9 @@ By reading, unless a test is named.
 ## Left open
 
 - The freeze by bad shares, above.
-- A coordinator keeps six sessions, where ROAST keeps all. On paper, more than six liars can crowd out a session whose honest member
-  is over six timeouts slow. One try, with 15 of 46 answering late and a link of 600 ms, paid in 958 ms. That is no proof.
+- Large sessions are still dropped, to bound memory. So at 43-of-64 a payout of more than 46 inputs can be crowded out, for as long
+  as the network keeps an honest member over six timeouts behind the rest, for every coordinator. It is paid once that ends.
+  No test shows any more that a dropped session counts against those it waited for: the one that did has small sessions, and one
+  written with 150 inputs passed without that line too, so it was not kept.
 - Liars that keep every heir busy slow the standstill's clock 60 times, so a sweep that they sit on can wait some ten minutes.
 - Members that are in no hurry can hold each payout for just under the timeout, and are never blamed.
