@@ -1,7 +1,7 @@
 # A batch is timed from its first request
 
 **Problem.** The p99 wait was about 130 ms even at rest. `custody bench handover --waits` split that up: the slowest request
-of every second waited about 125 ms for its payout to be planned, and the rest took 10 to 20. A batch closed 100 ms after the
+of every second waited about 125 ms for its payout to be planned, and the rest took 10 to 30. A batch closed 100 ms after the
 last close, rounded up to the log's next block. A shorter interval costs fees: a payout is 111 vB beside its recipients, so
 25 vB a withdrawal takes 4.4 requests in each.
 
