@@ -26,7 +26,10 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Make the genesis file. The same cards and settings give the same id, whoever does it.
-    #[command(after_help = format!("Parameters and their defaults:\n{}", operator::founding::defaults()))]
+    #[command(after_help = format!(
+        "Parameters and their defaults (docs/operating.md says what each means):\n{}",
+        operator::founding::defaults()
+    ))]
     Assemble {
         /// bitcoin, testnet4, signet, or regtest for the stand-in ledger.
         #[arg(long)]

@@ -36,7 +36,7 @@ pub enum Refusal {
     InsufficientBalance,
     #[error("one transaction cannot fund the amount from the settled coins that are free")]
     InsufficientLiquidity,
-    #[error("the reserve, which pays ledger fees, is below its floor")]
+    #[error("the reserve, which pays ledger fees, is too low for this payout")]
     ReserveLow,
 }
 
