@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code tried to steal, freeze or double-spend coins, with the powers that `SECURITY.md` grants: any
 depositor, the network, n − t members, f replicas and shallow reorganisations, **all at once**. It was one short review, and is no
-audit. It covers commit `2ebb117`.
+audit. It covers commit `866a471`.
 
 **Read line by line:** `threshold`, `federation`, `signer` and `follower`, without their tests and lying modes. Of `bulletin`, only
 signed heads and the last day's changes to the proposer, the pool and rejoining. **Not read:** the rest of it, `gateway`, `keys`,
@@ -101,5 +101,5 @@ By reading, unless a test is named.
   as the network keeps an honest member over six timeouts behind the rest, for every coordinator. It is paid once that ends.
   No test shows any more that a dropped session counts against those it waited for: the one that did has small sessions, and one
   written with 150 inputs passed without that line too, so it was not kept.
-- Liars that keep every heir busy slow the standstill's clock 60 times, so a sweep that they sit on can wait some ten minutes.
-- Members that are in no hurry can hold each payout for just under the timeout, and are never blamed.
+- By reading only: liars that keep every heir busy slow the standstill's clock 60 times, so a sweep that they sit on can wait some ten minutes.
+- Likewise, members that are in no hurry can hold each payout for just under the timeout, and are never blamed.
