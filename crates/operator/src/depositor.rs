@@ -23,8 +23,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Instructions {
     /// The active epoch's address.
     pub address: String,
-    /// The same, as an output's script.
-    script: ScriptBuf,
     epoch: Epoch,
     /// What the `OP_RETURN` output pushes.
     #[serde(with = "hex")]
@@ -41,13 +39,11 @@ impl Instructions {
         ensure!(status.caught_up, "the gateway is not caught up, so its address may be an old one");
         let (address, epoch) =
             status.deposit_address.zip(status.epoch).context("there is no active key yet")?;
-        let parsed: Address<NetworkUnchecked> = address.parse().context("the gateway gave no address")?;
-        let script = parsed.assume_checked().script_pubkey();
         let (memo_script, params) = (memo.script(), status.params);
         // After `OP_RETURN` and the length.
         let memo = memo_script.as_bytes()[2..].to_vec();
         let (min_deposit, confirmation_depth) = (params.min_deposit, params.confirmation_depth);
-        Ok(Self { address, script, epoch, memo, memo_script, min_deposit, confirmation_depth })
+        Ok(Self { address, epoch, memo, memo_script, min_deposit, confirmation_depth })
     }
 }
 
