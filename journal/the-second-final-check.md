@@ -1,0 +1,98 @@
+# The second check after the last fixes
+
+Much has changed since [the first](final-check.md), so someone who had written none of the system repeated it on
+**`866a471`**. Each test ran once, with its limits, workload and seeds as committed, on virtual hosts with 8 vCPUs (AMD EPYC)
+that did nothing else.
+
+**No run broke P1 to P5, but two failed.** Simulator seed 7654 reported a breach that was none, and full chaos seed 403 did not
+retire its old key in time.
+
+## Results
+
+| Command | Seeds | Result |
+|---|---|---|
+| `checks/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 201, 202, 203 | all 52 clauses hold; 81 faults, 8,997 paid, longest wait 21.5 s |
+| `checks/outside/run` | 31 with `--tamper`; 32, 37 | all hold, and all 52 falsifications are noticed |
+| the same with `--signers 16 --replicas 7 --rotations 3` | 33 | all hold |
+| with `--rate 400 --gateways 2` | 34 | all hold; 10,306 paid |
+| with `--signers 4 --replace 1 --rotations 5 --depth 2` | 35 | all hold |
+| with `--signers 10 --replace 10 --coins 30` | 36 | all hold |
+| `checks/outside/run --interface` | | 122 of 122 |
+| `.ci/chaos small`, five at a time | 2, 3, 3001–3043 | 45 of 45; 1,260 faults, longest wait 30 s |
+| `.ci/chaos medium`, two at a time | 103, 501–507 | 8 of 8; 224 faults, 30 s |
+| `.ci/chaos full`, one to a host | 39, 42, 206, 401–411 | **13 of 14**; 194 faults, 37 s |
+| `cargo simulate --count 2500` | from 0, 2500, 5000, 7500 | **one of 10,000 failed**; 12.3 s with at most n − t faulty |
+| `cargo simulate --siege 64 --count 16` | 0–15 | none failed; 4.8 s |
+| `--test misbehave`, each test with 64 signers alone on its host | | 6 of 6. With 21 silent or lying dealers the key activated in 20.6 s. With 21 lying signers it retired in 157 s, and no wait passed 14.3 s |
+| `checks/fuzz/run 600` | | 12 targets, no failure in 59 million inputs, of which only 27,511 were whole histories |
+
+The outside check's waits run from acceptance, and those of chaos from the scheduled send. In chaos, each of the 16 kinds of
+fault hit each of the 7 phases, and all 19 lies were told. A rehearsal on `5ff88c5`, with one to five runs of each kind and 200 simulator
+seeds, had no failure.
+
+## Simulator seed 7654: the test was wrong
+
+It says `P1 is broken: a signer answered a request that the log had not planned`. One of the requests that a lying coordinator
+counts as unplanned is for the proof of the key that is already active. In the trace, s6 is cut off from the log at position 62, and
+the key activates at 63. So s6 is still proving, has a true mandate, and signs the proving message, which can spend nothing. The
+liar judged by its own state, where it had to judge by its victim's.
+
+## `.ci/chaos full 403 403`: a starved sweep
+
+It says `waited 180 s for the phase Retired`, as seed 42 did last time. The checker and the audit found nothing, and no payout waited more than 25 s.
+Three runs that passed were nearly as late:
+
+| Full seed | Liars | Partial signatures (the sweep needs 1.7 million) | Grace to retirement | Left of the 180 s |
+|---|---|---|---|---|
+| 411 | 2 | 1.8 million | 88 s | 130 s |
+| 42 | 8 | 2.4 million, where it had 5.3 | 113 s | 87 s |
+| 206 | 13 | 2.4 million, where it had 3.7 | 129 s | 71 s |
+| 404 to 409 | 3 to 15 | 1.9 to 2.7 million | 121 to 162 s | 49 to 85 s |
+| 39 | 13 | 2.9 million | 173 s | 25 s |
+| 410, 401, 402 | 8, 11, 5 | 2.5, 2.6, 2.0 million | 193, 181, 214 s | 16, 14, 5 s |
+| **403** | 4 | 2.0 million | **not after 204 s** | none |
+
+The 180 s start when the last fault ends. We reckon that from its planned length, so a little more may have been left.
+
+**The cause is not the old one: little work was wasted.** Seed 403 kills every node as the sweep begins. The host was then saturated
+for 170 s, and low-priority threads, which do the sweep, got a fifth of it. That load fell off in the last 10 s, as it does before
+a retirement. So it was most likely about to end, though nobody saw it.
+
+Most runs took longer than last time with less work, and we suspected the code. So we ran both commits on six new seeds, each pair on
+one host, three in either order:
+
+| Grace to retirement | 601 | 602 | 603 | 604 | 605 | 606 |
+|---|---|---|---|---|---|---|
+| `423d709` | 165 s | 125 s | 183 s | 112 s | **failed**, in the same way | 163 s |
+| `866a471` | 135 s | 92 s | 150 s | 87 s | 178 s | 178 s |
+
+The code has not become slower; these hosts were. In mid-sweep both commits divide the 8 vCPUs alike: 3.3 to 3.8 go to the signers'
+main threads, 0.7 to 0.8 to their followers, and only 1.3 to 1.8 to the sweep. Payouts go first by design, so with 74 debug builds on one
+host the sweep lives on what they leave, and a slower host costs it twice.
+
+## Tests that changed
+
+These are the changes since [the last reading](tests-that-changed.md), and the two by that reader.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `39ec990`: a call to a port that is closed is not counted as turned away | Yes | Yes. Only opening the connection can give that error, and a replica turns a call away after accepting it. Every pair must still get its link |
+| `b8ef413`: the flood's queue is doubled | Yes, it had been halved | Stricter. The bound on memory stays, and the new test pins the limit from both sides |
+| `e798ee8`: in `batched`, a block that does not move the clock counts as 25 ms | It became so. The rule changed, in protocol.md too | Yes. The same time bounds a batch from both sides. On seed 37's record, old and new alike notice all 207 batches closed a block early, and 201 closed a block late. That record has no such block, so it does not try the new term |
+| `358d071`: a planted bug moves to `Chain::is_deep` | It no longer applied | Yes. It is the same depth less one, in the only place where a signer judges depth |
+| `2ebb117`: small sessions are never dropped | No | **It covers less,** as [its author says](review-of-the-final-code.md). `liars_that_take_turns_to_answer_too_late…` is unchanged, but no longer makes a session drop. No test shows that those who cause that are shunned |
+
+## Promised, but not checked
+
+All that [the last list](tests-that-changed.md#still-not-checked-from-outside) has, and:
+
+| Promise | What checks it |
+|---|---|
+| a signer refuses a request without a mandate | the simulator and the signer's own tests. On real processes a liar that gets an answer only logs it, and no test reads that. No planted bug makes the simulator's check fire |
+| a final block, and the anchor, survive a power cut | nothing that ran here; [runs on real machines](real-machines.md#power-loss) |
+| a restart within 5 s after 5 million withdrawals; every figure for speed | benchmarks, not repeated here |
+| `busy` under faults | no chaos run here drew one |
+| a handover in a release build under liars | nothing: liars run only in debug builds, and in the simulator |
+| anything against Bitcoin Core's daemon | nothing, as SECURITY.md says |
+
+What SECURITY.md says that liars can still do, such as freezing a new key with the network's help, was not tried.
