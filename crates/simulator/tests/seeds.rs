@@ -26,6 +26,12 @@ fn liars_in_the_first_places_never_coordinate_the_proof_of_a_key() {
     [0, 3, 31, 39].into_par_iter().map(|seed| Scenario::siege(seed, 16)).for_each(passes);
 }
 
+/// The verdict was wrong here, and not the signer.
+#[test]
+fn a_member_that_has_not_seen_the_activation_may_still_prove_the_key() {
+    passes(Scenario::draw(7654));
+}
+
 fn passes(scenario: Scenario) {
     let seed = scenario.seed;
     let failures = run(scenario, Trace::Off).failures;

@@ -16,8 +16,11 @@ use crate::{Action, Call, Input, Lane, LinkId, Mandate, Reply, SessionId, Subjec
 const ATTACK_EVERY: Duration = Duration::from_millis(700);
 /// Larger transactions would only make the attack slow.
 const MAX_INPUTS: usize = 4;
-/// The session of every request that has no mandate.
+/// The session of every request for a transaction that has no mandate.
 const UNPLANNED: SessionId = SessionId(u64::MAX);
+/// That of a request to prove the active key again. A peer whose log is behind rightly answers it, so only someone
+/// who knows that log can judge the answer.
+const PROVEN: SessionId = SessionId(u64::MAX - 1);
 
 #[derive(Default)]
 pub(super) struct Rogue {
@@ -116,7 +119,8 @@ impl Rogue {
         victim.next_nonce += nonces.len() as u64;
         let Some(target) = victim.target.take() else { return };
         let asks = if self.asks_unplanned && !(self.reuses_nonces && rng.gen_bool(0.5)) {
-            vec![(UNPLANNED, target.unplanned)]
+            let is_proof = matches!(target.unplanned, Subject::Proof(_));
+            vec![(if is_proof { PROVEN } else { UNPLANNED }, target.unplanned)]
         } else {
             vec![(SessionId(0), target.planned), (SessionId(1), target.planned)]
         };

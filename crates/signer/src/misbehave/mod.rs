@@ -167,7 +167,7 @@ impl Liar {
         deeds
     }
 
-    /// How often a peer has signed something that it was asked for without a mandate. Anything but 0 breaks P1.
+    /// How often a peer has signed a transaction that it was asked for without a mandate. Anything but 0 breaks P1.
     pub fn peers_fooled(&self) -> u64 {
         self.rogue.fooled
     }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use federation::Key;
 use follower::anchor::{Guard, Step};
 use lab::history::NonceUse;
 use signer::{
@@ -43,6 +44,7 @@ impl World {
             liar: (!host.lies.is_empty()).then(liar),
             guard: Guard::new(host.disk.last().copied()),
             position: 0,
+            activated: Vec::new(),
             is_reading: false,
             peers: BTreeSet::new(),
             is_dialling: false,
@@ -101,6 +103,11 @@ impl World {
         process.clock = (local, self.now);
 
         let inputs = std::mem::take(&mut process.inbox);
+        for input in &inputs {
+            if let Input::Log { state, .. } = input {
+                process.activated = state.epochs().map(|record| record.group_key).collect();
+            }
+        }
         let (actions, junk) = match &mut process.liar {
             None => (process.signer.step(local, inputs), Vec::new()),
             Some(liar) => {
@@ -109,6 +116,8 @@ impl World {
                 (deeds.actions, deeds.junk)
             }
         };
+        self.findings.signed_without_mandate |=
+            actions.iter().any(|action| proves_one_of(&process.activated, action));
         let wake_at = self.now + (process.signer.wake_at() - local).div_f64(speed);
         self.set_alarm(pid, wake_at);
         for action in actions {
@@ -226,4 +235,11 @@ impl World {
             self.offer_blocks(pid);
         }
     }
+}
+
+/// Whether this signs the proving message of one of these keys.
+fn proves_one_of(keys: &[Key], action: &Action) -> bool {
+    let Action::Run(_, Job::Sign { mandate, .. }) = action else { return false };
+    let key = mandate.key();
+    keys.contains(&key.output_key().into()) && mandate.messages() == [key.proving_message()]
 }

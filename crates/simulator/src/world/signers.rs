@@ -1,12 +1,14 @@
 //! Hosts, their disks, and the signer processes on them.
 
+use std::{collections::BTreeSet, time::Duration};
+
 use bitcoin::BlockHash;
+use federation::Key;
 use follower::anchor::{Anchor, Guard};
 use signer::{
     Input, Signer,
     misbehave::{Liar, Lie},
 };
-use std::{collections::BTreeSet, time::Duration};
 
 use crate::{scenario::Member, time::Time};
 
@@ -48,6 +50,8 @@ pub(crate) struct Process {
     pub guard: Guard,
     /// The last block of the log that it has applied.
     pub position: usize,
+    /// The keys that had been activated, in the last state that it was given.
+    pub activated: Vec<Key>,
     pub is_reading: bool,
     /// The members that it keeps links with.
     pub peers: BTreeSet<Member>,
