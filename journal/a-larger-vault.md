@@ -13,7 +13,7 @@ the coordinators' nonce points.
 - **The window of unsettled sweeps** (`90a1704`) was six ledger blocks. At a depth of six, nearly all of that is mined and waiting
   for confirmations, so by arithmetic a long sweep could fill only about three quarters of each block. It is now six more than the depth.
   We did not measure this by itself.
-- Checking nonce points gained from [the faster multiplication](headroom.md) that requests needed.
+- Checking nonce points gained from [the faster multiplication](a-cheaper-request.md) that requests needed.
 
 `custody bench handover`, on 32 vCPUs (EPYC, hyperthreads) that ran nothing else. The first two rows ran in turn:
 

@@ -10,7 +10,7 @@ use federation::{CeremonyId, Height, Key, PlanNumber, Position, State};
 use threshold::Secret;
 
 use crate::{
-    Action, Done, Input, Lane, LinkId, Time,
+    Action, Call, Done, Input, Lane, LinkId, Time,
     ceremony::Ceremonies,
     coordinator::{Coordinator, Turn},
     ledger::Answer,
@@ -23,7 +23,6 @@ use crate::{
 };
 
 /// Steps come at least this often.
-const URGENT_TICK: Duration = Duration::from_millis(5);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
 /// One member, without its I/O. The same inputs at the same times always give the same actions.
@@ -102,16 +101,25 @@ impl Signer {
     /// Takes in what has happened, if anything, and says what to do about it.
     pub fn step(&mut self, now: Time, inputs: impl IntoIterator<Item = Input>) -> Vec<Action> {
         let (mut inputs, mut outward): (Vec<Input>, _) = (inputs.into_iter().collect(), Vec::new());
+        // In a sweep everyone pings everyone, and that gives no other duty anything to do.
+        let is_only_pinged = now < self.wake_at
+            && self.duties.involved
+            && !inputs.is_empty()
+            && inputs.iter().all(|input| matches!(input, Input::Call(_, Call::Ping(_))));
         loop {
             let mut actions = Vec::new();
             for input in inputs.drain(..) {
                 self.take(now, input, &mut actions);
             }
-            let mut is_urgent = false;
+            let mut tick = None;
             if let Some(state) = &self.state {
                 let mut step =
                     Step { now, me: self.me, state, caught_up: self.caught_up, actions: &mut actions };
-                is_urgent = self.duties.reconcile(&mut step);
+                if is_only_pinged {
+                    self.duties.signing.answer_pings(&mut step);
+                    return actions;
+                }
+                tick = self.duties.reconcile(&mut step);
             }
             for action in actions {
                 match action {
@@ -123,7 +131,7 @@ impl Signer {
                 }
             }
             if inputs.is_empty() {
-                self.wake_at = now + if is_urgent { URGENT_TICK } else { IDLE_TICK };
+                self.wake_at = now + tick.unwrap_or(IDLE_TICK);
                 return outward;
             }
         }
@@ -212,13 +220,13 @@ impl Duties {
         step.act(Action::Connect(if self.involved { peers } else { BTreeMap::new() }));
     }
 
-    /// Returns whether something urgent is waiting on the clock.
-    fn reconcile(&mut self, step: &mut Step) -> bool {
+    /// Returns how soon the next step must come, if something urgent is waiting on the clock.
+    fn reconcile(&mut self, step: &mut Step) -> Option<Duration> {
         self.watcher.chain.reconcile(step, self.involved);
         self.ceremonies.reconcile(step, &self.live, self.watcher.observation(step.state));
         if !self.involved {
             self.rank = None;
-            return false;
+            return None;
         }
         self.relayer.tracker.follow(step, &self.watcher.chain);
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
@@ -239,7 +247,7 @@ impl Duties {
                 self.watcher.post_chunks(step, turn.rank, turn.pace.patience());
             }
         }
-        self.coordinator.has_urgent_work()
+        self.coordinator.tick()
     }
 
     fn take_result(&mut self, step: &mut Step, done: Done) {

@@ -89,6 +89,15 @@ impl Signing {
         }
     }
 
+    /// Answers those whose position the log has reached.
+    pub fn answer_pings(&mut self, step: &mut Step) {
+        for (&link, caller) in &mut self.callers {
+            if caller.ping.take_if(|position| *position <= step.state.position()).is_some() {
+                step.act(Action::Reply(link, Reply::Pong));
+            }
+        }
+    }
+
     /// Serves every call that the state allows by now.
     pub fn reconcile(
         &mut self,
@@ -97,10 +106,8 @@ impl Signing {
         relayer: &Relayer,
         stockpile: &mut Stockpile,
     ) {
-        for (&link, caller) in &mut self.callers {
-            if caller.ping.take_if(|position| *position <= step.state.position()).is_some() {
-                step.act(Action::Reply(link, Reply::Pong));
-            }
+        self.answer_pings(step);
+        for (&link, caller) in self.callers.iter_mut().filter(|(_, caller)| !caller.waiting.is_empty()) {
             for (arrived, call) in std::mem::take(&mut caller.waiting) {
                 if step.since(arrived) < LOG_WAIT && is_early(step, ceremonies, &call) {
                     caller.waiting.push((arrived, call));

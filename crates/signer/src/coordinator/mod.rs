@@ -44,6 +44,9 @@ const PROOF_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A sweep has hundreds of flights, which are too many to look through at every message.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
+/// How often we look at the clock, while an urgent session of ours may stall, and while another member's may.
+const TICK_IN_SESSION: Duration = Duration::from_millis(5);
+const TICK_STANDING_BY: Duration = Duration::from_millis(25);
 
 /// How long a peer may go unheard before it is pinged.
 const PROBE_WHEN_OVERDUE: Duration = Duration::from_millis(300);
@@ -58,6 +61,8 @@ pub(crate) struct Coordinator {
     attempts: BTreeMap<Subject, Attempt>,
     standstill: Standstill,
     background_review: Retry,
+    /// Whether a background attempt may have something to do. Most steps are about payouts, and pass them over.
+    has_background_news: bool,
     stake: Stake,
     next_session: SessionId,
     /// The key that is being proven, and from when the waves of its coordinators count.
@@ -84,8 +89,11 @@ impl Coordinator {
         self.next_session.0
     }
 
-    pub fn has_urgent_work(&self) -> bool {
-        self.awaits_payout || self.proving.is_some()
+    /// How soon the next step must come, if something urgent is waiting on the clock.
+    pub fn tick(&self) -> Option<Duration> {
+        let is_ours = self.attempts.values().any(|attempt| attempt.mandate.lane() == Lane::Urgent);
+        let tick = if is_ours { TICK_IN_SESSION } else { TICK_STANDING_BY };
+        (self.awaits_payout || self.proving.is_some()).then_some(tick)
     }
 
     pub fn has_background_jobs(&self) -> bool {
@@ -120,9 +128,11 @@ impl Coordinator {
             self.proving = None;
         }
         self.awaits_payout = false;
+        let is_review_due = self.background_review.is_due(step.now, REVIEW_EVERY);
+        self.has_background_news |= is_review_due;
         if let Some(turn) = turn {
             unheard = unheard.min(self.take_up_payouts(step, turn, relayer));
-            if self.background_review.is_due(step.now, REVIEW_EVERY) {
+            if is_review_due {
                 // While we cannot finish our own part, that others do not finish theirs is nothing against them.
                 let has_work = self.background().next().is_some();
                 self.standstill.advance(step.now, relayer, if has_work { step.now } else { busy_until });
@@ -216,7 +226,9 @@ impl Coordinator {
     /// own, so that a frozen committee holds up no other.
     fn advance_attempts(&mut self, step: &mut Step) {
         let mut budgets: BTreeMap<(Lane, CeremonyId), Budget> = BTreeMap::new();
+        let is_all = std::mem::take(&mut self.has_background_news);
         let mut attempts: Vec<_> = self.attempts.values_mut().collect();
+        attempts.retain(|attempt| is_all || attempt.mandate.lane() == Lane::Urgent);
         attempts.sort_by_key(|attempt| if attempt.has_begun() { 0 } else { attempt.claim });
         for attempt in attempts {
             let lane = attempt.mandate.lane();
@@ -266,6 +278,7 @@ impl Coordinator {
     }
 
     pub fn replied(&mut self, step: &mut Step, link: LinkId, reply: Reply) {
+        self.has_background_news |= self.peers.at(link).is_some_and(|(_, lane)| lane == Lane::Background);
         match reply {
             Reply::Pong => self.peers.at(link).into_iter().for_each(|(peer, _)| peer.ponged(step.now)),
             Reply::Nonces(nonces) => {
@@ -316,6 +329,7 @@ impl Coordinator {
         let attempt = self.attempts.get_mut(&subject).expect("it was just found");
         let mandate = attempt.mandate.clone();
         attempt.sessions.retain(|open| open.id != id);
+        self.has_background_news |= mandate.lane() == Lane::Background;
         let part = match result {
             Ok(part) => part,
             Err(error) => return self.blame(step, &mandate, &error),
