@@ -239,7 +239,7 @@ impl Duties {
         let busy_until = if lags { step.now } else { self.workload.busy_until };
         self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_until);
         let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
-        self.workload.note(step.now, is_signing, self.stockpile.is_growing);
+        self.workload.note(step.now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
         self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));

@@ -12,20 +12,21 @@ const MAX_HEAD_START: Duration = Duration::from_secs(30);
 pub(crate) struct Workload {
     /// When there last were jobs for a transaction.
     pub signed_at: Time,
-    /// Until when we count as busy. After a backlog that is as long again as it lasted, since we may have been the
-    /// first to get through ours.
+    /// Until when we count as busy. After a backlog that is as long again as it lasted with no sweep reaching the
+    /// ledger, since we may have been the first to get through ours.
     pub busy_until: Time,
     idle_at: Time,
     is_working: bool,
 }
 
 impl Workload {
-    /// Takes note of the jobs that are out at the end of a step.
-    pub fn note(&mut self, now: Time, is_signing: bool, is_stockpiling: bool) {
+    /// Takes note of the jobs that are out at the end of a step. The ledger last took a sweep at `progress_at`.
+    pub fn note(&mut self, now: Time, is_signing: bool, is_stockpiling: bool, progress_at: Time) {
         if !self.is_working {
             self.idle_at = now;
         } else if now > self.idle_at + BACKLOG {
-            self.busy_until = self.busy_until.max(now + MAX_HEAD_START.min(now - self.idle_at));
+            let in_vain = now - self.idle_at.max(progress_at);
+            self.busy_until = self.busy_until.max(now + in_vain.min(MAX_HEAD_START));
         }
         if is_signing {
             self.signed_at = now;

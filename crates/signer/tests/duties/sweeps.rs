@@ -216,3 +216,19 @@ fn a_stream_of_late_deposits_does_not_hide_a_hung_coordinator() {
     assert!(sweeps.iter().any(|sweep| sweep.number.0 % 4 == 2), "the hung member owns one");
     assert!(sweeps.iter().all(|sweep| world.taken.contains_key(&sweep.txid)));
 }
+
+/// Chaos seed 403 at full size. The others had been delivering all along, so they need no more time at the end.
+#[test]
+fn a_long_sweep_on_a_saturated_host_does_not_put_off_taking_over_from_a_hung_coordinator() {
+    let mut world = World::funded(7, 7, 8_400);
+    world.net.background_cost = Duration::from_micros(600);
+    world.rotate(0..7);
+    world.net.nodes[2].vice = Some(Vice::NeverCoordinates);
+    world.run_for(ms(500));
+    let sweeps = world.planned.iter().map(|(_, planned)| planned).filter(|p| p.purpose == Purpose::Sweep);
+    let (hung, others): (Vec<_>, Vec<_>) = sweeps.cloned().partition(|sweep| sweep.number.0 % 7 == 2);
+    world.run_until("the others", |world| others.iter().all(|sweep| world.taken.contains_key(&sweep.txid)));
+    let took =
+        world.run_until("the rest", |world| hung.iter().all(|sweep| world.taken.contains_key(&sweep.txid)));
+    assert!(worst(&[took]) < 30_000, "the longest head start, which a backlog alone used to bring about");
+}
