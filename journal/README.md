@@ -14,6 +14,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 
 - [One pure state machine, cloned after every block](state-machine.md)
 - [The planner: cut by share of the vault, and sweep without state](planner.md)
+- [A batch is timed from its first request](timing-a-batch.md)
 - [The grace window is a height, and a deep reorganisation takes nothing back](grace-window.md)
 
 ## The log and the ledger
@@ -30,6 +31,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Nonces belong to a link](signer-links.md)
 - [One lead for all payouts, and timeouts that nobody sets](coordinating-payouts.md)
 - [When to take over another member's sweep](taking-over-sweeps.md)
+- [Sweeping among liars: small stakes, one team, and heirs that do not stampede](sweeping-among-liars.md)
 - [The anchor is one sync, made by the follower before a signer hears of the block](anchor.md)
 - [A wiped node learns who was in charge from the certified log, not from signatures](trusting-a-snapshot.md)
 - [What a restart costs, and why a decided request takes 16 bytes](restart-time.md)
@@ -40,11 +42,14 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 
 - [The baseline](baseline.md)
 - [Measuring waits on a host that the system saturates](measuring-waits.md)
+- [A cheaper request](a-cheaper-request.md)
+- [Ten times the coins](a-larger-vault.md)
 - [A quieter sweep: nonces made ahead, and threads that give way at once](a-quieter-sweep.md)
 - [Five thousand withdrawals a second, and more than that](headroom.md)
 - [A second session after a timeout, or always two](hedging-or-two-sessions.md)
 - [One machine for each node, on one site and in four regions](real-machines.md)
 - [One standing lead, or a new one for each payout](standing-or-rotating-lead.md)
+- [Members take turns, and a payout hedges early](taking-turns.md)
 
 ## Trying to break it
 
@@ -57,3 +62,15 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [A hostile review of the nodes and the cryptography](review-of-the-nodes.md)
 - [An independent check of the promises](independent-check.md)
 - [The check after the last fixes](final-check.md)
+- [Closing the reviews' open findings](the-reviews-open-findings.md)
+- [A hostile review of the edges: bulletin, gateway, operator's commands and ledger](review-of-the-edges.md)
+- [Lying replicas and gateways, and tests that were shown to fail](lying-replicas-and-gateways.md)
+- [What a lying leader can put on the log](a-lying-leader.md)
+- [A hostile review of the final code](review-of-the-final-code.md)
+- [Tests that changed, and the promises listed again](tests-that-changed.md)
+- [The second check after the last fixes](the-second-final-check.md)
+
+## Reading it and trying it
+
+- [Reading the tree as a newcomer](reading-as-a-newcomer.md)
+- [Trying it as a new user](trying-it-as-a-new-user.md)

@@ -72,3 +72,20 @@ The same command on the same three hosts, once each, at `b60ec60`:
 
 What remains is each coordinator's first failed session, a third of this sweep, and the work that the seed's restarts throw away.
 A member that lies only when the stake is high can still double a sweep's cost.
+
+## A second failure, with no waste in it
+
+[The next check](the-second-final-check.md) passed seed 42 and failed a new one, full 403, on a host with 8 vCPUs. It had made
+only 1.95 million partial signatures. The host was simply short of processors, and a sweep lives on what everything else leaves.
+A profile of that seed on 8 vCPUs of a Xeon gave the sweep's threads 29%, the log and its followers 33%, the duties' bookkeeping 13%,
+and 12% to the test's own trace of nonces, which computes each a second time. We left the trace alone: it is part of the test.
+
+- **Fewer steps.** Every member woke each 5 ms while any payout was unsigned, ran all its duties for each ping, and ranked
+  its sweep's candidates at every message. Now only a payout's coordinator does the first, and the others happen when they can matter.
+  We expected the sweep's share to grow by a third. Side by side on 6 vCPUs each it grew by a tenth, from 1.53 to 1.69, and **the
+  runs took equally long**, twice: about 150 s from activation to retirement.
+- That sameness led to the tail. The last 25 s were spent with processors idle, waiting to take over from two liars that never
+  coordinate. After a backlog an heir gave the others as long again, up to 30 s, though their sweeps had been arriving all along. Now only the
+  time without an arrival counts. In virtual time that tail fell from 39.9 to 25.2 s, signing included.
+
+Neither change makes a slow enough host pass. This test is also a budget of processor time, and its hosts differ twofold.
