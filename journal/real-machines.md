@@ -1,6 +1,7 @@
 # One machine for each node, on one site and in four regions
 
 Until now every run was on one host, where a message takes microseconds and a killed process keeps its unsynced writes.
+[The last section](#again-at-866a471) repeats the runs on later code.
 
 ## The machines
 
@@ -101,8 +102,8 @@ engine's source, and did not count the links before the fix.** It has since got 
 
 ## Waits against fees
 
-`--set batch_interval_ms=N` and `--steady 20`, at 50 withdrawals a second, on one site at `479e22a`, one run each. The figures are in
-[docs/data/batch-interval.csv](../docs/data/batch-interval.csv). The default of 100 ms is the shortest of the five that stays under
+`--set batch_interval_ms=N` and `--steady 20`, at 50 withdrawals a second, on one site at `479e22a`, one run each. For 25, 50,
+100, 200 and 400 ms the p99 was 90, 89, 165, 242 and 460 ms, and the overhead 38, 37, 18, 11 and 6 vB. The default then, 100 ms, is the shortest of the five that stays under
 25 vB. Going from 50 to 25 ms gains nothing, as a batch can only close with a log block. Bursts fill batches better than this even
 load, but with few of them a handover's overhead can pass 25 vB: two runs with 21 signers paused had 28.
 
@@ -117,3 +118,71 @@ load, but with few of them a handover's overhead can pass 25 vB: two runs with 2
 
 The trade-offs have their own entries: [standing or rotating leads](standing-or-rotating-lead.md), and [hedging or two
 sessions](hedging-or-two-sessions.md). Their runs in regions used a second set of 70 machines, where four held two signers each.
+
+## Again at `866a471`
+
+Since then we had [timed a batch from its first request](timing-a-batch.md), made members take turns, and [changed how a sweep is
+signed](sweeping-among-liars.md), and none of it had been measured with a machine for each node. These are 74 new machines, with the same layout
+and delays. Runs shared their genesis file, and each had empty disks and a new seed. These are all the runs that we made:
+**the checker found no broken promise in any, and nothing was refused.**
+
+| | p50 ms | p99 ms | worst 5 s, ms | max ms | key generation, s | sweep, s | overhead, vB |
+|---|---|---|---|---|---|---|---|
+| *target on one site* | | *250* | *300* | | | *5* | |
+| one site | 91 | 153 | 167 | 188 | 0.70 | 1.26 | 21.3 |
+| | 95 | 190 | 195 | 199 | 0.63 | 1.25 | **26.7** |
+| | 100 | 157 | 163 | 167 | 0.57 | 1.36 | **30.6** |
+| *target in regions* | | *1,200* | | | *5* | *20* | |
+| four regions | 600 | 724 | 749 | 760 | 1.73 | 3.90 | 16.3 |
+| | 585 | 708 | 712 | 718 | 1.73 | 3.86 | 18.5 |
+| | 592 | 703 | 717 | 787 | 1.62 | 3.83 | 12.2 |
+| *target with a region cut off* | | | | *3,000* | | | |
+| Asia cut off, with the lead | 469 | 963 | 1,241 | 1,264 | 1.74 | 6.47 | 14.9 |
+| west cut off, with a gateway | 993 | 1,758 | 1,768 | 1,819 | 1.76 | 7.03 | 13.1 |
+| Europe cut off | 636 | 1,168 | 1,311 | 1,354 | 1.67 | 7.05 | 17.2 |
+
+A cut took effect between 1.0 and 1.7 s after activation, or for Europe by 2.5 s, and lasted until the old epoch had retired.
+
+- **Every target for separate machines is met.** In regions the p99 fell by about 80 ms. On one site it did not fall.
+- **Two runs on one site pass the 25 vB** that we aim at on one host. Their handovers drew 37 and 31 requests a second, which is too few
+  to fill a batch.
+- **Key generation takes about 0.4 s longer on one site, and 0.3 s in regions.** That fits members' turns, which spread each of
+  three phases over 128 ms. They are there for members that share a host, and we saw no gain from them here.
+- Sweeps are a little slower, by up to 1.2 s with a region cut off, and signers used 123 to 179 s of CPU where they had used 98 to 117.
+  We cannot split that between the code and the machines, which were not the same. No signer passed 140 MiB.
+
+**Power loss**, on one site, in three handovers with 2,288 requests. Nodes were started again within 3 s.
+
+| Lost power at once | When | Worst wait |
+|---|---|---|
+| all 67 signers, and a second later all 4 replicas, so that all were down together | in the sweep of 40,000 coins, which then took 6.2 s | 3.2 s |
+| all replicas | within 1.5 s of the second activation | 3.0 s |
+| all signers | within 1.1 s of the third | 2.2 s |
+
+We did not repeat it in regions, and the ledger and the gateways again kept their power.
+
+**Waits against fees**, on one site with `--steady 20`, one run each, are in [batch-interval.csv](../docs/data/batch-interval.csv).
+The default of 85 ms is the shortest of the five under 25 vB. But **its batches closed 120 to 140 ms apart**, where this even load should
+give 100, so its p99 of 170 ms is near that of 150 ms (187), and no better than the old default's. We suspect that the replicas' clocks
+differed, since each leader times the closing block by its own. We did not measure them.
+
+### Before that, a look for regressions
+
+On a third set of 74 machines, while the code was still changing. These too kept every promise and refused nothing. We changed nothing
+because of them.
+
+| | | p99 ms | worst 5 s, ms | max ms | key generation, s | sweep, s | overhead, vB |
+|---|---|---|---|---|---|---|---|
+| `f779fcb`, before those changes | one site | 210 | 233 | 241 | 0.31 | 2.38 | 28.5 |
+| `e3fe5ab` | one site | 167 | 188 | 201 | 0.62 | 1.65 | 17.3 |
+| | one site | 154 | 176 | 178 | 0.57 | 1.16 | 18.2 |
+| | one site, 4 signers slow for 10 s | 202 | 256 | 302 | 0.62 | 6.72 | 28.0 |
+| | one site, a batch interval of 86 ms, and a power loss just after each of three approvals | 3,089 | 3,237 | 3,264 | 4.68 | 6.06 | 21.4 |
+| | four regions | 706 | 737 | 748 | 1.63 | 3.64 | 15.4 |
+| | Asia cut off | 952 | 1,174 | 1,196 | 1.50 | 6.10 | 13.4 |
+| `9d2f7ea` | four regions | 742 | 754 | 774 | 1.66 | 3.66 | 16.6 |
+| | west cut off | 1,679 | 1,790 | 1,822 | 1.92 | 7.62 | 12.2 |
+
+We took the first sweep of 1.65 s for a regression, until the old code needed 2.38 s on the same machines. We also feared that hedging
+a payout early would double every session in regions, and the run at `9d2f7ea` had no hedge at all. Four slow signers still stretch a
+sweep about fivefold.
