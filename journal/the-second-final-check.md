@@ -4,10 +4,12 @@ Much has changed since [the first](final-check.md), so someone who had written n
 **`866a471`**. Each test ran once, with its limits, workload and seeds as committed, on virtual hosts with 8 vCPUs (AMD EPYC)
 that did nothing else.
 
-**No run broke P1 to P5, but two failed.** Simulator seed 7654 reported a breach that was none, and full chaos seed 403 did not
-retire its old key in time.
+Two runs failed: simulator seed 7654 reported a breach that was none, and full chaos seed 403 did not retire its old key in
+time. After the fixes for those, [the check was repeated](#again-after-the-fixes) on **`99a2f19`**.
 
-## Results
+**No run in either round broke P1 to P5. In the second, full seed 407 failed as 403 had, and that is open.**
+
+## Results on `866a471`
 
 | Command | Seeds | Result |
 |---|---|---|
@@ -70,6 +72,36 @@ The code has not become slower; these hosts were. In mid-sweep both commits divi
 main threads, 0.7 to 0.8 to their followers, and only 1.3 to 1.8 to the sweep. Payouts go first by design, so with 74 debug builds on one
 host the sweep lives on what they leave, and a slower host costs it twice.
 
+## Again, after the fixes
+
+`f8096a3` mends the simulator's verdict, and `97ab310` and `99a2f19` [make a sweep a little cheaper](sweeping-among-liars.md#a-second-failure-with-no-waste-in-it).
+The same commands and seeds then ran once more, on new hosts of the same kind.
+
+| Test | Result on `99a2f19` |
+|---|---|
+| the outside check at 43-of-64 | all 52 clauses hold three times; 82 faults, 9,389 paid, longest wait 11.3 s |
+| its seeds 31 to 36, and `--interface` | all hold, all 52 falsifications are noticed, and 122 of 122 |
+| chaos, small and medium | 45 of 45 and 8 of 8; 1,484 faults, longest wait 30 s |
+| chaos, full, with 605 and 701–703 too | **17 of 18**; 250 faults, 36 s |
+| 10,000 simulator seeds, and 16 sieges | none failed; 14.6 s with at most n − t faulty |
+| `crates/simulator/plant-bugs`, on 32 vCPUs | all 14 are caught |
+| `--test misbehave` | 6 of 6. With 21 lying signers the key retired in 107 s, and no wait passed 7.5 s |
+| ten minutes of fuzzing `signing` and `link` | no failure |
+
+| Full seed | 39 | 42 | 206 | 403 | 406 | **407** | 605 | the other eleven |
+|---|---|---|---|---|---|---|---|---|
+| Left of the 180 s | 47 s | 17 s | 93 s | 32 s | 20 s | **none** | 9 s | 64 to 111 s |
+| and on `866a471` | 25 s | 87 s | 71 s | none | 55 s | 85 s | 25 s | 5 to 130 s, for eight of them |
+
+**`.ci/chaos full 407 407`** says `waited 180 s for the phase Retired`, and nothing else; its longest wait was 32 s. It was not repeated.
+It has 15 liars, wipes 22 signers in mid-sweep, and made 2.7 million partial signatures. Its host was saturated for all of the 180 s, the sweep's
+threads got a fifth of it, and their load ended at about the limit. That host was also the slowest of the 18: just afterwards, eight
+`custody bench signing` at once took 11.1 s there, and 5.0 to 7.5 s on the others.
+
+So the fixes have not closed this. Over the 14 seeds that both rounds share, the median from grace to retirement fell from 145 to 126 s,
+but one seed differs by more than that from host to host. On 8 such vCPUs this test has too little room: it failed once in each of three
+rounds, on three different seeds.
+
 ## Tests that changed
 
 These are the changes since [the last reading](tests-that-changed.md), and the two by that reader.
@@ -81,6 +113,10 @@ These are the changes since [the last reading](tests-that-changed.md), and the t
 | `e798ee8`: in `batched`, a block that does not move the clock counts as 25 ms | It became so. The rule changed, in protocol.md too | Yes. The same time bounds a batch from both sides. On seed 37's record, old and new alike notice all 207 batches closed a block early, and 201 closed a block late. That record has no such block, so it does not try the new term |
 | `358d071`: a planted bug moves to `Chain::is_deep` | It no longer applied | Yes. It is the same depth less one, in the only place where a signer judges depth |
 | `2ebb117`: small sessions are never dropped | No | **It covers less,** as [its author says](review-of-the-final-code.md). `liars_that_take_turns_to_answer_too_late…` is unchanged, but no longer makes a session drop. No test shows that those who cause that are shunned |
+| `f8096a3`: a proof of the active key is judged by the signer's own log | Yes, see above | Stricter. It now judges every proof that any signer makes, whoever asked. The liar's requests are the same but for a session's number. At that commit seed 7654 still draws s6's answer, and passes. Two new planted bugs make each half of the check fire |
+| the same commit keeps seed 7654 as a test | | After `97ab310` that seed no longer met the case, so the test could not fail for it. Of the 10,000, only 6553 does now, and `6d079b9` adds it |
+| `99a2f19`: a new test of heirs, whose limit its author raised from a guessed 25 s to 30 s before it landed | It took 25.2 s | Its limit is now the head start that the fix removes, and with the fix taken out it fails |
+| `2317a3a`: `deploy/check` takes labels' values as exported | Yes. It took them for metrics | Nearly. A misspelt metric that equals some label's value would pass. It is not a fault test |
 
 ## Promised, but not checked
 
@@ -88,7 +124,7 @@ All that [the last list](tests-that-changed.md#still-not-checked-from-outside) h
 
 | Promise | What checks it |
 |---|---|
-| a signer refuses a request without a mandate | the simulator and the signer's own tests. On real processes a liar that gets an answer only logs it, and no test reads that. No planted bug makes the simulator's check fire |
+| a signer refuses a request without a mandate | the simulator and the signer's own tests. On real processes a liar that gets an answer only logs it, and no test reads that |
 | a final block, and the anchor, survive a power cut | nothing that ran here; [runs on real machines](real-machines.md#power-loss) |
 | a restart within 5 s after 5 million withdrawals; every figure for speed | benchmarks, not repeated here |
 | `busy` under faults | no chaos run here drew one |
