@@ -38,21 +38,22 @@ def waits(figure):
     middles = [second + 0.5 for second in column(rows, "second")]
     axes.plot(middles, column(rows, "max_ms"), color=BLUE, marker=".", label="slowest in each second")
     axes.plot(middles, column(rows, "p50_ms"), color=GREY, marker=".", label="median")
-    axes.set(xlabel="seconds", ylabel="wait, ms", ylim=(0, 330))
+    axes.set(xlabel="seconds", ylabel="wait, ms", ylim=(0, 240))
     axes.legend(frameon=False, ncols=3, loc="upper right", fontsize="small")
 
 
 def growth(figure):
     rows = read(HERE / "growth.csv")
     left, right = figure.subplots(1, 2)
-    for coins, group in itertools.groupby(rows, lambda row: int(row["coins"])):
+    cases = itertools.groupby(rows, lambda row: f"{int(row['coins']):,} coins, {row['warm_up_s']} s of warm-up")
+    for (case, group), colour in zip(cases, (BLUE, ORANGE, GREY)):
         group = list(group)
-        style = dict(color=BLUE if coins == 40_000 else ORANGE, marker="o", lw=0, label=f"{coins:,} coins")
+        style = dict(color=colour, marker="o", markersize=4, lw=0, label=case)
         left.plot(column(group, "signers"), column(group, "sweep_s"), **style)
         right.plot(column(group, "signers"), column(group, "worst_5s_p99_ms"), **style)
     for axes, label in ((left, "sweep, s"), (right, "p99 in the worst 5 s, ms")):
         axes.set(xlabel="signers", ylabel=label, xticks=[16, 25, 64, 128], ylim=(0, None))
-    left.legend(frameon=False, fontsize="small")
+    right.legend(frameon=False, fontsize="small", loc="upper left")
 
 
 def batch_interval(figure):
