@@ -88,4 +88,6 @@ and 12% to the test's own trace of nonces, which computes each a second time. We
   coordinate. After a backlog an heir gave the others as long again, up to 30 s, though their sweeps had been arriving all along. Now only the
   time without an arrival counts. In virtual time that tail fell from 39.9 to 25.2 s, signing included.
 
-Neither change makes a slow enough host pass. This test is also a budget of processor time, and its hosts differ twofold.
+**This did not close it.** In the check that followed, seed 403 passed and seed 407 failed in the same way, on the slowest of 18 hosts.
+The test is also a budget of processor time, and its hosts differ twofold. Not yet tried: fewer log blocks and reports while the
+followers are short of processors, and [cheaper nonces](a-larger-vault.md#making-nonces-cheaper-not-done).

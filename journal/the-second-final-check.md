@@ -116,7 +116,7 @@ These are the changes since [the last reading](tests-that-changed.md), and the t
 | `f8096a3`: a proof of the active key is judged by the signer's own log | Yes, see above | Stricter. It now judges every proof that any signer makes, whoever asked. The liar's requests are the same but for a session's number. At that commit seed 7654 still draws s6's answer, and passes. Two new planted bugs make each half of the check fire |
 | the same commit keeps seed 7654 as a test | | After `97ab310` that seed no longer met the case, so the test could not fail for it. Of the 10,000, only 6553 does now, and `6d079b9` adds it |
 | `99a2f19`: a new test of heirs, whose limit its author raised from a guessed 25 s to 30 s before it landed | It took 25.2 s | Its limit is now the head start that the fix removes, and with the fix taken out it fails |
-| `2317a3a`: `deploy/check` takes labels' values as exported | Yes. It took them for metrics | Nearly. A misspelt metric that equals some label's value would pass. It is not a fault test |
+| `2317a3a`: `deploy/check` takes labels' values as exported | Yes. It took them for metrics | Nearly. A misspelt metric that equals some label's value would pass. It is not a fault test. (Its author has since made it tell the two apart) |
 
 ## Promised, but not checked
 
