@@ -70,5 +70,5 @@ fn wanted(step: &Step, chain: &Chain) -> usize {
         }
         Some(coins * record.committee.threshold() / record.committee.members.len() * 9 / 8)
     };
-    MAX_NONCES.min(state.epochs().filter(|record| record.retired_time.is_none()).filter_map(our_part).sum())
+    MAX_NONCES.min(state.unretired_epochs().filter_map(our_part).sum())
 }

@@ -69,7 +69,7 @@ fn proposed_rotation(state: &State) -> Option<Rotation> {
 
 /// The epochs that are neither active nor retired, oldest first.
 pub(crate) fn outgoing(state: &State) -> impl Iterator<Item = &EpochRecord> {
-    state.epochs().filter(|record| record.last_grace_height.is_some() && record.retired_time.is_none())
+    state.unretired_epochs().filter(|record| record.last_grace_height.is_some())
 }
 
 pub(crate) fn sweeps(view: &View) -> Vec<Sweep> {

@@ -120,7 +120,7 @@ impl Recorder {
     /// Waits until a rotation's key is active and every older one has retired. Fails if the handover stands still.
     pub async fn await_handover(&self, rotation: &Carried) -> Result<Arc<State>> {
         let older = |state: &State| -> Vec<(EpochState, u64)> {
-            let epochs = state.epochs().filter(|it| it.epoch < rotation.epoch && it.retired_time.is_none());
+            let epochs = state.unretired_epochs().filter(|it| it.epoch < rotation.epoch);
             let coins = |epoch| state.vault().pool(epoch).map_or(0, |pool| pool.count());
             epochs.map(|it| (state.epoch_state(it), coins(it.epoch))).collect()
         };
