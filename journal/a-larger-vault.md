@@ -2,8 +2,8 @@
 
 **Problem.** 400,000 coins took 106.6 s to sweep, 18 times as long as 40,000, where 11 times are allowed. Nothing in a sweep is
 worse than linear. The ratio comes from the small case: its [nonces are made ahead](a-quieter-sweep.md), and the large one's mostly
-were not. A profile of a sweep without them put about 90 of the signers' 195 core-seconds in making nonces, and 35 in checking
-the coordinators' nonce points.
+were not. A profile of 40,000 coins from funding to retirement, on a busy Xeon, put about 35% of all nodes' processor time
+in making nonces, and 14% in checking the coordinators' nonce points.
 
 ## What we changed
 

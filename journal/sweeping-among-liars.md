@@ -83,8 +83,8 @@ and 12% to the test's own trace of nonces, which computes each a second time. We
 - **Fewer steps.** Every member woke each 5 ms while any payout was unsigned, ran all its duties for each ping, and ranked
   its sweep's candidates at every message. Now only a payout's coordinator does the first, and the others happen when they can matter.
   We expected the sweep's share to grow by a third. Side by side on 6 vCPUs each it grew by a tenth, from 1.53 to 1.69, and **the
-  runs took equally long**, twice: about 150 s from activation to retirement.
-- That sameness led to the tail. The last 25 s were spent with processors idle, waiting to take over from two liars that never
+  runs took equally long**: about 150 s from activation to retirement. The shares are from a second pair, which also kept in step.
+- That sameness led to the tail. The last 25 s were spent with the sweep's threads nearly idle, waiting to take over from two liars that never
   coordinate. After a backlog an heir gave the others as long again, up to 30 s, though their sweeps had been arriving all along. Now only the
   time without an arrival counts. In virtual time that tail fell from 39.9 to 25.2 s, signing included.
 
