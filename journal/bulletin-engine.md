@@ -53,7 +53,8 @@ deliberate breaks (no certificate check, no timestamp check, a writer that belie
 
 The plan was a cargo feature that makes a replica equivocate. Instead the test runs two honest processes under one key,
 each connected to different peers (the "Twins" method of Bano and others), and waits until a third replica reports the
-equivocation. Forged, withheld and dripped blocks come from a relay in the test. The replica has no such code to leave out.
+equivocation (at first [it rarely happened](unreliable-tests.md)). Forged, withheld and dripped blocks come from a relay in
+the test. The replica has no such code to leave out.
 
 Not tested: a leader that crafts malformed consensus messages, and real power cuts. Our tests kill all replicas at once
 and add torn tails to the archive, but the page cache survives that. The preliminary study did cut power, on the engine

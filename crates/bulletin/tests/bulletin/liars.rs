@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use bulletin::{Cluster, Reader, Sighting, Writer};
+use bulletin::{Cluster, Preset, Reader, Sighting, Timing, Writer};
 use tokio::{net::TcpStream, time::sleep};
 
 use crate::{
@@ -211,6 +211,9 @@ async fn a_wiped_replica_that_cannot_catch_up_does_not_vote() {
 
 /// Two processes hold replica 0's key. One talks to replicas 1 and 2, the other to replica 3, so in
 /// each of its turns the key signs two different blocks.
+///
+/// That needs the twin to be first: it proposes nothing in a view for which it has seen a certificate. So it
+/// hurries, and the other process dawdles.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_equivocating_leader_forks_nothing() {
     let mut net = Testnet::new(4);
@@ -220,9 +223,15 @@ async fn an_equivocating_leader_forks_nothing() {
     for (from, to) in [(0, 3), (4, 1), (4, 2)] {
         net.setups[from].cluster.replicas[to].peer_address = NOWHERE.to_owned();
     }
+    let usual = Preset::OneSite.timing();
+    net.setups[4].config.timing = Some(Timing { pace_ms: 1, idle_interval_ms: 10, ..usual });
+    net.setups[0].config.timing = Some(Timing { pace_ms: 90, ..usual });
     net.start_all();
     let load = Load::start(&net.cluster).await;
-    until("replica 3 to catch the leader out", || net.log(3).contains("equivocat")).await;
+    // Replica 3 says this when it holds the leader's signature on one block, and a quorum's on another.
+    let caught = || net.log(3).matches("blocking equivocator").count();
+    let before_the_load = caught();
+    until("replica 3 to catch the leader out", || caught() > before_the_load).await;
     load.flows(100).await;
     load.check(&net).await;
 }
