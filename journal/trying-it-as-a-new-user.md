@@ -45,7 +45,7 @@ a replica's folder.
 `CustodyKeyFrozen`. A table now leads from each of the 14 alarms to its entry.
 
 **Passing a payout of the active key** is carried, and opens the door to new requests while nobody can sign. The runbook now
-warns of it; `motion check` does not.
+warns of it; `motion check` did not, until [a later round](mending-what-was-left-open.md).
 
 **Nothing said what the parameters mean.** The text sent a founder to `--help`, which gave 20 names and numbers that can never
 be changed. They have a table now. Nor did anything say how to start a ledger, or pay a deposit, without a devnet.

@@ -195,8 +195,12 @@ impl Founders {
     /// One custodian reviews the motion on their signer machine, approves it on their cold one, and sends the
     /// approval to Alice.
     pub async fn approve(&mut self, voter: usize) {
+        self.approve_after(documents::step("review"), voter).await;
+    }
+
+    async fn approve_after(&mut self, review: &str, voter: usize) {
         let Operator { name, hot, cold, .. } = &mut self.operators[voter];
-        let id = labelled(&hot.step("review").await, "Motion id");
+        let id = labelled(&hot.run(review).await, "Motion id");
         hot.carry("new.motion", cold);
         cold.set("MOTION", id).step("approve").await;
         let approval = format!("{name}.approval");
@@ -205,9 +209,18 @@ impl Founders {
 
     /// Carries Alice's `new.motion` with these custodians' votes, and clears the folders for the next.
     pub async fn vote(&mut self, voters: [usize; 3]) {
+        self.vote_after(documents::step("review"), voters).await;
+    }
+
+    /// The same, by custodians who do not ask `motion check`.
+    pub async fn vote_unchecked(&mut self, voters: [usize; 3]) {
+        self.vote_after("custody motion show new.motion", voters).await;
+    }
+
+    async fn vote_after(&mut self, review: &str, voters: [usize; 3]) {
         self.hand_out("new.motion", 0);
         for voter in voters {
-            self.approve(voter).await;
+            self.approve_after(review, voter).await;
         }
         assert!(self.alice().step("submit").await.contains("is carried"));
         self.clear_vote();

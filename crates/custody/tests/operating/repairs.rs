@@ -98,8 +98,8 @@ async fn a_deep_reorganisation_halts_until_the_custodians_resume() {
     founders.assert_pays().await;
 }
 
-#[tokio::test]
-async fn a_payout_that_nobody_can_sign_is_passed_and_paid_when_the_signers_return() {
+/// Leaves Alice with a motion to pass a payout that nobody can sign.
+async fn propose_to_pass_a_frozen_payout() -> Founders {
     let mut founders = Founders::found().await;
     founders.operators[CAROL].hot.kill("signer").await;
     founders.operators[DAVE].hot.kill("signer").await;
@@ -112,7 +112,24 @@ async fn a_payout_that_nobody_can_sign_is_passed_and_paid_when_the_signers_retur
     assert_eq!(founders.alice().step("withdrawals").await.matches(&txid).count(), 2);
 
     founders.operators[0].hot.set("TXID", &txid).step("propose-pass").await;
-    founders.vote([0, CAROL, DAVE]).await;
+    founders
+}
+
+#[tokio::test]
+async fn a_motion_to_pass_a_payout_fails_its_check_while_the_active_key_cannot_sign() {
+    let mut founders = propose_to_pass_a_frozen_payout().await;
+    founders.alice().await_json("status", "/keys/0/margin", -1).await;
+    founders.alice().assert_fails(step("review"), "active key: 2 members can sign").await;
+    // With no more blocks, the payout stays in flight once it is signed.
+    founders.sim.mining(0).await.unwrap();
+    founders.operators[CAROL].hot.start("signer");
+    founders.alice().retry("review").await;
+}
+
+#[tokio::test]
+async fn a_payout_that_nobody_can_sign_is_passed_and_paid_when_the_signers_return() {
+    let mut founders = propose_to_pass_a_frozen_payout().await;
+    founders.vote_unchecked([0, CAROL, DAVE]).await;
     eventually("the vote", async || {
         founders.alice().step("transactions").await.contains("passed").then_some(())
     })

@@ -9,16 +9,22 @@ use crate::checks::Checks;
 use crate::words::sat;
 
 /// Checks that the motion still applies. For a rotation it also calls every proposed member, and prices the sweep.
+/// To pass a payout, there must be members who can sign those after it.
 pub async fn preflight(state: &State, motion: &Motion) -> Checks {
     let mut checks = Checks::new();
     checks.require(
         "motion",
         state.check_motion(motion).map(|()| "it can be carried".into()).map_err(Into::into),
     );
-    if let Action::Rotate { committee, .. } = &motion.action {
-        call_members(state, committee, &mut checks).await;
-        checks.require("old key", old_key_can_sign(state));
-        checks.require("reserve", reserve_covers_sweep(state));
+    match &motion.action {
+        Action::Rotate { committee, .. } => {
+            call_members(state, committee, &mut checks).await;
+            checks.require("old key", active_key_can_sign(state, "the sweep"));
+            checks.require("reserve", reserve_covers_sweep(state));
+        }
+        // While nobody can sign, to pass a payout only lets in more requests that cannot be paid.
+        Action::Pass { .. } => checks.require("active key", active_key_can_sign(state, "later payouts")),
+        _ => {}
     }
     checks
 }
@@ -53,10 +59,10 @@ async fn call(state: &State, card: &Card) -> Result<String> {
     Ok(format!("reachable, caught up, ledger at {tip}"))
 }
 
-fn old_key_can_sign(state: &State) -> Result<String> {
+fn active_key_can_sign(state: &State, what: &str) -> Result<String> {
     let active = state.active().context("there is none yet")?;
     let (able, needed) = (state.able_members(active.epoch), active.committee.threshold());
-    let count = format!("{able} members can sign the sweep, and it needs {needed}");
+    let count = format!("{able} members can sign {what}, and it needs {needed}");
     ensure!(able >= needed, count);
     Ok(count)
 }

@@ -1,0 +1,11 @@
+# Mending what was left open
+
+The reviews, [the new user](trying-it-as-a-new-user.md) and [the second check](the-second-final-check.md) each left a few findings.
+This round took them one by one. Options called *weighed* were not built.
+
+## Passing a payout while nobody can sign
+
+`motion check` said `ok` to it. It now fails unless a threshold of the active key's members is present, whichever key the payout
+is under: later payouts and all settlement need them. *Weighed: have the state machine refuse the motion.* Presence is a guess
+that lags by `presence_ms`, and a motion that fails at its last approval costs t cold keys another round. So it stays advice. The
+older test, which carries such a motion and sees the payout paid afterwards, now votes without asking the check.
