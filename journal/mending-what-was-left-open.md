@@ -9,3 +9,10 @@ This round took them one by one. Options called *weighed* were not built.
 is under: later payouts and all settlement need them. *Weighed: have the state machine refuse the motion.* Presence is a guess
 that lags by `presence_ms`, and a motion that fails at its last approval costs t cold keys another round. So it stays advice. The
 older test, which carries such a motion and sees the payout paid afterwards, now votes without asking the check.
+
+## Exporting a log that stands still
+
+An export asked for f + 1 replicas' word that the log is growing. That shows that it is *recent*, which evidence need not be. After
+5 s without that word it now takes the highest head whose certificate verifies, from whoever answers, and says that it did. The
+20 s are now for each block, and not for the whole file; some limit is needed, as a liar could prove a head and withhold its
+blocks. The live `audit` still fails on such a log, on purpose: its "passed" is about the present.

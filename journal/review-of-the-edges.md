@@ -77,5 +77,5 @@ and the index's rot, and bounded the entries that the log can carry.
 - **Rot in the index.** If the store drops the damaged end of an older journal and reads on in the newer, the index has a hole,
   and would call a paid request expired. A crash cannot cause that. Delete the index of a disk that has shown errors.
 - 128 idle connections now keep others from a metrics port, 30 s at a time. A wiped node then replays from genesis.
-- While the log stands still, `audit` of the live log gives up after 20 s, as does an export that has no `--until` or takes longer.
+- While the log stands still, `audit` of the live log gives up after 20 s. An export [no longer does](mending-what-was-left-open.md).
 - A client that closes its sending side before the answer comes gets none, and must send again.

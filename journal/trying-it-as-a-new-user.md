@@ -38,8 +38,8 @@ When the deposit was sent to the ledger again by hand, the epoch retired. The ru
 motion that writes off a lost transaction.
 
 **The evidence could not be saved.** `log export` asks where the log ends, and gives up if it stands still, which is likely
-just when too many replicas lie. With `--until` it worked, but the same question ends it after 20 s, so a long log needs a copy of
-a replica's folder.
+just when too many replicas lie. With `--until` it worked, but the same question ends it after 20 s, so a long log needed a copy of
+a replica's folder. That is [now mended](mending-what-was-left-open.md).
 
 **`status` and the runbook used different names.** One prints `key_frozen`, and the other listed only Prometheus's
 `CustodyKeyFrozen`. A table now leads from each of the 14 alarms to its entry.

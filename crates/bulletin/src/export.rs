@@ -5,6 +5,7 @@ use std::{
     io::{self, BufRead, BufReader},
     ops::RangeInclusive,
     path::Path,
+    time::Duration,
 };
 
 use bytes::Buf;
@@ -33,6 +34,9 @@ pub enum Error {
     /// The live log has forked.
     #[error(transparent)]
     Fork(#[from] Fork),
+    /// No replica delivered the next block in time.
+    #[error("no replica delivers block {0}")]
+    Withheld(u64),
     /// The file's header, or the range asked for, is wrong.
     #[error("{0}")]
     Header(&'static str),
@@ -49,6 +53,16 @@ pub enum Error {
 /// Saves the blocks at `heights`, waiting for any that are not final yet. The file appears whole or
 /// not at all. [`Reader::live_height`] says how far the log goes.
 pub async fn write(cluster: &Cluster, heights: RangeInclusive<u64>, path: &Path) -> Result<(), Error> {
+    write_patiently(cluster, heights, path, Duration::MAX).await
+}
+
+/// As [`write()`], but waits no longer than `patience` for any one block.
+pub async fn write_patiently(
+    cluster: &Cluster,
+    heights: RangeInclusive<u64>,
+    path: &Path,
+    patience: Duration,
+) -> Result<(), Error> {
     cluster.validate()?;
     let (first, last) = check_range(*heights.start(), *heights.end())?;
     let partial = path.with_added_extension("partial");
@@ -58,7 +72,11 @@ pub async fn write(cluster: &Cluster, heights: RangeInclusive<u64>, path: &Path)
 
     let mut reader = Reader::start(cluster.clone(), first - 1, None, Scrutiny::EveryCertificate);
     loop {
-        let record = reader.next_record().await?;
+        let Ok(record) = tokio::time::timeout(patience, reader.next_record()).await else {
+            tokio::fs::remove_file(partial).await?;
+            return Err(Error::Withheld(reader.progress().height() + 1));
+        };
+        let record = record?;
         file.write_all(&record.frame()).await?;
         // The last block may need descendants to vouch for it.
         if record.height() >= last && record.certificate.is_some() {

@@ -2,12 +2,13 @@
 
 use std::{io, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::io::AsyncWriteExt;
 
 use crate::{
     Cluster, ReplicaInfo,
     block::Malformed,
+    certificate::Verifier,
     head::Head,
     wire::{self, Connection, Request, Response},
 };
@@ -53,6 +54,16 @@ impl Cluster {
             Ok(Err(error)) if error.to_string() == wire::OTHER_NAMESPACE => Sighting::Foreign,
             _ => Sighting::Silent,
         }
+    }
+
+    /// The highest block that any replica proves final, if one answers. It needs no quorum and no growing log, so
+    /// replicas that are down may have more.
+    pub async fn certified_height(&self) -> Option<u64> {
+        let verifier = Verifier::new(self).ok()?;
+        let calls = self.replicas.iter().map(|replica| tokio::time::timeout(PATIENCE, self.head_of(replica)));
+        let heads = join_all(calls).await.into_iter().filter_map(|answer| answer.ok()?.ok()?.certified);
+        let proven = heads.filter(|(header, certificate)| verifier.certifies(certificate, &header.hash()));
+        proven.map(|(header, _)| header.height).max()
     }
 
     /// Whether more replicas than can lie say that they keep another log. It returns as soon as that is decided.

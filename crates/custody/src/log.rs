@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use federation::Position;
-use follower::Federation;
+use follower::{Exported, Federation};
+use serde_json::json;
 
 use crate::print::Format;
 
@@ -28,13 +29,14 @@ pub enum Command {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(Command::Export { genesis, out, until, format }: Command) -> anyhow::Result<()> {
     let federation = Federation::load(genesis)?;
-    let position = federation.export(until.map(Position), &out).await?;
+    let Exported { position, growing } = federation.export(until.map(Position), &out).await?;
     let (id, bytes, out) = (federation.genesis.id, out.metadata()?.len(), out.to_string_lossy());
+    if !growing {
+        eprintln!("The log stands still, or too few replicas answer. Those that do not may have more of it.");
+    }
     if format.json {
-        println!(
-            "{}",
-            serde_json::json!({ "federation_id": id, "position": position, "out": out, "bytes": bytes })
-        );
+        let saved = json!({ "federation_id": id, "position": position, "growing": growing, "out": out, "bytes": bytes });
+        println!("{saved}");
     } else {
         println!("Saved positions 1 to {position} in {out} ({bytes} bytes).");
     }

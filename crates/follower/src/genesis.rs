@@ -14,7 +14,7 @@ use federation::{Genesis, Position, State, accounts::Accounts};
 use crate::{Error, Recovery};
 
 /// How long a command waits for a sign of life from the bulletin. A node waits for ever.
-const PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 /// An empty file in a data folder has this name, followed by the federation's id.
 const MARK: &str = "federation-";
 

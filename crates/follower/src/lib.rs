@@ -30,6 +30,7 @@ pub use crate::{
     config::Config,
     epoch_view::EpochView,
     error::Error,
+    export::Exported,
     follower::{Follower, Options, Progress},
     genesis::Federation,
     recovery::{Recovery, Trust},

@@ -139,6 +139,19 @@ async fn a_payout_that_nobody_can_sign_is_passed_and_paid_when_the_signers_retur
 }
 
 #[tokio::test]
+async fn the_evidence_is_saved_while_the_log_stands_still() {
+    let mut founders = Founders::found().await;
+    founders.assert_pays().await;
+    founders.operators[CAROL].hot.kill("bulletin").await;
+    founders.operators[DAVE].hot.kill("bulletin").await;
+    let alice = founders.alice();
+    // For two seconds after its last block, a replica still says that the log is growing.
+    alice.await_json("log export --genesis genesis.toml --out evidence.log", "/growing", false).await;
+    let report = alice.step("evidence").await;
+    assert!(report.contains(" 1 withdrawals") && report.contains("Passed"), "{report}");
+}
+
+#[tokio::test]
 async fn a_rotation_that_the_reserve_cannot_pay_for_fails_its_check_until_it_is_topped_up() {
     let founders = Founders::found_without_money().await;
     founders.fund_account().await;

@@ -21,7 +21,7 @@ async fn a_changed_or_shortened_export_fails_where_it_was_changed() {
     site.state_at(marked + 2).await;
 
     let file = site.path("export");
-    let end = site.federation.export(None, &file).await.unwrap();
+    let end = site.federation.export(None, &file).await.unwrap().position;
     let (whole, live) =
         (audit::export(&site.federation, &file).unwrap(), audit::live(&site.federation).await.unwrap());
     assert!(whole.ok && live.ok && whole.position == end && live.position >= end);
