@@ -16,3 +16,12 @@ An export asked for f + 1 replicas' word that the log is growing. That shows tha
 5 s without that word it now takes the highest head whose certificate verifies, from whoever answers, and says that it did. The
 20 s are now for each block, and not for the whole file; some limit is needed, as a liar could prove a head and withhold its
 blocks. The live `audit` still fails on such a log, on purpose: its "passed" is about the present.
+
+## A test for shunning those who have a session dropped
+
+The earlier try had liars answer after a fixed 500 ms, and passed without the line that it was for. The new liars wait for the event
+itself: each answers once six newer sessions have been spoilt. With 8 of 25 and a payout of 181 inputs, that is paid in 1.0 simulated
+seconds. With the line taken out it is unsigned after 3 s, and the test fails.
+
+*A wrong guess:* that seven liars would do, one more than the sessions that are kept. That passed without the line too. By reading,
+a liar's late answer is also its latency, so it looks silent until the next probe, and an eighth must cover that turn.

@@ -99,7 +99,6 @@ By reading, unless a test is named.
 - The freeze by bad shares, above.
 - Large sessions are still dropped, to bound memory. So at 43-of-64 a payout of more than 46 inputs can be crowded out, for as long
   as the network keeps an honest member over six timeouts behind the rest, for every coordinator. It is paid once that ends.
-  No test shows any more that a dropped session counts against those it waited for: the one that did has small sessions, and one
-  written with 150 inputs passed without that line too, so it was not kept.
+  That a dropped session counts against those it waited for [has a test again](mending-what-was-left-open.md).
 - By reading only: liars that keep every heir busy slow the standstill's clock 60 times, so a sweep that they sit on can wait some ten minutes.
 - Likewise, members that are in no hurry can hold each payout for just under the timeout, and are never blamed.

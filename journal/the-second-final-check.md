@@ -112,7 +112,7 @@ These are the changes since [the last reading](tests-that-changed.md), and the t
 | `b8ef413`: the flood's queue is doubled | Yes, it had been halved | Stricter. The bound on memory stays, and the new test pins the limit from both sides |
 | `e798ee8`: in `batched`, a block that does not move the clock counts as 25 ms | It became so. The rule changed, in protocol.md too | Yes. The same time bounds a batch from both sides. On seed 37's record, old and new alike notice all 207 batches closed a block early, and 201 closed a block late. That record has no such block, so it does not try the new term |
 | `358d071`: a planted bug moves to `Chain::is_deep` | It no longer applied | Yes. It is the same depth less one, in the only place where a signer judges depth |
-| `2ebb117`: small sessions are never dropped | No | **It covers less,** as [its author says](review-of-the-final-code.md). `liars_that_take_turns_to_answer_too_late…` is unchanged, but no longer makes a session drop. No test shows that those who cause that are shunned |
+| `2ebb117`: small sessions are never dropped | No | **It covers less,** as [its author says](review-of-the-final-code.md). `liars_that_take_turns_to_answer_too_late…` is unchanged, but no longer makes a session drop. No test showed that those who cause that are shunned, [until later](mending-what-was-left-open.md) |
 | `f8096a3`: a proof of the active key is judged by the signer's own log | Yes, see above | Stricter. It now judges every proof that any signer makes, whoever asked. The liar's requests are the same but for a session's number. At that commit seed 7654 still draws s6's answer, and passes. Two new planted bugs make each half of the check fire |
 | the same commit keeps seed 7654 as a test | | After `97ab310` that seed no longer met the case, so the test could not fail for it. Of the 10,000, only 6553 does now, and `6d079b9` adds it |
 | `99a2f19`: a new test of heirs, whose limit its author raised from a guessed 25 s to 30 s before it landed | It took 25.2 s | Its limit is now the head start that the fix removes, and with the fix taken out it fails |

@@ -27,6 +27,8 @@ pub enum Vice {
     HangsUp,
     RefusesLate,
     AnswersLate,
+    /// It answers once six newer sessions have been spoilt, which is too late for a large one.
+    AnswersOnceDropped,
     /// They sign nothing, and hold back their pongs. Once a member that lags has been asked, six show up one by one.
     Lurks,
 }
@@ -72,6 +74,8 @@ pub struct Network {
     lurking: BTreeMap<usize, (VecDeque<LinkId>, usize)>,
     /// The sessions that a liar has spoilt, by their coordinator.
     spoilt: BTreeSet<(usize, SessionId)>,
+    /// For each coordinator, the answers that wait for their sessions to be dropped, oldest first.
+    withheld: BTreeMap<usize, VecDeque<Input>>,
     /// Every public nonce that any node has handed out.
     nonces: BTreeSet<Vec<u8>>,
 }
@@ -117,6 +121,7 @@ impl Network {
             background: BTreeSet::new(),
             lurking: BTreeMap::new(),
             spoilt: BTreeSet::new(),
+            withheld: BTreeMap::new(),
             nonces: BTreeSet::new(),
         }
     }
@@ -223,6 +228,17 @@ impl Network {
             }
             (reply @ Reply::Answer(id, _), Some(Vice::AnswersLate)) if self.spoilt.insert((to, id)) => {
                 return self.deliver(to, Duration::from_millis(500), Input::Reply(link, reply));
+            }
+            (reply @ Reply::Answer(id, _), Some(Vice::AnswersOnceDropped))
+                if self.spoilt.insert((to, id)) =>
+            {
+                let withheld = self.withheld.entry(to).or_default();
+                withheld.push_back(Input::Reply(link, reply));
+                if withheld.len() > 6 {
+                    let oldest = withheld.pop_front().unwrap();
+                    self.deliver(to, self.delay(from, to), oldest);
+                }
+                return;
             }
             (reply, _) => reply,
         };

@@ -164,3 +164,20 @@ fn liars_that_take_turns_to_answer_too_late_cannot_hold_up_a_payout_for_ever() {
     (3..18).for_each(|node| world.net.nodes[node].vice = Some(Vice::AnswersLate));
     assert!(worst(&world.waits_over(ms(100))) < 2_000);
 }
+
+/// Only six sessions of this size are kept. A liar that had one dropped, and then answered, owes nothing and is quicker
+/// than the honest members. Unless it is shunned it is asked again, so that eight such liars can take turns for ever.
+#[test]
+fn liars_that_have_a_large_session_dropped_are_not_asked_again() {
+    let mut world = warmed_up(25);
+    world.net.lag = |_, member| ms(if member < 11 { 0 } else { 5 });
+    world.net.liars_idle = true;
+    world.net.nodes[3..11].iter_mut().for_each(|node| node.vice = Some(Vice::AnswersOnceDropped));
+    let first = world.planned.len();
+    world.withdraw(18_000_000);
+    world.run_for(ms(3_000));
+    let (planned_at, payout) = &world.planned[first];
+    assert!(payout.is_payout() && 6 * payout.inputs.len() > 1_024);
+    let taken_at = world.taken.get(&payout.txid).expect("the payout is signed");
+    assert!(worst(&[*taken_at - *planned_at]) < 2_000);
+}

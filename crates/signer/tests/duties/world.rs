@@ -196,7 +196,7 @@ impl World {
         self.net.now += ms(1);
         let now_ms = self.net.now.as_millis();
         if self.loaded && now_ms.is_multiple_of(100) {
-            self.withdraw();
+            self.withdraw(1_000);
         }
         if self.mining && now_ms.is_multiple_of(1_000) {
             self.ledger.mine(self.now_us());
@@ -217,11 +217,11 @@ impl World {
         }
     }
 
-    fn withdraw(&mut self) {
+    pub fn withdraw(&mut self, amount: u64) {
         let request = Request {
             account: self.depositor.public().into(),
             id: RequestId::new(self.state.now(), self.rng.r#gen()),
-            amount: Amount::from_sat(1_000),
+            amount: Amount::from_sat(amount),
             script: Wallet::new(1).script().clone(),
         };
         self.outbox
