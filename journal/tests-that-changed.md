@@ -93,5 +93,5 @@ All that [the first check could not see](independent-check.md#what-cannot-be-see
 | that a member may be switched off `briefly` | it rests on the gateway's word for who is present | `scenarios/absences.rs`, `operating/replacement.rs` |
 | the log's `entries_per_s` | the load is far below it | `bulletin/tests/bulletin/floods.rs` |
 
-A lying coordinator in chaos never lies about the new `first_message`. Only the test
-`a_request_for_inputs_that_the_transaction_lacks_is_refused` does.
+A lying coordinator in chaos never lied about the new `first_message`. Only the test
+`a_request_for_inputs_that_the_transaction_lacks_is_refused` did, [until later](mending-what-was-left-open.md).

@@ -124,7 +124,7 @@ All that [the last list](tests-that-changed.md#still-not-checked-from-outside) h
 
 | Promise | What checks it |
 |---|---|
-| a signer refuses a request without a mandate | the simulator and the signer's own tests. On real processes a liar that gets an answer only logs it, and no test reads that |
+| a signer refuses a request without a mandate | the simulator and the signer's own tests. On real processes a liar that gets an answer only logged it, and no test read that. [Now the checker does](mending-what-was-left-open.md) |
 | a final block, and the anchor, survive a power cut | nothing that ran here; [runs on real machines](real-machines.md#power-loss) |
 | a restart within 5 s after 5 million withdrawals; every figure for speed | benchmarks, not repeated here |
 | `busy` under faults | no chaos run here drew one |

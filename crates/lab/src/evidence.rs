@@ -9,18 +9,22 @@ use std::{
 use anyhow::Result;
 use bitcoin::hex::FromHex;
 
-use crate::{Devnet, history::NonceUse};
+use crate::{
+    Devnet, History,
+    history::{Bait, NonceUse},
+};
 
 /// It lies outside every node's folder, so that it outlives their disks and a scan of them does not find it.
 const FOLDER: &str = "evidence";
 const NONCE_DIGITS: usize = 2 * 130;
 
-/// From its next start, a signer tells these lies (perhaps none), exports its shares and traces its nonces.
+/// From its next start, a signer tells these lies (perhaps none), exports its shares, and traces its nonces and baits.
 pub fn misbehave(devnet: &Devnet, name: &str, lies: &[impl AsRef<str>]) -> Result<()> {
     fs::create_dir_all(devnet.dir().join(FOLDER))?;
     let lies: Vec<&str> = lies.iter().map(AsRef::as_ref).collect();
-    let [shares, nonces] = ["shares", "nonces"].map(|kind| format!("../{FOLDER}/{name}.{kind}"));
-    let table = toml::toml! { lies = lies export_shares = shares trace_nonces = nonces };
+    let [shares, nonces, baits] =
+        ["shares", "nonces", "baits"].map(|kind| format!("../{FOLDER}/{name}.{kind}"));
+    let table = toml::toml! { lies = lies export_shares = shares trace_nonces = nonces trace_baits = baits };
     devnet.configure(name, |config| {
         config.insert("misbehave".into(), table.into());
         Ok(())
@@ -36,8 +40,25 @@ pub(crate) fn nonces_file(devnet: &Devnet, name: &str) -> PathBuf {
     shares_file(devnet, name).with_extension("nonces")
 }
 
+/// Adds what the signers have traced to what was seen from outside.
+pub fn complete(history: History, devnet: &Devnet) -> Result<History> {
+    Ok(History { nonce_uses: nonce_uses(devnet)?, baits: baits(devnet)?, ..history })
+}
+
+fn baits(devnet: &Devnet) -> Result<Vec<Bait>> {
+    let files = devnet.nodes().iter().map(|node| shares_file(devnet, &node.name).with_extension("baits"));
+    let mut baits = Vec::new();
+    for file in files.filter(|file| file.exists()) {
+        // A kill can tear a line, so only a line's end is believed.
+        for (signer, answer) in fs::read_to_string(file)?.lines().filter_map(|line| line.rsplit_once(' ')) {
+            baits.push(Bait { signer: signer.into(), is_signed: answer.starts_with('s') });
+        }
+    }
+    Ok(baits)
+}
+
 /// Every answer of every signer that traces its nonces, over all its lives and copies.
-pub fn nonce_uses(devnet: &Devnet) -> Result<Vec<NonceUse>> {
+fn nonce_uses(devnet: &Devnet) -> Result<Vec<NonceUse>> {
     let mut uses = Vec::new();
     for node in devnet.nodes() {
         let file = nonces_file(devnet, &node.name);

@@ -13,7 +13,7 @@ use bitcoin::{
 use federation::{Amount, Body, Event, Height, Key, Planned, Sequence, Statement, deposits::HoldReason};
 use lab::{
     Answer, Devnet, History, Options, Promise, Recorder, Rotation, check,
-    history::{NonceUse, Submitted},
+    history::{Bait, NonceUse, Submitted},
     load::Profile,
 };
 
@@ -34,6 +34,7 @@ const LIES: &[Lie] = &[
     (Promise::P1, "two signed transactions", |history| spend_twice(history, true)),
     (Promise::P1, "does not plan it", |history| drop_first(history, |event| matches!(event, Event::Planned { .. }))),
 
+    (Promise::P1, "without a mandate", |history| history.baits = vec![Bait { signer: "s1".into(), is_signed: true }]),
     (Promise::P2, "another key", |history| change(history, |event| match event {
         Event::Activated { group_key, .. } => Some(group_key.0[0] ^= 1),
         _ => None,

@@ -36,7 +36,7 @@ async fn hand_over(coins: u64, lies: &[&[&str]]) -> Result<(Ceremony, History)> 
     let rotation = devnet.rotate(&Rotation { min_ready: Some(THRESHOLD), ..Rotation::to("s1-s64")? }).await?;
     recorder.await_handover(&rotation).await?;
     load.stop().await;
-    let history = History { nonce_uses: evidence::nonce_uses(&devnet)?, ..recorder.finish().await? };
+    let history = evidence::complete(recorder.finish().await?, &devnet)?;
     assert_eq!(lab::check(&history), []);
     let longest_ms = lab::bench::handover::overall(&history).wait_max_ms;
     assert!(
@@ -102,5 +102,7 @@ async fn a_sweep_with_21_signers_that_stall_or_lie_ends_and_withdrawals_go_on() 
         &["withheld_partials"],
         &["bad_partials"],
     ];
-    hand_over(40_000, &lies).await.map(drop)
+    let (_, history) = hand_over(40_000, &lies).await?;
+    assert!(!history.baits.is_empty(), "nobody answered a request without a mandate");
+    Ok(())
 }

@@ -27,7 +27,7 @@ pub use report::{Blow, Report};
 pub use script::{Fault, Kind, Phase};
 
 use self::{handover::Handover, machines::Machines, script::Script, world::World};
-use crate::{Devnet, History, Options, Recorder, Role, evidence, load::Profile, lock, network::Network};
+use crate::{Devnet, Options, Recorder, Role, evidence, load::Profile, lock, network::Network};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 
@@ -122,7 +122,7 @@ impl World {
     async fn judge(&self, report: &mut Report, is_complete: bool) -> Result<()> {
         let devnet = &self.machines.devnet;
         let history = if is_complete { self.recorder.finish().await } else { self.recorder.history().await };
-        let history = History { nonce_uses: evidence::nonce_uses(devnet)?, ..history? };
+        let history = evidence::complete(history?, devnet)?;
         report.judge(&history);
         let audit = follower::audit::live(devnet.federation()).await.context("the audit")?;
         report.failures.extend(audit.failure.map(|failure| format!("the audit: {failure}")));

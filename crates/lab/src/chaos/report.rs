@@ -54,6 +54,8 @@ pub struct Report {
     pub nonces_traced: usize,
     /// Those of them that a signer's second copy made.
     pub nonces_of_twins: usize,
+    /// Answers to liars' requests without a mandate. Any that is not a refusal is a violation.
+    pub baits: usize,
     /// Who told which lies.
     pub liars: BTreeMap<String, Vec<String>>,
     /// Every fault, in the order in which they struck.
@@ -86,6 +88,7 @@ impl Report {
         self.busy = answers.filter(|it| matches!(it, Answer::Undecided(code) if code == "busy")).count();
         self.nonces_traced = history.nonce_uses.len();
         self.nonces_of_twins = history.nonce_uses.iter().filter(|it| it.signer == machines::TWIN).count();
+        self.baits = history.baits.len();
         let waits = history.waits().into_iter().filter(|wait| wait.sequence.is_some());
         self.wait_max_ms = waits.map(|wait| wait.wait_ms).fold(0.0, f64::max);
     }

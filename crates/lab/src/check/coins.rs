@@ -35,5 +35,9 @@ pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
             found.push(format!("{} is signed, but the log does not plan it", seen.txid));
         }
     }
+
+    for bait in history.baits.iter().filter(|bait| bait.is_signed) {
+        found.push(format!("{} signed without a mandate", bait.signer));
+    }
     found
 }

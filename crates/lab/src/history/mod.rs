@@ -39,6 +39,8 @@ pub struct History {
     pub sightings: Vec<Sighting>,
     /// Signers' answers, where a build that traces nonces has told of them.
     pub nonce_uses: Vec<NonceUse>,
+    /// What signers made of requests without a mandate, where a lying coordinator has told of it.
+    pub baits: Vec<Bait>,
     /// The run has waited for every withdrawal before this one, so the ledger must have taken them.
     pub due: Sequence,
     /// The longest that an accepted withdrawal may wait for the ledger. `None` is for runs whose faults leave too
@@ -148,6 +150,15 @@ pub struct NonceUse {
     pub signer: String,
     /// The public nonce.
     pub nonce: Vec<u8>,
+}
+
+/// A signer's answer to a request that no log has planned.
+#[derive(Clone, Debug)]
+pub struct Bait {
+    /// The signer's identity.
+    pub signer: String,
+    /// Whether it signed.
+    pub is_signed: bool,
 }
 
 impl History {

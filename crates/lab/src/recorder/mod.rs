@@ -232,6 +232,7 @@ impl Recorder {
             tips: watched.tips.clone(),
             sightings: watched.sightings.clone(),
             nonce_uses: Vec::new(),
+            baits: Vec::new(),
             due: Default::default(),
             max_wait_ms: Some(MAX_WAIT_MS),
         })

@@ -10,7 +10,7 @@ use federation::{Key, KeyId, MemberIndex, PlanNumber, State};
 use rand::Rng;
 use threshold::signing::{self, PublicNonce, Request, Session};
 
-use super::{Lie, Random};
+use super::{Bait, Deeds, Lie, Random};
 use crate::{Action, Call, Input, Lane, LinkId, Mandate, Reply, SessionId, Subject, Time, time::Retry};
 
 const ATTACK_EVERY: Duration = Duration::from_millis(700);
@@ -26,9 +26,10 @@ const PROVEN: SessionId = SessionId(u64::MAX - 1);
 pub(super) struct Rogue {
     asks_unplanned: bool,
     reuses_nonces: bool,
+    /// Whether it also asks for inputs that a planned transaction lacks.
+    pub overruns: bool,
     victims: BTreeMap<LinkId, Victim>,
     attack: Retry,
-    pub fooled: u64,
 }
 
 struct Victim {
@@ -57,12 +58,7 @@ impl Rogue {
     }
 
     /// Keeps the replies to its own calls, and passes on the rest.
-    pub fn intercept(
-        &mut self,
-        input: Input,
-        actions: &mut Vec<Action>,
-        rng: &mut impl Random,
-    ) -> Option<Input> {
+    pub fn intercept(&mut self, input: Input, deeds: &mut Deeds, rng: &mut impl Random) -> Option<Input> {
         match &input {
             _ if !self.is_active() => {}
             &Input::Dialled { link, peer, lane: Lane::Urgent } => {
@@ -70,13 +66,12 @@ impl Rogue {
             }
             Input::Closed(link) => drop(self.victims.remove(link)),
             Input::Reply(link, Reply::Nonces(nonces)) => {
-                self.ask(*link, nonces, actions, rng);
+                self.ask(*link, nonces, &mut deeds.actions, rng);
                 return None;
             }
-            Input::Reply(_, Reply::Answer(session, answer)) => {
-                if *session == UNPLANNED && answer.is_ok() {
-                    tracing::error!("P1 is broken: a peer signed without a mandate");
-                    self.fooled += 1;
+            Input::Reply(link, Reply::Answer(session, answer)) => {
+                if let Some(victim) = self.victims.get(link).filter(|_| *session == UNPLANNED) {
+                    deeds.baits.push(Bait { peer: victim.peer, is_signed: answer.is_ok() });
                 }
                 return None;
             }
@@ -100,10 +95,11 @@ impl Rogue {
             (1, _) => Subject::Transaction(PlanNumber(number.0 + 1), flight.planned.txid),
             _ => Subject::Transaction(number, invented),
         };
+        let count = mandate.message_count() * if self.overruns { 2 } else { 1 };
         let target = Target { planned, unplanned, mandate };
         for (link, victim) in self.victims.iter_mut().filter(|(_, victim)| victim.target.is_none()) {
             victim.target = Some(target.clone());
-            actions.push(Action::Call(*link, Call::Order(target.mandate.message_count())));
+            actions.push(Action::Call(*link, Call::Order(count)));
         }
     }
 
@@ -124,10 +120,19 @@ impl Rogue {
         } else {
             vec![(SessionId(0), target.planned), (SessionId(1), target.planned)]
         };
+        let Some((nonces, spare)) = nonces.split_at_checked(target.mandate.message_count()) else { return };
         for (session, subject) in asks {
             let Some(request) = request(&target.mandate, &victim.peer, nonces, rng) else { return };
+            let overrun = (session == UNPLANNED && !spare.is_empty()).then(|| Call::Sign {
+                session,
+                subject: target.planned,
+                // Past the end by one input, by all of them, or by so many that the sum overflows.
+                first_message: [1, nonces.len(), usize::MAX][rng.gen_range(0..3)],
+                first_nonce: first_nonce + nonces.len() as u64,
+                request: request.clone(),
+            });
             let call = Call::Sign { session, subject, first_message: 0, first_nonce, request };
-            actions.push(Action::Call(link, call));
+            actions.extend([call].into_iter().chain(overrun).map(|call| Action::Call(link, call)));
         }
     }
 }

@@ -12,7 +12,7 @@ mod process;
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 pub use evidence::Evidence;
-use federation::{State, Statement};
+use federation::{Key, State, Statement};
 pub(crate) use process::Process;
 use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub struct Config {
     pub export_shares: Option<PathBuf>,
     /// Gets a line `public_nonce message` for each partial signature, before it is made.
     pub trace_nonces: Option<PathBuf>,
+    /// Gets a line `peer signed` or `peer refused` for each [`Bait`].
+    pub trace_baits: Option<PathBuf>,
 }
 
 /// One way to misbehave. They combine, but of those that replace the dealing only the first has effect.
@@ -115,6 +117,16 @@ pub struct Deeds {
     pub actions: Vec<Action>,
     /// Bytes to append to the log as they are.
     pub junk: Vec<Vec<u8>>,
+    /// What peers have made of its requests without a mandate.
+    pub baits: Vec<Bait>,
+}
+
+/// A peer's answer to a request that no log has planned.
+pub struct Bait {
+    /// The peer's identity.
+    pub peer: Key,
+    /// If so, P1 is broken.
+    pub is_signed: bool,
 }
 
 /// Changes what one signer says.
@@ -135,6 +147,13 @@ impl Liar {
         Self { lies, identity, state: None, held: Vec::new(), stalled: Vec::new(), rogue }
     }
 
+    /// Makes [`Lie::UnplannedSpends`] lie about `first_message` too. The simulator does without, since one more call
+    /// would change what each of its seeds means.
+    fn overrunning(mut self) -> Self {
+        self.rogue.overruns = self.tells(Lie::UnplannedSpends);
+        self
+    }
+
     /// [`Signer::step`], with lies.
     pub fn step(
         &mut self,
@@ -149,7 +168,7 @@ impl Liar {
             if let Input::Log { state, .. } = &input {
                 self.state = Some(Arc::clone(state));
             }
-            passed.extend(self.rogue.intercept(input, &mut deeds.actions, rng));
+            passed.extend(self.rogue.intercept(input, &mut deeds, rng));
         }
         let actions = honest.step(now, passed);
         let Some(state) = self.state.clone() else { return Deeds { actions, ..deeds } };
@@ -165,11 +184,6 @@ impl Liar {
                 .retain(|action| !matches!(action, Action::Post(_) | Action::Call(..) | Action::Reply(..)));
         }
         deeds
-    }
-
-    /// How often a peer has signed a transaction that it was asked for without a mandate. Anything but 0 breaks P1.
-    pub fn peers_fooled(&self) -> u64 {
-        self.rogue.fooled
     }
 
     fn tells(&self, lie: Lie) -> bool {

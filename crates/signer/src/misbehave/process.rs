@@ -14,7 +14,7 @@ use rand::rngs::OsRng;
 use service::config::resolve;
 use threshold::Secret;
 
-use super::{Config, Evidence, Liar};
+use super::{Bait, Config, Evidence, Liar};
 use crate::{Action, Input, Signer, Time, time::REPOST_AFTER};
 
 /// Takes the place of the [`Signer`] in the shell.
@@ -24,6 +24,7 @@ pub(crate) struct Process {
     writer: Writer,
     shares: Option<File>,
     nonces: Option<File>,
+    baits: Option<File>,
 }
 
 impl Process {
@@ -43,10 +44,11 @@ impl Process {
         };
         Ok(Self {
             honest,
-            liar: Liar::new(config.lies, Arc::clone(identity)),
+            liar: Liar::new(config.lies, Arc::clone(identity)).overrunning(),
             writer: writer.clone(),
             shares: open(config.export_shares)?,
             nonces: open(config.trace_nonces)?,
+            baits: open(config.trace_baits)?,
         })
     }
 
@@ -56,7 +58,7 @@ impl Process {
                 Input::Done(done) => Evidence::of_result(done),
                 _ => None,
             });
-            record(file, results);
+            record(file, results.map(line));
         }
         let deeds = self.liar.step(&mut self.honest, now, inputs, &mut OsRng);
         if let Some(file) = &mut self.nonces {
@@ -64,7 +66,13 @@ impl Process {
                 Action::Run(_, job) => Evidence::of_job(job),
                 _ => Vec::new(),
             });
-            record(file, uses);
+            record(file, uses.map(line));
+        }
+        if let Some(file) = &mut self.baits {
+            let line = |Bait { peer, is_signed }| {
+                format!("{peer} {}\n", if is_signed { "signed" } else { "refused" })
+            };
+            record(file, deeds.baits.into_iter().map(line));
         }
         for entry in deeds.junk {
             let writer = self.writer.clone();
@@ -82,9 +90,8 @@ impl Deref for Process {
     }
 }
 
-/// One write, so that two copies of a signer can share a file.
-fn record(file: &mut File, evidence: impl Iterator<Item = Evidence>) {
-    let line = |evidence| match evidence {
+fn line(evidence: Evidence) -> String {
+    match evidence {
         Evidence::Share { ceremony, member, key, share } => {
             format!("{ceremony} {} {key} {}\n", member.0, share.as_hex())
         }
@@ -92,7 +99,11 @@ fn record(file: &mut File, evidence: impl Iterator<Item = Evidence>) {
             let nonce = postcard::to_stdvec(&nonce).expect("a nonce encodes");
             format!("{} {}\n", nonce.as_hex(), message.as_hex())
         }
-    };
-    let lines: String = evidence.map(line).collect();
+    }
+}
+
+/// One write, so that two copies of a signer can share a file.
+fn record(file: &mut File, lines: impl Iterator<Item = String>) {
+    let lines: String = lines.collect();
     file.write_all(lines.as_bytes()).expect("a check with gaps in its evidence would prove nothing");
 }

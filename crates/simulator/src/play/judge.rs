@@ -204,6 +204,7 @@ impl World {
             tips: Vec::new(),
             sightings: self.findings.sightings.clone(),
             nonce_uses: self.findings.nonce_uses.clone(),
+            baits: Vec::new(),
             due: self.log.state().next_sequence(),
             max_wait_ms: (self.scenario.climate == Climate::Tolerable).then_some(MAX_WAIT_MS),
         }

@@ -112,7 +112,7 @@ impl World {
             None => (process.signer.step(local, inputs), Vec::new()),
             Some(liar) => {
                 let deeds = liar.step(&mut process.signer, local, inputs, &mut self.rng);
-                self.findings.signed_without_mandate |= liar.peers_fooled() > 0;
+                self.findings.signed_without_mandate |= deeds.baits.iter().any(|bait| bait.is_signed);
                 (deeds.actions, deeds.junk)
             }
         };
