@@ -82,7 +82,7 @@ markers count as one author's.
 | Finding | Why it stays |
 |---|---|
 | A reorganisation deeper than `reorg_memory_blocks` halts until the old chain returns | Resuming without the memory would credit deposits twice. With the defaults it takes about 70 blocks, and the parameter goes to 10,000. Both outcomes have a test |
-| A transaction that spent a deposit which never returns takes its other inputs with it, and holds up its epochs | Giving a coin to a second transaction is what P1 forbids |
+| A transaction that spent a deposit which never returns takes its other inputs with it | Giving a coin to a second transaction is what P1 forbids. It [no longer holds up its epochs](mending-what-was-left-open.md) |
 | n − `min_ready` + 1 members can abort a ceremony | That is what `min_ready` asks for. They are named, and custodians can set it to t |
 | A flood can delay *new* connections: from the victim's own address, from very many, or by sheer volume. One of markers can delay a replica's return to voting | Only a firewall can tell such clients apart before they cost anything |
 

@@ -34,8 +34,8 @@ were seen in `status` and in the metrics, and not as alerts.
 large one. That split could never settle, so after the next rotation `watch` showed 361 of 361 coins swept, "waiting for
 nobody", and never ended. `may-leave` said no, and a member's leaving raised a critical alarm. The
 [review of the state machine](review-of-the-state-machine.md) knew of this, and the runbook did not. A further rotation worked.
-When the deposit was sent to the ledger again by hand, the epoch retired. The runbook now says all this. There is still no
-motion that writes off a lost transaction.
+When the deposit was sent to the ledger again by hand, the epoch retired. The runbook now says all this. A motion to
+abandon such a deposit [came later](mending-what-was-left-open.md).
 
 **The evidence could not be saved.** `log export` asks where the log ends, and gives up if it stands still, which is likely
 just when too many replicas lie. With `--until` it worked, but the same question ends it after 20 s, so a long log needed a copy of

@@ -125,6 +125,11 @@ enum NewAction {
     },
     /// Let later payouts pass one that cannot be signed or mined.
     Pass { txid: Txid },
+    /// Stop waiting for a deposit that a deep reorganisation took away for good.
+    Abandon {
+        /// Its transaction [default: the only lost one].
+        txid: Option<Txid>,
+    },
 }
 
 impl NewAction {
@@ -142,6 +147,7 @@ impl NewAction {
             }
             Self::Release { deposit, account } => motion::release(state, deposit, account)?,
             Self::Pass { txid } => Action::Pass { txid },
+            Self::Abandon { txid } => motion::abandon(state, txid)?,
         })
     }
 }

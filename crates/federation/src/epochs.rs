@@ -178,7 +178,7 @@ impl State {
                 && !self.must_move(record.key_id)
                 && !self
                     .vault
-                    .flights()
+                    .awaited_flights()
                     .any(|flight| flight.needs(record.epoch) && !self.awaits_a_retired_key(flight))
         };
         for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {

@@ -42,6 +42,8 @@ pub enum Action {
     Release { deposit: OutPoint, account: Key },
     /// Lets later payouts pass one that cannot be signed or mined: P4's one exception.
     Pass { txid: Txid },
+    /// Stops waiting for a deposit that a deep reorganisation took away, and for all of ours that descends from it.
+    Abandon { txid: Txid },
 }
 
 impl Action {
@@ -98,6 +100,8 @@ pub enum Objection {
     NotMoved,
     #[error("no such payout is in flight")]
     NoPayout,
+    #[error("no such deposit is lost and still waited for")]
+    NotLost,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -164,6 +168,9 @@ impl State {
                 let flight = self.vault.flight_of(txid);
                 require(flight.is_some_and(|flight| flight.holds_back_payouts()), Objection::NoPayout)
             }
+            Action::Abandon { txid } => {
+                require(self.vault.lost_deposits().any(|lost| lost == txid), Objection::NotLost)
+            }
         }
     }
 
@@ -219,11 +226,14 @@ impl State {
             Action::Abort => self.abort_ceremony(AbortReason::Vote),
             Action::Resume { height } => self.resume(height),
             Action::Release { deposit, account } => self.release(&deposit, account),
-            Action::Pass { txid } => {
-                self.vault.let_pass(&txid);
-                self.emit(Event::PayoutPassed { txid });
-            }
+            Action::Pass { txid } => self.pass(txid),
+            Action::Abandon { txid } => self.abandon(txid),
         }
+    }
+
+    pub(crate) fn pass(&mut self, txid: Txid) {
+        self.vault.let_pass(&txid);
+        self.emit(Event::PayoutPassed { txid });
     }
 
     fn custodian(&self, author: &Key) -> Option<MemberIndex> {

@@ -3,7 +3,10 @@
 //! A settled coin enters its epoch's pool once, and leaves it once, through `Vault::take`, for one transaction.
 //! That transaction is in flight until it settles. Nothing cancels it, so nothing ever puts its coins back.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use imbl::{OrdMap, OrdSet};
@@ -87,6 +90,8 @@ pub struct Vault {
     /// Transactions from lost blocks, with those of their coins that were still free. Kept until they return.
     #[serde(deserialize_with = "crate::decode_map")]
     orphans: OrdMap<Txid, Vec<(Epoch, Coin)>>,
+    /// Those of them that the custodians no longer wait for.
+    abandoned: BTreeSet<Txid>,
 }
 
 impl Vault {
@@ -135,6 +140,41 @@ impl Vault {
         self.orphans.values().flatten()
     }
 
+    /// The orphans that others made, and that the custodians still wait for. Ours can always be sent again.
+    pub fn lost_deposits(&self) -> impl Iterator<Item = &Txid> {
+        self.orphans().filter(|txid| !self.numbers.contains_key(*txid) && !self.abandoned.contains(*txid))
+    }
+
+    /// The transactions in flight that cannot be mined unless this one is.
+    pub fn stranded_by(&self, txid: &Txid) -> impl Iterator<Item = &Flight> {
+        self.trace([*txid].into()).filter_map(|(flight, is_stranded)| is_stranded.then_some(flight))
+    }
+
+    /// The transactions in flight that do not descend from an orphan.
+    pub(crate) fn grounded_flights(&self) -> impl Iterator<Item = &Flight> {
+        self.flights_clear_of(self.orphans().copied().collect())
+    }
+
+    /// The transactions in flight that do not descend from an abandoned deposit. Nothing waits for the others.
+    pub(crate) fn awaited_flights(&self) -> impl Iterator<Item = &Flight> {
+        self.flights_clear_of(self.abandoned.clone())
+    }
+
+    fn flights_clear_of(&self, lost: BTreeSet<Txid>) -> impl Iterator<Item = &Flight> {
+        self.trace(lost).filter_map(|(flight, is_stranded)| (!is_stranded).then_some(flight))
+    }
+
+    /// Each flight, and whether it descends from one of `lost`. One pass will do, as parents are planned first.
+    fn trace(&self, mut lost: BTreeSet<Txid>) -> impl Iterator<Item = (&Flight, bool)> {
+        self.flights().map(move |flight| {
+            let Planned { txid, inputs, .. } = &*flight.planned;
+            let is_stranded =
+                !lost.is_empty() && inputs.iter().any(|coin| lost.contains(&coin.outpoint.txid));
+            lost.extend(is_stranded.then_some(*txid));
+            (flight, is_stranded)
+        })
+    }
+
     pub(crate) fn add(&mut self, epoch: Epoch, coin: Coin) {
         let pool = self.pools.entry(epoch).or_default();
         assert!(pool.coins.insert(coin).is_none(), "{} entered the pool twice", coin.outpoint);
@@ -178,6 +218,11 @@ impl Vault {
         self.flight_mut(txid).passed = true;
     }
 
+    /// P1: this frees no coin. What the deposit strands stays in flight, in case it returns after all.
+    pub(crate) fn abandon(&mut self, deposit: Txid) {
+        self.abandoned.insert(deposit);
+    }
+
     fn flight_mut(&mut self, txid: &Txid) -> &mut Flight {
         self.flights.get_mut(&self.numbers[txid]).expect("the two maps hold the same flights")
     }
@@ -207,6 +252,7 @@ impl Vault {
     /// Frees the coins of an orphan that has settled again. False if this is no orphan.
     pub(crate) fn restore_orphan(&mut self, txid: &Txid) -> bool {
         let Some(coins) = self.orphans.remove(txid) else { return false };
+        self.abandoned.remove(txid);
         for (epoch, coin) in coins {
             self.add(epoch, coin);
         }

@@ -98,6 +98,35 @@ async fn a_deep_reorganisation_halts_until_the_custodians_resume() {
     founders.assert_pays().await;
 }
 
+#[tokio::test]
+async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retires() {
+    let mut founders = Founders::found().await;
+    founders.alice().assert_fails(step("propose-abandon"), "no such deposit").await;
+    // Blocks are mined by hand, so that the fork is three deep however long each step takes.
+    founders.sim.mining(0).await.unwrap();
+    let deposit = founders.pay(&founders.depositor.step("deposit").await, 100_000_000).await;
+    let lost_block = founders.sim.mine(3).await.unwrap()[0];
+    founders.await_balance(101_000_000).await;
+    let withdraw =
+        format!("custody account withdraw --to {RECIPIENT} --amount 50000000 --request lost.request");
+    founders.depositor.run(&withdraw).await;
+    founders.sim.client().invalidate_block(lost_block).await.unwrap();
+    founders.sim.evict(Some(&[deposit.txid])).await.unwrap();
+    founders.sim.mining(200).await.unwrap();
+    founders.alice().await_json("status", "/halted", true).await;
+    founders.alice().step("propose-resume").await;
+    founders.vote([BOB, CAROL, DAVE]).await;
+
+    let motion = founders.alice().step("propose-abandon").await;
+    assert!(motion.contains(&deposit.txid.to_string()) && motion.contains("strands 1 of"), "{motion}");
+    founders.vote([BOB, CAROL, DAVE]).await;
+    founders.assert_pays().await;
+    founders.alice().run("custody motion new rotate").await;
+    founders.alice().retry("review").await;
+    founders.vote_unchecked([BOB, CAROL, DAVE]).await;
+    founders.alice().run("custody watch --epoch 1").await;
+}
+
 /// Leaves Alice with a motion to pass a payout that nobody can sign.
 async fn propose_to_pass_a_frozen_payout() -> Founders {
     let mut founders = Founders::found().await;

@@ -27,9 +27,10 @@ impl State {
                 && flight.child.is_none()
                 && self.settled_height() >= flight.planned.planned_tip + PATIENCE_BLOCKS
         };
+        // A child of what an orphan strands could be stranded for good too, with the coin that tops it up.
         for flight in self
             .vault
-            .flights()
+            .grounded_flights()
             .filter(overdue)
             .filter(|f| self.is_underpaid(f))
             .take(MAX_CHILDREN_PER_REVIEW)

@@ -204,8 +204,10 @@ impl State {
 
     /// What will reach the pools once all that is planned or batched has settled.
     fn arriving_value(&self) -> Amount {
-        let flights =
-            self.vault.flights().filter(|flight| !matches!(flight.planned.purpose, Purpose::Move { .. }));
+        let flights = self
+            .vault
+            .awaited_flights()
+            .filter(|flight| !matches!(flight.planned.purpose, Purpose::Move { .. }));
         let arriving: Amount = flights.flat_map(Flight::arriving).map(|coin| coin.amount).sum();
         arriving + self.planner.batch.as_ref().map_or(Amount::ZERO, Batch::surplus)
     }

@@ -57,7 +57,7 @@ impl State {
         let giants: Vec<Coin> = giants.take(MAX_SPLITS_PER_REVIEW).collect();
 
         let idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > IDLE_MS);
-        let splits = self.vault.flights().filter(|flight| flight.planned.purpose == Purpose::Split);
+        let splits = self.vault.awaited_flights().filter(|flight| flight.planned.purpose == Purpose::Split);
         let lent: Amount = splits.map(|flight| value_of(&flight.planned.inputs)).sum();
         let mut budget =
             if idle { Amount::MAX } else { (self.free_value() / 4).checked_sub(lent).unwrap_or_default() };

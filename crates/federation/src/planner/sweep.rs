@@ -36,7 +36,7 @@ impl State {
             // A vault may be too small ever to pass that test. Its float goes once there is no more to wait for.
             if self
                 .vault
-                .flights()
+                .awaited_flights()
                 .any(|f| f.planned.purpose == Purpose::Sweep && self.can_sign(f.planned.signer))
             {
                 return;
@@ -130,7 +130,7 @@ impl State {
 
     /// How many coins this epoch's unsettled sweeps spend, and how large they are.
     fn sweeps_in_flight(&self, epoch: Epoch) -> (u64, u64) {
-        let planned = self.vault.flights().map(|flight| &flight.planned);
+        let planned = self.vault.awaited_flights().map(|flight| &flight.planned);
         let sweeps = planned.filter(|planned| planned.purpose == Purpose::Sweep && planned.signer == epoch);
         sweeps
             .fold((0, 0), |(coins, vbytes), sweep| (coins + sweep.inputs.len() as u64, vbytes + sweep.vbytes))

@@ -2,9 +2,12 @@
 //!
 //! Their vote rewinds settlement to the fork, but takes nothing back: credits stand and nothing is refunded. The
 //! transactions of the lost blocks become **orphans**. Their coins are set aside until they settle again, they
-//! are not classified a second time, and our own are broadcast anew.
+//! are not classified a second time, and our own are broadcast anew. A deposit that will never return can be
+//! **abandoned** by another vote, so that nothing waits for the transactions that it strands.
 
 use std::sync::Arc;
+
+use bitcoin::Txid;
 
 use crate::{Event, Height, State};
 
@@ -40,5 +43,15 @@ impl State {
             .collect();
         self.vault.orphan(lost.iter().flat_map(|block| &block.transactions));
         self.emit(Event::Resumed { height });
+    }
+
+    /// Changes no coin and no debt, only what is waited for. So there is nothing to undo if the deposit returns.
+    pub(crate) fn abandon(&mut self, deposit: Txid) {
+        let payouts = self.vault.stranded_by(&deposit).filter(|flight| flight.holds_back_payouts());
+        for txid in payouts.map(|flight| flight.planned.txid).collect::<Vec<_>>() {
+            self.pass(txid);
+        }
+        self.vault.abandon(deposit);
+        self.planner.request_review();
     }
 }

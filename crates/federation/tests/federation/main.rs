@@ -11,6 +11,7 @@ mod deposits;
 mod fees;
 mod format;
 mod governance;
+mod lost_deposits;
 mod members;
 mod planner;
 mod withdrawals;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use federation::governance::{Action, Objection};
 use federation::{Card, Committee, Height, Key, State};
 
@@ -49,6 +49,16 @@ pub fn release(state: &State, deposit: OutPoint, account: Option<Key>) -> Result
     let account = account.or(held.deposit.account).context("its memo names no account: give --account")?;
     ensure!(account.point().is_some(), "{account} is not a public key, so it could never withdraw");
     Ok(Action::Release { deposit, account })
+}
+
+/// Abandons this lost deposit, or else the only one.
+pub fn abandon(state: &State, txid: Option<Txid>) -> Result<Action> {
+    let lost: Vec<Txid> = state.vault().lost_deposits().copied().collect();
+    match (txid, &lost[..]) {
+        (Some(txid), _) | (None, &[txid]) => Ok(Action::Abandon { txid }),
+        (None, []) => Err(Objection::NotLost.into()),
+        (None, _) => bail!("name one of the lost deposits: {lost:?}"),
+    }
 }
 
 /// The highest settled block that is still on this ledger node's best chain.

@@ -12,7 +12,7 @@ mod proposal;
 mod review;
 mod submit;
 
-pub use self::actions::{Rotation, last_common_block, release};
+pub use self::actions::{Rotation, abandon, last_common_block, release};
 pub use self::approval::{Approval, Vote};
 pub use self::preflight::preflight;
 pub use self::proposal::Proposal;

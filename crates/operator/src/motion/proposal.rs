@@ -85,5 +85,8 @@ pub(super) fn describe(motion: &Motion) -> String {
         Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
         Action::Release { deposit, account } => format!("Credit held deposit {deposit} to account {account}"),
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
+        Action::Abandon { txid } => {
+            format!("Stop waiting for lost deposit {txid}, and for all that spends it")
+        }
     }
 }

@@ -104,6 +104,18 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
                 "Its {count} withdrawals, {paid} in all, stay owed and lose their place in the order."
             )]
         }
+        Action::Abandon { txid } => {
+            let stranded: Vec<_> = state.vault().stranded_by(txid).map(|flight| &flight.planned).collect();
+            let count: usize = stranded.iter().map(|planned| planned.payments.len()).sum();
+            let paid = sat(stranded.iter().map(|planned| planned.paid().to_sat()).sum::<u64>());
+            vec![
+                "Make sure on your own ledger node that one of its inputs has been spent elsewhere.".into(),
+                format!("It strands {} of our transactions. No epoch will wait for them.", stranded.len()),
+                format!(
+                    "Their {count} withdrawals, {paid} in all, stay owed and lose their place in the order."
+                ),
+            ]
+        }
     })
 }
 

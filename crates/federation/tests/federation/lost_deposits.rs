@@ -1,0 +1,118 @@
+//! A deep reorganisation takes away a deposit that we have already spent, and it does not come back.
+
+use bitcoin::{Transaction, Txid};
+use federation::{
+    Event, FeeRate, Params, Purpose,
+    governance::{Action, Objection},
+    settlement::Memo,
+};
+
+use crate::world::{BTC, World};
+
+/// Gives the deposit, and then what of ours descends from it. None of them is in the mempool any more.
+fn lose_a_deposit(spend: impl FnOnce(&mut World)) -> (World, Vec<Transaction>) {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[150_000; 40]);
+    let fork = world.tip();
+    world.pay(&world.address(0), &[BTC], Some(Memo::Account(world.account())));
+    world.settle();
+    spend(&mut world);
+    let mut lost = world.reorganise(world.tip().since(fork) as usize);
+    lost.extend(world.mempool.drain(..).map(|(transaction, ..)| transaction));
+    while !world.state.is_halted() {
+        world.advance(1);
+    }
+    world.vote(Action::Resume { height: fork });
+    (world, lost)
+}
+
+/// More than all other coins are worth.
+fn withdraw_much(world: &mut World) {
+    assert!(matches!(world.withdraw(BTC / 4), Event::Accepted { .. }));
+    world.wait(1_000);
+}
+
+/// The first payout settles, and the second spends its change.
+fn withdraw_much_twice(world: &mut World) {
+    withdraw_much(world);
+    world.settle();
+    withdraw_much(world);
+}
+
+fn abandon(lost: &[Transaction]) -> Action {
+    Action::Abandon { txid: lost[0].compute_txid() }
+}
+
+#[test]
+fn one_vote_passes_every_payout_that_a_lost_deposit_strands_and_lets_their_epoch_retire() {
+    let (mut world, lost) = lose_a_deposit(withdraw_much_twice);
+    world.rotate(4..8);
+    world.advance(40);
+    assert!(!world.is_retired(0));
+
+    let books = world.state.books();
+    world.vote(abandon(&lost));
+    assert!(world.is_retired(0) && world.state.books() == books);
+    assert_eq!(world.count(|event| matches!(event, Event::PayoutPassed { .. })), 2);
+    let decision = world.withdraw(10_000);
+    assert!(matches!(decision, Event::Accepted { .. }), "{decision:?}");
+    world.wait(1_000);
+    world.rotate(8..12);
+    world.advance(40);
+    assert!(world.is_retired(1));
+}
+
+#[test]
+fn an_abandoned_deposit_that_returns_to_a_retired_key_is_still_paid_out_and_swept() {
+    let (mut world, lost) = lose_a_deposit(withdraw_much_twice);
+    world.vote(abandon(&lost));
+    world.rotate(4..8);
+    world.advance(40);
+    assert!(world.is_retired(0));
+
+    let balance = world.balance(world.account());
+    world.mine_these(lost);
+    world.advance(40);
+    let (books, vault) = (world.state.books(), world.state.vault());
+    assert_eq!((books.unsettled.count, vault.flights().count(), vault.orphans().count()), (0, 0, 0));
+    assert_eq!((world.balance(world.account()), books.coins.len()), (balance, 1));
+}
+
+#[test]
+fn an_abandoned_deposit_that_returns_in_time_is_waited_for_again() {
+    let (mut world, mut lost) = lose_a_deposit(withdraw_much);
+    world.vote(abandon(&lost));
+    let payout = lost.split_off(1);
+    world.mine_these(lost);
+    world.rotate(4..8);
+    world.advance(40);
+    assert!(!world.is_retired(0));
+    world.mine_these(payout);
+    world.advance(40);
+    assert!(world.is_retired(0));
+}
+
+#[test]
+fn only_a_lost_deposit_can_be_abandoned_and_only_once() {
+    let (mut world, lost) = lose_a_deposit(withdraw_much_twice);
+    let objection =
+        |world: &World, txid: Txid| world.state.check_motion(&world.motion(Action::Abandon { txid })).err();
+    let (settled, ours) = (world.chain[0].txdata[0].compute_txid(), lost[1].compute_txid());
+    assert!(world.state.vault().orphans().any(|txid| *txid == ours));
+    assert_eq!([settled, ours].map(|txid| objection(&world, txid)), [const { Some(Objection::NotLost) }; 2]);
+    world.vote(abandon(&lost));
+    assert_eq!(objection(&world, lost[0].compute_txid()), Some(Objection::NotLost));
+}
+
+/// A child would be lost with it, fee and all, and so would a good coin that tops the child up.
+#[test]
+fn a_stranded_transaction_gets_no_child_until_its_deposit_is_back() {
+    let (mut world, mut lost) = lose_a_deposit(withdraw_much);
+    let has_child = |world: &World| world.planned().any(|it| matches!(it.purpose, Purpose::Child { .. }));
+    world.market = FeeRate(20);
+    world.advance(20);
+    assert!(!has_child(&world));
+    lost.truncate(1);
+    world.mine_these(lost);
+    world.settle();
+    assert!(has_child(&world));
+}
