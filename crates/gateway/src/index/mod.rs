@@ -12,7 +12,7 @@ mod records;
 mod tests;
 mod write;
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, thread};
 
 use federation::{Event, Position, Timestamp};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
@@ -29,6 +29,8 @@ const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 /// No block takes under 64 bytes of a journal. Older ones are in tables, where rot makes a read fail.
 const JOURNAL_BLOCKS: u64 = JOURNAL_BYTES / 64;
+/// One thread takes half a second to count that many.
+const COUNTING_THREADS: u64 = 4;
 
 /// Why the index cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -65,9 +67,7 @@ impl Index {
         let (database, keyspace) = open_store(folder)?;
         let head: Head = keyspace.get(Table::Head.key(&[]))?.as_deref().map(decode).unwrap_or_default();
         let (last, expected) = (head.position.0, head.position.0.min(JOURNAL_BLOCKS));
-        let mut blocks =
-            keyspace.range(Table::Blocks.numbered(last + 1 - expected)..Table::Blocks.numbered(last + 1));
-        if blocks.try_fold(0, |count, block| block.key().map(|_| count + 1))? != expected {
+        if count_blocks(&keyspace, last + 1 - expected, expected)? != expected {
             return Err(Error::Hole);
         }
         Ok(Self { database, keyspace, head: Arc::new(head) })
@@ -109,6 +109,19 @@ impl Index {
     pub fn snapshot(&self) -> Snapshot {
         Snapshot::new(self.database.snapshot(), self.keyspace.clone(), Arc::clone(&self.head))
     }
+}
+
+/// How many of the `span` blocks from `first` on are there.
+fn count_blocks(keyspace: &Keyspace, first: u64, span: u64) -> fjall::Result<u64> {
+    let bound = |part: u64| Table::Blocks.numbered(first + span * part / COUNTING_THREADS);
+    let count = |part| keyspace.range(bound(part)..bound(part + 1)).map(|block| block.key().map(|_| 1)).sum();
+    thread::scope(|scope| {
+        let parts: Vec<_> = (0..COUNTING_THREADS).map(|part| scope.spawn(move || count(part))).collect();
+        parts
+            .into_iter()
+            .map(|part| -> fjall::Result<u64> { part.join().expect("counting never panics") })
+            .sum()
+    })
 }
 
 fn open_store(folder: &Path) -> fjall::Result<(Database, Keyspace)> {

@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc};
 use bitcoin::{ScriptBuf, Txid, hashes::Hash};
 use federation::{transaction::Payment, *};
 
-use super::{Error, FOLDER, Index, records::Payout};
+use super::{Error, FOLDER, Index, Table, count_blocks, records::Payout};
 use crate::api::WithdrawalStatus;
 
 const BLOCKS: u64 = 40;
@@ -105,6 +105,20 @@ fn rot_in_an_older_journal_leaves_no_hole() {
     let mut index = Index::open(folder.path()).unwrap();
     replay(&mut index);
     assert_holds_exactly(&index, BLOCKS);
+}
+
+#[test]
+fn any_one_missing_block_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    // The span is shared among threads, and need not divide evenly.
+    let (first, span) = (2, BLOCKS - 1);
+    for key in (first..first + span).map(|position| Table::Blocks.numbered(position)) {
+        index.keyspace.remove(&key).unwrap();
+        assert_eq!(count_blocks(&index.keyspace, first, span).unwrap(), span - 1);
+        index.keyspace.insert(&key, []).unwrap();
+    }
 }
 
 #[test]
