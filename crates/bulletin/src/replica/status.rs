@@ -25,6 +25,11 @@ impl Status {
         self.stop.cancel();
     }
 
+    /// A value that does the same when it is dropped.
+    pub fn stop_on_drop(&self) -> impl Drop + use<> {
+        self.stop.clone().drop_guard()
+    }
+
     pub(super) fn set_voting(&self, voting: bool) {
         self.voting.store(voting, Ordering::Relaxed);
         metrics::gauge!("bulletin_voting").set(u8::from(voting));

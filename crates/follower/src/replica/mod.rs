@@ -112,7 +112,7 @@ pub enum Error {
     Follower(#[from] crate::Error),
 }
 
-/// Runs a replica until `stop` completes. `file` is where `config` was read from.
+/// Runs a replica until `stop` completes or this is dropped. `file` is where `config` was read from.
 pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let federation = config.federation(file)?;
     let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
@@ -128,6 +128,8 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let replica =
         Replica::start(config.engine(&data), federation.cluster.clone(), key, Arc::new(Hook(hook)))?;
     let status = replica.status();
+    // Else, if this future were dropped, its runtime would wait for the replica for ever.
+    let running = status.stop_on_drop();
     let mut ended = tokio::task::spawn_blocking(|| replica.wait());
     let outcome = tokio::select! {
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
@@ -135,7 +137,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
         never = serving => match never {},
         () = stop => Ok(()),
     };
-    status.stop();
+    drop(running);
     let _ = ended.await;
     outcome
 }

@@ -1,11 +1,11 @@
 //! A node that comes back to its own folder, in whatever condition.
 
-use std::fs;
+use std::{fs, net::TcpStream};
 
 use federation::{Checkpoint, Digest, Position, Statement};
 use follower::{Error, Follower, Options};
 
-use crate::site::{Site, eventually, until};
+use crate::site::{Site, eventually, patiently, until};
 
 /// Runs node `n` until it has taken this many snapshots, and gives those that it has kept.
 async fn take_snapshots(site: &Site, count: usize) -> Vec<Checkpoint> {
@@ -106,4 +106,13 @@ async fn another_federations_folder_is_refused() {
     let error = Follower::start(&other.federation, site.node("n")).await.err().unwrap();
     assert!(error.to_string().contains(&format!("another federation, {}", site.federation.genesis.id)));
     site.follow(site.node("n")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_ends_with_the_task_that_runs_it() {
+    let site = Site::new();
+    let task = site.start_replica();
+    patiently(site.federation.live_position()).await.unwrap();
+    task.abort();
+    eventually(|| TcpStream::connect(&site.federation.cluster.replicas[0].client_address).is_err()).await;
 }

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use keys::{KeyFile, Passphrase, ReplicaKey, WorkFactor};
 use tempfile::TempDir;
 use threshold::Secret;
+use tokio::task::AbortHandle;
 
 use crate::member::Member;
 
@@ -89,7 +90,7 @@ impl Site {
     }
 
     /// Runs what `custody bulletin` runs, until the test ends.
-    pub fn start_replica(&self) {
+    pub fn start_replica(&self) -> AbortHandle {
         let passphrase = Passphrase::new("test");
         self.key.create(self.path("key"), &passphrase, WorkFactor::DEVNET).unwrap();
         passphrase.save(self.path("passphrase")).unwrap();
@@ -98,7 +99,7 @@ impl Site {
             replica::Config::new("genesis.toml".into(), "key".into(), "b1".into(), peer, client, metrics);
         config.passphrase_file = Some("passphrase".into());
         let file = self.path("config.toml");
-        tokio::spawn(async move { replica::run(config, &file, std::future::pending()).await });
+        tokio::spawn(async move { replica::run(config, &file, std::future::pending()).await }).abort_handle()
     }
 
     /// A replica that lets anything in. Under another `name` it starts another history.
