@@ -186,6 +186,8 @@ impl Site {
 
     /// Plays the running ceremony to its end.
     pub async fn make_key(&self, member: &Member) -> Arc<State> {
+        // A starting replica first flushes its whole file system, which can outlast a command's patience.
+        self.state_at(Position(1)).await;
         let mut state = patiently(self.federation.current_state()).await.unwrap();
         while let Some(ceremony) = state.running_ceremony() {
             let mut last = Position(0);
