@@ -68,3 +68,19 @@ async fn connections_are_counted_and_those_that_idle_or_stall_are_closed() -> Re
     }
     Ok(())
 }
+
+/// The body is more than the sockets' buffers hold, so it can be sent only if the gateway reads it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_sends_all_of_an_oversized_body_first_still_gets_its_answer() -> Result<()> {
+    const BYTES: usize = 16 << 20;
+    let bank = Bank::open(Options::quick()).await?;
+    bank.level(0).await?;
+    let node = bank.devnet.node("g1")?;
+    let (mut stream, mut answer) = (TcpStream::connect(node.address(node.ports[0])).await?, String::new());
+    let head =
+        format!("POST /v1/withdrawals HTTP/1.1\r\nconnection: close\r\ncontent-length: {BYTES}\r\n\r\n");
+    stream.write_all(&[head.into_bytes(), vec![b' '; BYTES]].concat()).await?;
+    patiently("the answer", async { Ok(stream.read_to_string(&mut answer).await?) }).await?;
+    assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("too_large"), "{answer}");
+    Ok(())
+}

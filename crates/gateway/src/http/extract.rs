@@ -6,6 +6,7 @@ use axum::{
     extract::{FromRequest, FromRequestParts, Path, Request},
     http::request::Parts,
 };
+use futures::StreamExt;
 use serde::de::DeserializeOwned;
 
 use super::Shared;
@@ -59,17 +60,29 @@ pub(super) struct Body<T>(pub T);
 impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
     type Rejection = Problem;
     async fn from_request(request: Request, gateway: &Shared) -> Result<Self, Problem> {
-        let read =
-            tokio::time::timeout(BODY_TIMEOUT, axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES));
-        let body = match read.await {
+        let body = match tokio::time::timeout(BODY_TIMEOUT, read_body(request)).await {
             Ok(Ok(bytes)) => {
                 serde_json::from_slice(&bytes).map_err(|error| Fault::Malformed(format!("bad body: {error}")))
             }
-            Ok(Err(_)) => Err(Fault::TooLarge),
+            Ok(Err(fault)) => Err(fault),
             Err(_) => Err(Fault::Malformed("the body did not arrive in time".into())),
         };
         body.map(Self).map_err(|fault| gateway.problem(fault))
     }
+}
+
+/// Reads even an oversized body to its end: closing on a client that still sends resets the connection, and it
+/// would never see the answer.
+async fn read_body(request: Request) -> Result<Vec<u8>, Fault> {
+    let (mut chunks, mut kept) = (request.into_body().into_data_stream(), Ok(Vec::new()));
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|_| Fault::Malformed("the body is broken off".into()))?;
+        match &mut kept {
+            Ok(bytes) if bytes.len() + chunk.len() <= MAX_BODY_BYTES => bytes.extend_from_slice(&chunk),
+            _ => kept = Err(Fault::TooLarge),
+        }
+    }
+    kept
 }
 
 /// Parses an `after`.
