@@ -1,5 +1,7 @@
 //! A planned transaction: fixed byte for byte by the state machine, and never replaced.
 
+use std::ops::Range;
+
 use bitcoin::{
     Amount, OutPoint, Script, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, Txid, VarInt, Witness,
     absolute::LockTime,
@@ -92,8 +94,8 @@ impl Planned {
         }
     }
 
-    /// The message to sign for each input: BIP 341's, for the key path with the default hash type.
-    pub fn sighashes(&self) -> Vec<[u8; 32]> {
+    /// The message to sign for each of these inputs: BIP 341's, for the key path with the default hash type.
+    pub fn sighashes(&self, inputs: Range<usize>) -> Vec<[u8; 32]> {
         let script = self.signer_key.script();
         let spent: Vec<TxOut> = self
             .inputs
@@ -109,7 +111,7 @@ impl Planned {
             );
             hash.expect("there is one spent output for each input").to_byte_array()
         };
-        (0..spent.len()).map(sighash).collect()
+        inputs.map(sighash).collect()
     }
 
     /// The transaction as the ledger takes it, given one signature for each input.

@@ -58,7 +58,7 @@ impl Mandate {
     /// The messages to sign.
     pub fn messages(&self) -> Vec<[u8; 32]> {
         match &self.planned {
-            Some(planned) => planned.sighashes()[self.part.clone()].to_vec(),
+            Some(planned) => planned.sighashes(self.part.clone()),
             None => vec![self.key.proving_message()],
         }
     }

@@ -10,7 +10,7 @@ use federation::{CeremonyId, Height, Key, PlanNumber, Position, State};
 use threshold::Secret;
 
 use crate::{
-    Action, Call, Done, Input, Lane, LinkId, Time,
+    Action, Done, Input, Lane, LinkId, Time,
     ceremony::Ceremonies,
     coordinator::{Coordinator, Turn},
     ledger::Answer,
@@ -101,11 +101,6 @@ impl Signer {
     /// Takes in what has happened, if anything, and says what to do about it.
     pub fn step(&mut self, now: Time, inputs: impl IntoIterator<Item = Input>) -> Vec<Action> {
         let (mut inputs, mut outward): (Vec<Input>, _) = (inputs.into_iter().collect(), Vec::new());
-        // In a sweep everyone pings everyone, and that gives no other duty anything to do.
-        let is_only_pinged = now < self.wake_at
-            && self.duties.involved
-            && !inputs.is_empty()
-            && inputs.iter().all(|input| matches!(input, Input::Call(_, Call::Ping(_))));
         loop {
             let mut actions = Vec::new();
             for input in inputs.drain(..) {
@@ -115,10 +110,6 @@ impl Signer {
             if let Some(state) = &self.state {
                 let mut step =
                     Step { now, me: self.me, state, caught_up: self.caught_up, actions: &mut actions };
-                if is_only_pinged {
-                    self.duties.signing.answer_pings(&mut step);
-                    return actions;
-                }
                 tick = self.duties.reconcile(&mut step);
             }
             for action in actions {

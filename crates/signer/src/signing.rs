@@ -90,7 +90,7 @@ impl Signing {
     }
 
     /// Answers those whose position the log has reached.
-    pub fn answer_pings(&mut self, step: &mut Step) {
+    fn answer_pings(&mut self, step: &mut Step) {
         for (&link, caller) in &mut self.callers {
             if caller.ping.take_if(|position| *position <= step.state.position()).is_some() {
                 step.act(Action::Reply(link, Reply::Pong));

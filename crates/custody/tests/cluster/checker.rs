@@ -181,7 +181,7 @@ fn spend_twice(history: &mut History, really_signed: bool) {
     submit(funding, true);
     for _ in 0..2 {
         planned.change[0] -= SAT;
-        let mut message = planned.sighashes()[0];
+        let mut message = planned.sighashes(0..1)[0];
         message[0] ^= u8::from(!really_signed);
         submit(
             planned.signed(&[SECP256K1.sign_schnorr_no_aux_rand(&Message::from_digest(message), &secret)]),

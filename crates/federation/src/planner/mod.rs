@@ -15,6 +15,7 @@ use demand::Demand;
 use payout::Batch;
 pub(crate) use payout::{Funding, MAX_BATCH_INTERVAL_MS, Unfunded};
 use serde::{Deserialize, Serialize};
+pub use sweep::MAX_SWEEP_INPUTS;
 
 use crate::{
     Epoch, Event, FeeRate, Height, Params, Planned, Purpose, State, Uptime,

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Small enough that signing one delays nothing, and that a sweep spreads over every coordinator.
-const MAX_INPUTS: u64 = 200;
+pub const MAX_SWEEP_INPUTS: u64 = 200;
 /// Planning a whole sweep in one block of the log would stall every node's payouts at once.
 const MAX_SWEEPS_PER_BLOCK: usize = 8;
 /// An epoch's unsettled sweeps fill at most this many ledger blocks, besides those that wait for their depth.
@@ -89,7 +89,7 @@ impl State {
     /// Plans the next sweeps of an epoch's coins, all but `float`.
     fn sweep(&mut self, epoch: Epoch, float: Vec<Coin>) {
         let fee_rate = self.sweep_fee_rate();
-        let max_inputs = MAX_INPUTS.min(self.max_vbytes() / 2 / Size::INPUT_VBYTES) as usize;
+        let max_inputs = MAX_SWEEP_INPUTS.min(self.max_vbytes() / 2 / Size::INPUT_VBYTES) as usize;
         for _ in 0..MAX_SWEEPS_PER_BLOCK {
             let Some(pool) = self.vault.pool(epoch) else { return };
             let (flying_coins, flying_vbytes) = self.sweeps_in_flight(epoch);

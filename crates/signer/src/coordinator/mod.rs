@@ -53,6 +53,9 @@ const PROBE_WHEN_OVERDUE: Duration = Duration::from_millis(300);
 const PROBE_ON_CALL: Duration = Duration::from_secs(1);
 const PROBE_IN_SWEEP: Duration = Duration::from_millis(1_500);
 const PROBE_AT_REST: Duration = Duration::from_secs(10);
+/// In a sweep everyone pings everyone. A slow one may be short of processors, and loses little by learning of a hung
+/// member after this part of the time that it has already taken.
+const PROBES_IN_SLOW_SWEEP: u32 = 4;
 
 /// The coordinator duty.
 #[derive(Default)]
@@ -175,17 +178,21 @@ impl Coordinator {
     }
 
     fn take_up_background(&mut self, step: &Step, turn: &Turn, relayer: &Relayer) -> Duration {
-        let mut unheard = PROBE_AT_REST;
+        let mut longest_wait = None;
         let flights = relayer.unsigned().filter(|flight| !flight.planned.is_payout());
         for (flight, is_signable) in self.with_quorums(step, flights) {
             let mut claim = None;
             if is_signable {
-                unheard = PROBE_IN_SWEEP;
+                longest_wait = longest_wait.max(Some(step.since(flight.since)));
                 claim = turn.claim_to_background(flight, self.standstill.waves(flight.planned.number));
             }
             self.take_or_leave(step, flight, claim);
         }
-        unheard
+        let Some(longest_wait) = longest_wait else {
+            self.stake.rest();
+            return PROBE_AT_REST;
+        };
+        PROBE_IN_SWEEP.max(longest_wait / PROBES_IN_SLOW_SWEEP)
     }
 
     /// Says of each flight whether a quorum of its key's members can be reached. A committee that has left may leave

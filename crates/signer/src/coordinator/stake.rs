@@ -1,33 +1,45 @@
 //! How many signatures a background session may be for.
 //!
 //! One liar wastes the work of everyone else in its session, and a partial signature proves nothing to third parties,
-//! so each coordinator has to find each liar for itself. It does that with small sessions: after a failure it stakes
-//! next to nothing, and doubles that with each success. A later failure then wastes no more than has been signed
-//! since the one before, plus [`MIN_STAKE`].
+//! so each coordinator has to find each liar for itself. It does that with small sessions. A sweep begins with a trial
+//! of one signature, which finds those that always fail. After a failure the coordinator stakes next to nothing, and
+//! doubles that with each success. A later failure then wastes no more than has been signed since the one before,
+//! plus [`MIN_STAKE`].
+
+use federation::planner::MAX_SWEEP_INPUTS;
 
 const MIN_STAKE: usize = 8;
-/// The inputs of a full sweep transaction. Where nothing fails, each takes one session.
-const MAX_STAKE: usize = 200;
+/// Where nothing fails, a sweep transaction takes one session.
+const MAX_STAKE: usize = MAX_SWEEP_INPUTS as usize;
 
-pub(super) struct Stake(usize);
+pub(super) struct Stake {
+    limit: usize,
+    /// Whether a session has succeeded since the last rest.
+    has_passed_trial: bool,
+}
 
 impl Default for Stake {
     fn default() -> Self {
-        Self(MAX_STAKE)
+        Self { limit: MAX_STAKE, has_passed_trial: false }
     }
 }
 
 impl Stake {
     pub fn limit(&self) -> usize {
-        self.0
+        if self.has_passed_trial { self.limit } else { 1 }
     }
 
     pub fn lose(&mut self) {
-        self.0 = MIN_STAKE;
+        self.limit = MIN_STAKE;
     }
 
     /// A session has made this many signatures.
     pub fn win(&mut self, signatures: usize) {
-        self.0 = (2 * signatures).clamp(self.0, MAX_STAKE);
+        (self.limit, self.has_passed_trial) = ((2 * signatures).clamp(self.limit, MAX_STAKE), true);
+    }
+
+    /// There is nothing to sign. By the next sweep, any member may have changed.
+    pub fn rest(&mut self) {
+        self.has_passed_trial = false;
     }
 }
