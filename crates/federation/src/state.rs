@@ -200,10 +200,11 @@ impl State {
         }
     }
 
-    /// Whether something waits on the log's clock, so that blocks should come fast even if they are empty.
+    /// Whether something waits on the log's clock, so that blocks should come fast even if they are empty. An open
+    /// batch does not count: it needs just the block at its [deadline](Self::batch_deadline).
     pub fn is_urgent(&self) -> bool {
         let has_deadline = self.running_ceremony().is_some_and(|running| running.deadline().is_some());
-        self.is_paying() || self.planner.is_review_due() || has_deadline
+        self.expects_batch() || self.planner.is_review_due() || has_deadline
     }
 
     /// The state as bytes: the same on every node at this position.
