@@ -44,6 +44,8 @@ const PROOF_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A sweep has hundreds of flights, which are too many to look through at every message.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
+/// With a flight waiting for each that we are signing, we are in no hurry to find more.
+const REVIEW_WITH_FULL_HANDS: Duration = Duration::from_millis(200);
 /// How often we look at the clock, while an urgent session of ours may stall, and while another member's may.
 const TICK_IN_SESSION: Duration = Duration::from_millis(5);
 const TICK_STANDING_BY: Duration = Duration::from_millis(25);
@@ -131,7 +133,9 @@ impl Coordinator {
             self.proving = None;
         }
         self.awaits_payout = false;
-        let is_review_due = self.background_review.is_due(step.now, REVIEW_EVERY);
+        let has_full_hands = self.background().count() >= 2 * max_signing(step, Lane::Background);
+        let review_every = if has_full_hands { REVIEW_WITH_FULL_HANDS } else { REVIEW_EVERY };
+        let is_review_due = self.background_review.is_due(step.now, review_every);
         self.has_background_news |= is_review_due;
         if let Some(turn) = turn {
             unheard = unheard.min(self.take_up_payouts(step, turn, relayer));

@@ -61,10 +61,14 @@ pub struct Network {
     pub lag: fn(usize, usize) -> Duration,
     /// Whether nodes with a vice coordinate nothing either.
     pub liars_idle: bool,
+    /// Whether nodes with a vice answer a session for one message as they should.
+    pub liars_pass_trials: bool,
+    trials: BTreeSet<(LinkId, SessionId)>,
     /// What a unit of background work takes, on one processor that all nodes share.
     pub background_cost: Duration,
     /// The partial signatures that coordinators have asked of others.
     pub partials_asked: u64,
+    pub pings: u64,
     background_free_at: Time,
     due: BTreeMap<(Time, u64), (usize, u32, Input)>,
     serial: u64,
@@ -112,8 +116,11 @@ impl Network {
             wide: false,
             lag: |_, _| Duration::ZERO,
             liars_idle: false,
+            liars_pass_trials: false,
+            trials: BTreeSet::new(),
             background_cost: Duration::from_micros(2),
             partials_asked: 0,
+            pings: 0,
             background_free_at: Time::ZERO,
             due: BTreeMap::new(),
             serial: LinkId::FIRST.0,
@@ -161,11 +168,15 @@ impl Network {
         match (&mut call, self.nodes[from].vice) {
             (Call::Sign { .. }, Some(Vice::NeverCoordinates | Vice::ForgesSignatures)) => return,
             (Call::Sign { .. }, Some(_)) if self.liars_idle => return,
-            (Call::Sign { request, .. }, _) => {
+            (Call::Sign { session, request, .. }, _) => {
+                if self.liars_pass_trials && request.message_count() == 1 {
+                    self.trials.insert((link, *session));
+                }
                 self.partials_asked += request.message_count() as u64;
                 self.ambush(from, to);
             }
             (Call::Ping(_), Some(Vice::ForgesSignatures)) => self.forge(link, to),
+            (Call::Ping(_), _) => self.pings += 1,
             _ => {}
         }
         self.deliver(to, self.delay(from, to), Input::Call(link, call));
@@ -201,6 +212,7 @@ impl Network {
     pub fn reply(&mut self, link: LinkId, reply: Reply) {
         let Some(&(to, from)) = self.links.get(&link) else { return };
         let reply = match (reply, self.nodes[from].vice) {
+            (Reply::Answer(id, answer), _) if self.trials.remove(&(link, id)) => Reply::Answer(id, answer),
             (Reply::Answer(..), Some(Vice::WithholdsAnswers | Vice::Lurks)) => return,
             (Reply::Pong, Some(Vice::Lurks)) => return self.lurking.entry(to).or_default().0.push_back(link),
             (Reply::Nonces(_), Some(Vice::WithholdsNonces)) => return,

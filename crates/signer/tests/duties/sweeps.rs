@@ -119,10 +119,10 @@ fn a_sweep_gets_past_members_that_withhold_or_lie() {
     }
 }
 
-/// Chaos seed 42 at full size. Each coordinator has one transaction, and can lose no more than that.
-#[test]
-fn liars_of_two_kinds_cost_each_coordinator_one_whole_session() {
+/// The partial signatures that a sweep asks for among five liars of two kinds, and those that it needs.
+fn cost_among_liars(pass_trials: bool) -> (u64, u64) {
     let mut world = World::funded(16, 16, 3_200);
+    world.net.liars_pass_trials = pass_trials;
     world.rotate(0..16);
     for (node, vice) in
         [1, 4, 7, 10, 13].into_iter().zip([Vice::WithholdsAnswers, Vice::CorruptsAnswers].repeat(3))
@@ -131,8 +131,36 @@ fn liars_of_two_kinds_cost_each_coordinator_one_whole_session() {
     }
     let before = world.net.partials_asked;
     world.await_retirement();
-    let (asked, needed) = (world.net.partials_asked - before, 11 * planned_inputs(&world));
+    (world.net.partials_asked - before, 11 * planned_inputs(&world))
+}
+
+/// Chaos seed 407 at full size.
+#[test]
+fn liars_that_always_fail_cost_next_to_nothing() {
+    let (asked, needed) = cost_among_liars(false);
+    assert!(asked * 10 <= needed * 11, "{asked} partial signatures for {needed}");
+}
+
+/// Chaos seed 42 at full size. Each coordinator has one transaction, and can lose no more than that.
+#[test]
+fn liars_that_pass_the_trial_cost_each_coordinator_one_whole_session() {
+    let (asked, needed) = cost_among_liars(true);
     assert!(asked * 4 <= needed * 9, "{asked} partial signatures for {needed}");
+}
+
+/// Chaos seed 407 again. At first members ping one another every 1.5 s.
+#[test]
+fn a_slow_sweep_is_not_slowed_further_by_pings() {
+    let mut world = World::funded(16, 16, 3_200);
+    world.net.background_cost = Duration::from_micros(2_000);
+    world.rotate(0..16);
+    world.run_for(ms(30_000));
+    let before = world.net.pings;
+    world.run_for(ms(30_000));
+    assert!(world.net.nodes[0].signer.as_ref().unwrap().status().unrelayed > 0, "the sweep goes on");
+    // The lead and its two stand-bys ping every second, whatever happens.
+    let (pings, on_call, others) = (world.net.pings - before, 3 * 15 * 30, 13 * 15 * 4);
+    assert!(pings <= on_call + others, "{pings} pings");
 }
 
 /// THORChain's vault mca3. To this member, every sweep that has been mined looks missing.
