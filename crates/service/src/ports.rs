@@ -1,8 +1,8 @@
 //! Listening, and finding ports to listen on.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use rand::Rng;
@@ -13,7 +13,8 @@ use crate::explain;
 
 /// Above the ports that people pick by hand, and below those that a kernel usually gives to outgoing connections.
 const RESERVABLE: Range<u16> = 10_240..32_768;
-/// One lock file guards this many ports.
+/// One lock guards this many ports. It is the UDP port with the first one's number: unlike a file, that is the same
+/// for every process that shares these ports, whatever its user or its temporary folder.
 const SLOT: u16 = 16;
 const ATTEMPTS: u32 = 1_000;
 
@@ -44,7 +45,7 @@ fn listen(address: SocketAddr) -> io::Result<Socket> {
 #[derive(Debug)]
 pub struct Ports {
     range: Range<u16>,
-    _locks: Vec<File>,
+    _locks: Vec<UdpSocket>,
 }
 
 impl Ports {
@@ -80,15 +81,10 @@ pub fn free_ports(count: usize) -> io::Result<Ports> {
     let reservable = reservable();
     let exhausted = || io::Error::other(format!("found no {count} consecutive free ports in {reservable:?}"));
     let count = u16::try_from(count).ok().filter(|_| count <= reservable.len()).ok_or_else(exhausted)?;
-    let folder = std::env::temp_dir().join(format!("custody-ports-{}", rustix::process::getuid().as_raw()));
-    fs::create_dir_all(&folder)?;
     for _ in 0..ATTEMPTS {
         let base = rand::thread_rng().gen_range(reservable.start..=reservable.end - count) / SLOT * SLOT;
         let range = base..base + count;
-        let lock = |slot: u16| {
-            let file = File::create(folder.join(slot.to_string())).ok()?;
-            file.try_lock().ok().map(|()| file)
-        };
+        let lock = |slot| UdpSocket::bind((Ipv4Addr::LOCALHOST, slot)).ok();
         // A devnet outlives the command that reserved its ports, so the locks alone do not tell.
         if let Some(locks) = range.clone().step_by(SLOT.into()).map(lock).collect()
             && range.clone().all(is_free)
