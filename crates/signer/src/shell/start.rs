@@ -1,6 +1,6 @@
 //! Starts the threads, opens the keys, the folder and the ports, and hands them to the [`Shell`].
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, mem::ManuallyDrop, path::Path, sync::Arc};
 
 use follower::{Follower, Options};
 use keys::{KeyFile, Passphrase, SignerKeys};
@@ -18,6 +18,7 @@ use crate::{Config, Signer, checkup::Health};
 const READER_NICENESS: i32 = 10;
 
 /// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
+/// Its data folder stays locked until the process ends.
 pub fn run(config: &Config, file: &Path) -> Result<(), Error> {
     let aside = Builder::new_multi_thread().worker_threads(1).thread_name("aside").enable_all().build()?;
     let reader = (Builder::new_multi_thread().worker_threads(1).thread_name("reader").enable_all())
@@ -44,7 +45,8 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let passphrase = Passphrase::find(passphrase_file.as_deref(), &key_file)?;
     let SignerKeys { identity, encryption } = SignerKeys::open(&key_file, &passphrase)?;
     let (id, identity) = (federation.genesis.id, Arc::new(identity));
-    let data_dir = DataDir::lock(resolve(file, &config.data_dir))?;
+    // The lock is what a successor waits for, so it must last as long as the ports do: until the last thread has ended.
+    let data_dir = ManuallyDrop::new(DataDir::lock(resolve(file, &config.data_dir))?);
 
     let listener = service::bind(config.listen)?;
     let probes = Probes::install();
