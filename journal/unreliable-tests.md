@@ -32,3 +32,58 @@ and a quorum's certificate for another.
 
 We did not take the other ways out. Accepting the twin's own warning would pass without any honest replica having seen
 the second block. Sending the clients to the twin would leave the winning blocks empty.
+
+| | Runs | Failed | Seconds, three or four at a time: least, median, most |
+|---|---|---|---|
+| before | 264 | 1, just as in CI | 4, 13, and the limit of 120; 7 of those 182 runs took over a minute |
+| after | 250 | 0 | 5, 17, 55; ten of them are the ban |
+
+One against none proves little, and the machine was never quiet, which flatters the old test. The evidence is the odds for
+each turn. They were 1 in 200. In the six new runs that we took apart, replica 3 had the twin's block within two turns.
+
+## Looking for the next one
+
+We then ran the other suites over and over for an hour, with 32 test threads on 12 of 32 vCPUs, several at once, beside
+builds and other clusters (load average 150 to 750). Six runs failed, for five reasons. Four were bugs of ours.
+
+**A replica outlived its task.** Eleven of the follower's tests failed at one moment, and seven of them then hung. We first
+saw only the hang, and took a race in deleting their folders for the whole story; then we suspected file descriptors. But
+the eleven were exactly those that begin with `current_state`, which gives up after 20 s as a command should. A starting
+replica calls `syncfs`, and a release build was filling the disk. With `syncfs` delayed by 25 s (`LD_PRELOAD`), the same
+four failed and the same seven hung. The hang was ours: dropping `replica::run` left the replica running, and its runtime
+waited for it. Passing tests had ended only because deleting the folder crashed the replica. It now stops. And the tests
+first wait for block 1, within their own 90 s, before they ask as a command does. With the delay, all pass.
+
+**An oversized request lost its answer.** The gateway said 400 and closed with the rest unread, which resets the
+connection. Of 500 posts of a megabyte, 15 got a broken pipe, and `checks/outside/run --interface` sends one. It now reads
+on and discards, within the 10 s that any body has: 0 of 2,000.
+
+**Port reservations depended on `TMPDIR`.** The lock files lay there, and the demo's tests change it, so their devnets and
+their neighbours' could not see each other's reservations. Three tests in two runs found a port taken. We did not catch who
+had taken it, so this cause is inferred. A reservation is now a bound UDP port, which every process sees.
+
+**A signer gave up its folder before its ports.** One more test found a port taken after that, and we nearly blamed
+binaries with the old locks. But it was one node's port in the middle of a live devnet, just after that node had stopped by
+itself. A successor waits for the folder's lock, which went at once, while the ports went with the last thread, of idle
+priority. Stopping a signer 40 times, a port was still bound after the lock in 30. The lock now lasts as long as the
+process: 0 of 40.
+
+The fifth was this search itself. `devnet init` reserves ports only while it runs, and another test took those of a signer
+that `checks/outside/run` had killed. `.ci/run` starts nothing beside that check, so we left it.
+
+| Suite | Runs | Failed |
+|---|---|---|
+| `bulletin` | 18, and 36 more of its newest test | 0 |
+| `custody`: `cluster` | 17, and 13 more of `recovery` | 3, all for ports; 0 of 3 since the last fix |
+| `custody`: `gateway`, `operating`, `ledger` | 19, 18, 38 | 0 |
+| `custody`: `misbehave`'s `secrets` and `nonces` | 21, 4 | 0 |
+| `follower` | 77 | 1 |
+| `signer`'s `duties`, `simulator`'s `seeds` | 9, 7 | 0 |
+| each other test binary of the workspace | 19 to 38 | 0 |
+| `gateway`, `operating`, `ledger`, `follower`, `service` on two cores | 1 or 2 each | 0 |
+| `bulletin` and `cluster` with `syncfs` delayed | 1 each | 0 |
+| `.ci/gateway/run`, `deploy/check` | 7 each | 0 |
+| `checks/outside/run --interface`, `--tamper` | 6, 5 | 1 each |
+
+The scripts ran the test build, not the release build. Not repeated at all: everything with 64 signers, the ignored tests,
+`bench recovery`, chaos and the fuzzers. Twenty runs do not find what fails once in a hundred, as the first test here did.
