@@ -16,8 +16,7 @@ pub trait Admission: Send + Sync {
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;
 
-    /// A Unix time for which the application wants a block, and not a moment later. Unless it is also urgent,
-    /// entries that come shortly before that time wait for that block. It must not block.
+    /// A Unix time for which an urgent application wants a block, and not a moment later. It must not block.
     fn deadline_ms(&self) -> Option<u64> {
         None
     }

@@ -200,11 +200,10 @@ impl State {
         }
     }
 
-    /// Whether something waits on the log's clock, so that blocks should come fast even if they are empty. An open
-    /// batch does not count: it needs just the block at its [deadline](Self::batch_deadline).
+    /// Whether something waits on the log's clock, so that blocks should come fast even if they are empty.
     pub fn is_urgent(&self) -> bool {
         let has_deadline = self.running_ceremony().is_some_and(|running| running.deadline().is_some());
-        self.expects_batch() || self.planner.is_review_due() || has_deadline
+        self.is_paying() || self.planner.is_review_due() || has_deadline
     }
 
     /// The state as bytes: the same on every node at this position.

@@ -89,8 +89,7 @@ impl Proposer {
         loop {
             let arrived = pin!(self.node.arrived.notified());
             let left = idle_at.saturating_duration_since(Instant::now());
-            let is_wanted = self.node.admission.urgent() || self.node.admission.deadline_ms().is_some();
-            if left.is_zero() || is_wanted || lock(&self.node.pool).wants_block(proposed) {
+            if left.is_zero() || lock(&self.node.pool).wants_block(proposed) || self.node.admission.urgent() {
                 return;
             }
             let _ = timeout(left.min(pace), arrived).await;
@@ -98,14 +97,12 @@ impl Proposer {
     }
 
     /// A block just before the application's deadline would make the next one miss it, so it waits to be that one.
-    /// If nothing else is urgent it waits as long as an idle log would, since every follower pays for every block.
     async fn wait_for_near_deadline(&self) {
-        let Some(deadline_ms) = self.node.admission.deadline_ms() else { return };
-        let left = Duration::from_millis(deadline_ms.saturating_sub(self.node.now_ms()));
-        let pace = Duration::from_millis(self.node.config.timing().pace_ms);
-        let idle = if self.node.admission.urgent() { Duration::ZERO } else { self.max_room() - self.room() };
-        if !left.is_zero() && left < pace.max(idle) {
-            sleep(left).await;
+        let left_ms = self.node.admission.deadline_ms().and_then(|at| at.checked_sub(self.node.now_ms()));
+        if let Some(left_ms) =
+            left_ms.filter(|left_ms| (1..self.node.config.timing().pace_ms).contains(left_ms))
+        {
+            sleep(Duration::from_millis(left_ms)).await;
         }
     }
 }

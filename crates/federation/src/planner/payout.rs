@@ -180,16 +180,11 @@ impl State {
         (2 * self.planner.settle_ms / free.max(1)).min(MAX_BATCH_INTERVAL_MS)
     }
 
-    /// Whether a batch is open, or expected.
+    /// Whether a batch is open, or the last one closed so lately that the next is expected. The log then keeps its
+    /// pace, which also tells when a batch opened if its request's id does not.
     pub fn is_paying(&self) -> bool {
-        self.planner.batch.is_some() || self.expects_batch()
-    }
-
-    /// Whether no batch is open, and the last one closed only lately. The log then keeps its pace, which tells when
-    /// the next one opened if its request's id does not.
-    pub(crate) fn expects_batch(&self) -> bool {
         let is_recent = |last| self.uptime.since(last) < QUIET_MS;
-        self.planner.batch.is_none() && self.planner.last_close.is_some_and(is_recent)
+        self.planner.batch.is_some() || self.planner.last_close.is_some_and(is_recent)
     }
 
     pub(super) fn close_batch(&mut self) {

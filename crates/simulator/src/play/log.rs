@@ -57,8 +57,7 @@ impl World {
         }
         for index in 0..self.log.branches.len() {
             let branch = &self.log.branches[index];
-            let state = &branch.head().state;
-            let pace = if state.is_urgent() || state.is_paying() { URGENT_PACE } else { IDLE_PACE };
+            let pace = if branch.head().state.is_urgent() { URGENT_PACE } else { IDLE_PACE };
             if branch.is_hurried || self.now >= branch.head().made_at + pace || branch.blocks.len() == 1 {
                 self.add_block(index);
             }
