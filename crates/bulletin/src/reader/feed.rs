@@ -12,6 +12,7 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval_at, timeout},
 };
 
+use super::Progress;
 use crate::{
     Cluster, Hash,
     block::Record,
@@ -21,6 +22,9 @@ use crate::{
 
 /// Some replica is asked this often. With the patience, it bounds how long a bad source goes unnoticed.
 const POLL_SLOT: Duration = Duration::from_millis(75);
+/// While blocks keep coming, only one slot in three is used. More replicas than this would then be asked too seldom
+/// to show that the reader is caught up.
+const FEW_REPLICAS: usize = 7;
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Unverified records. It never ends without an error.
@@ -50,11 +54,19 @@ pub(super) struct Answer {
 }
 
 /// Asks one replica for its head: at once, and then in its slot.
-pub(super) async fn poll(cluster: Cluster, replica: usize, answers: mpsc::Sender<Answer>) {
+///
+/// Each answer costs a signature at both ends, so most slots are let pass while the source is delivering.
+pub(super) async fn poll(
+    cluster: Cluster,
+    replica: usize,
+    progress: Progress,
+    answers: mpsc::Sender<Answer>,
+) {
     let (info, replicas) = (&cluster.replicas[replica], cluster.replicas.len());
     let first_slot = Instant::now() + POLL_SLOT * (replica as u32 + 1);
     let mut slots = interval_at(first_slot, POLL_SLOT * replicas as u32);
     slots.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut slot = replica;
     loop {
         if let Ok(mut connection) = wire::connect(&info.client_address, cluster.namespace).await {
             loop {
@@ -67,7 +79,13 @@ pub(super) async fn poll(cluster: Cluster, replica: usize, answers: mpsc::Sender
                 if answers.send(answer).await.is_err() {
                     return;
                 }
-                slots.tick().await;
+                loop {
+                    slots.tick().await;
+                    slot += 1;
+                    if slot.is_multiple_of(3) || replicas > FEW_REPLICAS || !progress.is_fed(POLL_SLOT) {
+                        break;
+                    }
+                }
             }
         }
         slots.tick().await;

@@ -20,6 +20,7 @@ pub struct Progress(Arc<Mutex<State>>);
 #[derive(Debug)]
 struct State {
     delivered: u64,
+    delivered_at: Option<Instant>,
     head: u64,
     /// "At this time the log went no further than this height", oldest first.
     sightings: VecDeque<(Instant, u64)>,
@@ -28,7 +29,13 @@ struct State {
 
 impl Progress {
     pub(super) fn new(delivered: u64) -> Self {
-        Self(Arc::new(Mutex::new(State { delivered, head: 0, sightings: VecDeque::new(), halted: false })))
+        Self(Arc::new(Mutex::new(State {
+            delivered,
+            delivered_at: None,
+            head: 0,
+            sightings: VecDeque::new(),
+            halted: false,
+        })))
     }
 
     /// Whether the caller has been given all that was final at some moment in the last two seconds,
@@ -57,7 +64,14 @@ impl Progress {
     }
 
     pub(super) fn delivered(&self, height: u64) {
-        lock(&self.0).delivered = height;
+        let mut state = lock(&self.0);
+        (state.delivered, state.delivered_at) = (height, Some(Instant::now()));
+    }
+
+    /// Whether the caller has all that is known to be final, and got the last of it `within` this time.
+    pub(super) fn is_fed(&self, within: Duration) -> bool {
+        let state = lock(&self.0);
+        state.delivered == state.head && state.delivered_at.is_some_and(|at| at.elapsed() < within)
     }
 
     pub(super) fn certified(&self, height: u64) {

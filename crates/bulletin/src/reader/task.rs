@@ -64,7 +64,7 @@ impl Task {
         let (sender, mut answers) = mpsc::channel(replicas);
         let mut polls = JoinSet::new();
         for replica in 0..replicas {
-            polls.spawn(feed::poll(self.cluster.clone(), replica, sender.clone()));
+            polls.spawn(feed::poll(self.cluster.clone(), replica, self.progress.clone(), sender.clone()));
         }
         loop {
             let now = Instant::now();
