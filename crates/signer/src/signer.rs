@@ -103,14 +103,22 @@ impl Signer {
         let (mut inputs, mut outward): (Vec<Input>, _) = (inputs.into_iter().collect(), Vec::new());
         loop {
             let mut actions = Vec::new();
+            let wakes_all = now >= self.wake_at || inputs.is_empty() || !inputs.iter().all(is_for_signing);
             for input in inputs.drain(..) {
                 self.take(now, input, &mut actions);
             }
-            let mut tick = None;
-            if let Some(state) = &self.state {
-                let mut step =
-                    Step { now, me: self.me, state, caught_up: self.caught_up, actions: &mut actions };
-                tick = self.duties.reconcile(&mut step);
+            let caught_up = self.caught_up;
+            let step = self.state.as_ref().map(|state| Step {
+                now,
+                me: self.me,
+                state,
+                caught_up,
+                actions: &mut actions,
+            });
+            match step {
+                Some(mut step) if !wakes_all => self.duties.answer_calls(&mut step),
+                Some(mut step) => self.wake_at = now + self.duties.reconcile(&mut step).unwrap_or(IDLE_TICK),
+                None => self.wake_at = now + IDLE_TICK,
             }
             for action in actions {
                 match action {
@@ -122,7 +130,6 @@ impl Signer {
                 }
             }
             if inputs.is_empty() {
-                self.wake_at = now + tick.unwrap_or(IDLE_TICK);
                 return outward;
             }
         }
@@ -190,6 +197,11 @@ impl Signer {
     }
 }
 
+/// Half of all inputs are other members' calls and our answers, which give no other duty anything to do.
+fn is_for_signing(input: &Input) -> bool {
+    matches!(input, Input::Call(..) | Input::Done(Done::Nonces { .. } | Done::Signed { .. }))
+}
+
 impl Duties {
     /// Works out, once for each state, which committees matter and so whom to be linked with.
     fn follow(&mut self, step: &mut Step) {
@@ -229,8 +241,7 @@ impl Duties {
         let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
         let busy_until = if lags { step.now } else { self.workload.busy_until };
         self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_until);
-        let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
-        self.workload.note(step.now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
+        self.note_workload(step.now);
         self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));
@@ -239,6 +250,18 @@ impl Duties {
             }
         }
         self.coordinator.tick()
+    }
+
+    fn answer_calls(&mut self, step: &mut Step) {
+        if self.involved {
+            self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
+            self.note_workload(step.now);
+        }
+    }
+
+    fn note_workload(&mut self, now: Time) {
+        let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
+        self.workload.note(now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
     }
 
     fn take_result(&mut self, step: &mut Step, done: Done) {

@@ -117,7 +117,6 @@ impl Coordinator {
     /// Takes up what has become ours, drops what is done, and moves the rest along.
     pub fn reconcile(&mut self, step: &mut Step, turn: Option<&Turn>, relayer: &Relayer, busy_until: Time) {
         let state = step.state;
-        self.peers.write_off_debts(step.now);
         self.attempts.retain(|subject, _| match subject {
             Subject::Proof(id) => unproven_key(step) == Some(*id),
             Subject::Transaction(number, _) => {
@@ -136,7 +135,10 @@ impl Coordinator {
         let has_full_hands = self.background().count() >= 2 * max_signing(step, Lane::Background);
         let review_every = if has_full_hands { REVIEW_WITH_FULL_HANDS } else { REVIEW_EVERY };
         let is_review_due = self.background_review.is_due(step.now, review_every);
-        self.has_background_news |= is_review_due;
+        if is_review_due {
+            self.peers.write_off_debts(step.now);
+            self.has_background_news = true;
+        }
         if let Some(turn) = turn {
             unheard = unheard.min(self.take_up_payouts(step, turn, relayer));
             if is_review_due {
