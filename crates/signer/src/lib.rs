@@ -31,6 +31,7 @@ mod shell;
 mod signer;
 mod signing;
 mod stagger;
+mod starvation;
 mod step;
 mod stockpile;
 mod time;

@@ -66,6 +66,8 @@ pub struct Status {
     pub shares: usize,
     /// The nonces that it has made ahead.
     pub stockpile: usize,
+    /// Whether its part of a sweep is getting too little of the processor. Its driver then reads the log in gulps.
+    pub starved: bool,
     /// The other signers that it has an urgent link to.
     pub peers: usize,
     /// Its ledger node has taken every payout below this number.
@@ -175,7 +177,8 @@ impl Signer {
 
     /// The figures for its metrics.
     pub fn status(&self) -> Status {
-        let Duties { ceremonies, watcher, signing, stockpile, coordinator, relayer, rank, .. } = &self.duties;
+        let Duties { ceremonies, watcher, signing, stockpile, coordinator, relayer, rank, involved, .. } =
+            &self.duties;
         let Some(state) = &self.state else { return Status::default() };
         Status {
             position: state.position(),
@@ -184,6 +187,7 @@ impl Signer {
             rank: *rank,
             shares: ceremonies.shares_held(),
             stockpile: stockpile.count(),
+            starved: *involved && coordinator.peers.is_starved,
             peers: coordinator.peers.links_to_others(Lane::Urgent).count(),
             relayed: relayer.relayed(state),
             unrelayed: relayer.tracker.open().count(),
@@ -260,7 +264,10 @@ impl Duties {
     }
 
     fn note_workload(&mut self, now: Time) {
-        let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
+        let is_answering = self.signing.has_background_jobs();
+        self.signing.starvation.note(now, is_answering);
+        self.coordinator.peers.is_starved = self.signing.starvation.is_starved(now);
+        let is_signing = is_answering || self.coordinator.has_background_jobs();
         self.workload.note(now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
     }
 

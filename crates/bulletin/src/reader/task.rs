@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
@@ -163,6 +163,10 @@ impl Task {
         let started = Instant::now();
         // If the reader is gone, so is this task.
         let _ = self.output.send(Ok(records)).await;
+        let pause = self.progress.pause();
+        if !pause.is_zero() && bytes < BATCH_BYTES {
+            sleep(pause).await;
+        }
         self.sources.delivered(height, bytes, started.elapsed());
         Ok(())
     }

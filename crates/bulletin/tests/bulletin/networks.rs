@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use bulletin::Preset;
+use bulletin::{Preset, Reader};
 
 use crate::{
-    load::Load,
+    load::{Load, eventually, started, until, until_voting},
     testnet::{Testnet, relay::Route},
 };
 
@@ -82,4 +82,26 @@ async fn a_clock_that_is_an_hour_off_neither_stops_the_log_nor_moves_its_time() 
     }
     let log = load.check(&net).await;
     assert!(log.iter().all(|block| (started_ms..=service::now_ms()).contains(&block.timestamp_ms)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_that_gulps_gets_the_same_log_catches_up_and_outlives_its_source() {
+    let (mut net, load) = started(4).await;
+    let (mut reader, mut blocks) = (Reader::new(net.cluster.clone(), None), Vec::new());
+    reader.progress().read_in_gulps(Duration::from_millis(250));
+    for replica in 0..4 {
+        net.kill(replica);
+        let goal = load.height() + 20;
+        eventually("the reader to catch up", async {
+            while (blocks.len() as u64) < goal || !reader.is_caught_up() {
+                blocks.push(reader.next().await.unwrap());
+            }
+        })
+        .await;
+        net.start(replica);
+        until_voting(&net, replica, 2).await;
+    }
+    until("the other readers", || load.height() >= blocks.len() as u64).await;
+    load.flows(10).await;
+    assert!(load.check(&net).await.starts_with(&blocks));
 }

@@ -94,11 +94,11 @@ impl Coordinator {
         self.next_session.0
     }
 
-    /// How soon the next step must come, if something urgent is waiting on the clock.
+    /// How soon the next step must come, if something urgent is waiting on the clock and we can afford to watch it.
     pub fn tick(&self) -> Option<Duration> {
         let is_ours = self.attempts.values().any(|attempt| attempt.mandate.lane() == Lane::Urgent);
         let tick = if is_ours { TICK_IN_SESSION } else { TICK_STANDING_BY };
-        (self.awaits_payout || self.proving.is_some()).then_some(tick)
+        (!self.peers.is_starved && (self.awaits_payout || self.proving.is_some())).then_some(tick)
     }
 
     pub fn has_background_jobs(&self) -> bool {

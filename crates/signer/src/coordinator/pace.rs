@@ -5,7 +5,7 @@ use std::time::Duration;
 use federation::{Committee, MemberIndex};
 
 use super::Peers;
-use crate::Time;
+use crate::{Time, starvation::GULP};
 
 /// Scheduling noise on a busy host stays below this.
 const MIN_TIMEOUT: Duration = Duration::from_millis(40);
@@ -29,7 +29,8 @@ impl Pace {
         let delay = |identity| peers.get(identity).and_then(|peer| peer.delay(now)).unwrap_or(Duration::MAX);
         let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
         let quorum = *delays.clone().select_nth_unstable(committee.threshold() - 1).1;
-        let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
+        let slack = if peers.is_starved { MIN_TIMEOUT + GULP } else { MIN_TIMEOUT };
+        let timeout = quorum.saturating_mul(2).saturating_add(slack).min(MAX_TIMEOUT);
         Self { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
     }
 

@@ -14,6 +14,7 @@ mod workers;
 use std::{
     borrow::Borrow,
     collections::BTreeMap,
+    iter,
     path::PathBuf,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -22,6 +23,7 @@ use std::{
 pub use error::Error;
 use federation::{Digest, Key, Statement};
 use follower::{Follower, Update, Writer};
+use futures::FutureExt;
 use keys::{KeyFile, Passphrase, SignerKeys};
 use links::Links;
 use service::Probes;
@@ -34,7 +36,9 @@ use tokio::{
 };
 use workers::Workers;
 
-use crate::{Action, Input, checkup::Health, ledger::Answer, ledger::Question, time::REPOST_AFTER};
+use crate::{
+    Action, Input, checkup::Health, ledger::Answer, ledger::Question, starvation::GULP, time::REPOST_AFTER,
+};
 
 /// When this many inputs wait, links stop reading, and TCP holds their peers back.
 const QUEUED_INPUTS: usize = 256;
@@ -85,9 +89,12 @@ impl Shell {
             let mut inputs = Vec::new();
             tokio::select! {
                 update = follower.next() => {
-                    // P1: the duties see no state that the anchor does not cover.
-                    if let Update { state, caught_up, may_sign: true, .. } = update? {
-                        inputs.push(Input::Log { state, caught_up });
+                    // Of those that have piled up, only the newest matters.
+                    for update in iter::successors(Some(update), |_| follower.next().now_or_never()) {
+                        // P1: the duties see no state that the anchor does not cover.
+                        if let Update { state, caught_up, may_sign: true, .. } = update? {
+                            inputs = vec![Input::Log { state, caught_up }];
+                        }
                     }
                 }
                 _ = inbox.recv_many(&mut inputs, QUEUED_INPUTS) => {}
@@ -95,7 +102,9 @@ impl Shell {
                 _ = publish.tick() => {
                     probes.set_ready(progress.is_caught_up());
                     self.health.send_modify(|health| (health.position, health.caught_up) = (follower.state().position(), probes.is_ready()));
-                    gauges::publish(&self.signer.status());
+                    let status = self.signer.status();
+                    progress.read_in_gulps(if status.starved { GULP } else { Duration::ZERO });
+                    gauges::publish(&status);
                 }
             }
             self.step(inputs);

@@ -260,3 +260,33 @@ fn a_long_sweep_on_a_saturated_host_does_not_put_off_taking_over_from_a_hung_coo
         world.run_until("the rest", |world| hung.iter().all(|sweep| world.taken.contains_key(&sweep.txid)));
     assert!(worst(&[took]) < 30_000, "the longest head start, which a backlog alone used to bring about");
 }
+
+fn starved_members(world: &World) -> usize {
+    world.net.total(|status| status.starved.into()) as usize
+}
+
+/// Chaos seeds 403 and 407 at full size.
+#[test]
+fn members_know_while_they_are_starved_and_still_sign_everything_once() {
+    let mut world = World::funded(7, 7, 2_000);
+    world.net.background_cost = Duration::from_micros(1_200);
+    world.rotate(0..7);
+    world.run_until("starvation", |world| starved_members(world) == 7);
+    world.await_retirement();
+    world.run_for(ms(5_000));
+    assert_eq!(starved_members(&world), 0);
+    assert_eq!(signatures(&world), planned_inputs(&world));
+}
+
+/// Gulps delay payouts, so a sweep that is merely long must not bring them on. Nor must a pause.
+#[test]
+fn members_with_a_fair_share_of_a_processor_are_never_starved() {
+    let mut world = World::funded(7, 7, 8_400);
+    world.net.background_cost = Duration::from_micros(60);
+    world.rotate(0..7);
+    for tenth in 0..100 {
+        world.net.nodes[3].paused = (1..40).contains(&tenth);
+        world.run_for(ms(100));
+        assert_eq!(starved_members(&world), 0, "after {tenth} tenths of a second");
+    }
+}
