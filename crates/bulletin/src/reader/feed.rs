@@ -20,7 +20,7 @@ use crate::{
     wire::{self, Request, Response},
 };
 
-/// Some replica is asked this often. With the patience, it bounds how long a bad source goes unnoticed.
+/// Some replica may be asked this often. With the patience, it bounds how long a silent source goes unnoticed.
 const POLL_SLOT: Duration = Duration::from_millis(75);
 /// While blocks keep coming, only one slot in three is used. More replicas than this would then be asked too seldom
 /// to show that the reader is caught up.

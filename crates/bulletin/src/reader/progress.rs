@@ -65,7 +65,7 @@ impl Progress {
         lock(&self.0).head
     }
 
-    /// Has the reader pause whenever it has taken all that there is. One certificate then proves many blocks, so this
+    /// Has the reader pause whenever it has all that it knows of. One certificate then proves many blocks, so this
     /// saves processor time. The pause must be well short of a second, or the reader is never caught up.
     pub fn read_in_gulps(&self, pause: Duration) {
         lock(&self.0).pause = pause;

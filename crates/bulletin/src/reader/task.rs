@@ -164,7 +164,8 @@ impl Task {
         // If the reader is gone, so is this task.
         let _ = self.output.send(Ok(records)).await;
         let pause = self.progress.pause();
-        if !pause.is_zero() && bytes < BATCH_BYTES {
+        // A pause puts off the source's deadline, so one that still owes blocks could trickle them for ever.
+        if !pause.is_zero() && bytes < BATCH_BYTES && height >= self.progress.head() {
             sleep(pause).await;
         }
         self.sources.delivered(height, bytes, started.elapsed());
@@ -187,5 +188,37 @@ impl Task {
             let address = self.cluster.replicas[source].client_address.clone();
             self.feed = feed::open(address, self.cluster.namespace, self.chain.height().saturating_add(1));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{ReplicaInfo, ReplicaKey, block::RawBlock};
+
+    /// Whether a gulping reader pauses after block 1, if it knows that the log goes as far as `head`.
+    fn pauses_after_block_1(head: u64) -> bool {
+        let replica = ReplicaInfo {
+            name: "b1".into(),
+            key: ReplicaKey::generate(&mut rand::thread_rng()).public(),
+            peer_address: "127.0.0.1:1".into(),
+            client_address: "127.0.0.1:2".into(),
+        };
+        let cluster = Cluster { namespace: [7; 32], replicas: vec![replica] };
+        let verifier = Verifier::new(&cluster).unwrap();
+        let (chain, progress) = (Chain::new(verifier.clone(), 1, None), Progress::new(0));
+        progress.read_in_gulps(Duration::from_secs(3_600));
+        progress.certified(head);
+        let (output, _batches) = mpsc::channel(1);
+        let mut task = Task::new(cluster, verifier, chain, Scrutiny::EveryBlock, progress, output);
+        task.deliver(vec![Record::new(RawBlock::new(1, 0, [0; 32], &[]), None)]).now_or_never().is_none()
+    }
+
+    #[tokio::test]
+    async fn a_source_that_trickles_cannot_hide_behind_a_gulping_readers_pauses() {
+        assert!(pauses_after_block_1(1));
+        assert!(!pauses_after_block_1(2));
     }
 }
