@@ -1,7 +1,7 @@
 # Review of the last changes
 
-A hostile reading of everything after [the last review](review-of-the-final-code.md), from `866a471` up to **`b3a3561`**, by someone
-who wrote none of it but that last commit. A *mutation* is a temporary change to the code, to see a test fail; none was kept. All
+A hostile reading of everything after [the last review](review-of-the-final-code.md), from `866a471` up to the frozen **`470990f`**, by someone
+who wrote none of the code but `b3a3561`. A *mutation* is a temporary change to the code, to see a test fail; none was kept. All
 ran on 12 of 32 vCPUs (Xeon), much of it at a load average of several hundred.
 
 ## Findings
