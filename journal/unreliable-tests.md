@@ -51,8 +51,9 @@ saw only the hang, and took a race in deleting their folders for the whole story
 the eleven were exactly those that begin with `current_state`, which gives up after 20 s as a command should. A starting
 replica calls `syncfs`, and a release build was filling the disk. With `syncfs` delayed by 25 s (`LD_PRELOAD`), the same
 four failed and the same seven hung. The hang was ours: dropping `replica::run` left the replica running, and its runtime
-waited for it. Passing tests had ended only because deleting the folder crashed the replica. It now stops. And the tests
-first wait for block 1, within their own 90 s, before they ask as a command does. With the delay, all pass.
+waited for it. Passing tests had ended only because deleting the folder crashed the replica. It now stops. At first we also had
+the tests wait up to 90 s for block 1 (`037e4c4`), which [the review](review-of-the-last-changes.md) found to be a looser limit. That is
+undone: the 20 s are back, and the tests flush other programs' writes themselves before they start the replica.
 
 **An oversized request lost its answer.** The gateway said 400 and closed with the rest unread, which resets the
 connection. Of 500 posts of a megabyte, 15 got a broken pipe, and `checks/outside/run --interface` sends one. It now reads

@@ -5,7 +5,7 @@ use std::{fs, net::TcpStream};
 use federation::{Checkpoint, Digest, Position, Statement};
 use follower::{Error, Follower, Options};
 
-use crate::site::{Site, eventually, until};
+use crate::site::{Site, eventually, patiently, until};
 
 /// Runs node `n` until it has taken this many snapshots, and gives those that it has kept.
 async fn take_snapshots(site: &Site, count: usize) -> Vec<Checkpoint> {
@@ -112,7 +112,7 @@ async fn another_federations_folder_is_refused() {
 async fn a_replica_ends_with_the_task_that_runs_it() {
     let site = Site::new();
     let task = site.start_replica();
-    site.state_at(Position(1)).await;
+    patiently(site.federation.live_position()).await.unwrap();
     task.abort();
     eventually(|| TcpStream::connect(&site.federation.cluster.replicas[0].client_address).is_err()).await;
 }

@@ -99,6 +99,8 @@ impl Site {
             replica::Config::new("genesis.toml".into(), "key".into(), "b1".into(), peer, client, metrics);
         config.passphrase_file = Some("passphrase".into());
         let file = self.path("config.toml");
+        // A starting replica flushes its whole file system. What other programs have written must not count against it.
+        rustix::fs::syncfs(fs::File::open(self.path("key")).unwrap()).unwrap();
         tokio::spawn(async move { replica::run(config, &file, std::future::pending()).await }).abort_handle()
     }
 
@@ -186,8 +188,6 @@ impl Site {
 
     /// Plays the running ceremony to its end.
     pub async fn make_key(&self, member: &Member) -> Arc<State> {
-        // A starting replica first flushes its whole file system, which can outlast a command's patience.
-        self.state_at(Position(1)).await;
         let mut state = patiently(self.federation.current_state()).await.unwrap();
         while let Some(ceremony) = state.running_ceremony() {
             let mut last = Position(0);
