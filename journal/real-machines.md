@@ -164,7 +164,8 @@ We did not repeat it in regions, and the ledger and the gateways again kept thei
 **Waits against fees**, on one site with `--steady 20`, one run each, are in [batch-interval.csv](../docs/data/batch-interval.csv).
 The default of 85 ms is the shortest of the five under 25 vB. But **its batches closed 120 to 140 ms apart**, where this even load should
 give 100, so its p99 of 170 ms is near that of 150 ms (187), and no better than the old default's. We suspect that the replicas' clocks
-differed, since each leader times the closing block by its own. We did not measure them.
+differed, since each leader times the closing block by its own. We did not measure them. (Later, the clocks of six other such machines
+lay within 12 ms of each other, which would explain only part of it.)
 
 ### Before that, a look for regressions
 

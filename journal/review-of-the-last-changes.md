@@ -24,6 +24,7 @@ Left open, all found by reading:
 | `motion check` passes `abandon` for a deposit that is only waiting to settle again, and right after a `resume` every deposit is one | The log cannot tell. It takes t custodians, `motion show` tells each what to look up, and the runbook now warns |
 | `abandon` passes payouts, but its check does not ask whether the active key can sign, as that of `pass` does. Nor does `motion show` give the value of the good coins that are stranded | It is advice only, and the test would need real processes and a race with `presence_ms` |
 | If an abandoned deposit returns after its epoch has retired, an orphaned sweep of that epoch again holds up the next one's retirement | Anyone can send it from the lost block, or the old operators sign it again |
+| With more than 7 replicas a gulping reader may take head answers more slowly than they come, and then not count as caught up. The third reader suspects this, having found `b3a3561` sound | Not tried. The design has 4 or 7 |
 | `export::write` is now called only by tests and the fuzzer | It is one line |
 | The signer's folder lock (`536d923`) has no test, and the port reservations (`d810e38`) got no new one | Their evidence is in [their entry](unreliable-tests.md). Both read sound |
 
@@ -49,6 +50,7 @@ Left open, all found by reading:
 |---|---|---|---|
 | `an_equivocating_leader_forks_nothing` (`637c574`) | Yes: it waited for a lie that its liar seldom told | Stricter: the lie must be caught again under load. Honest replicas, limit and check are the same. 19 of 19 passed, in 6 to 17 s | A replica serves the block that it saw last for any certificate: 5 of 7 runs failed, and 4 more that we cut off at 50 s had not ended. So it catches that usually, not always |
 | the follower's `make_key` (`037e4c4`) | Yes: a command's 20 s also timed a replica's `syncfs`, which depends on other programs' writes | Every assertion is the same. **One limit is looser:** a replica's first block may take 90 s, not 20. No document promises that time | none applies |
+| its replacement (`0ef3a80`), judged later by a third reader | The same | Yes: the 20 s are back, and the test flushes other programs' writes first | read only |
 | chaos and `misbehave/liars.rs` (`b42728f`) | It missed a breach | Stricter | A signer ignores the txid: seed 18 fails with `signed without a mandate` |
 | `a_payout_that_nobody_can_sign_is_passed…` (`18c63be`) | It relied on a check that wrongly said `ok` | Same faults and assertions. A new test has the check fail, and then pass | Without that check, the new test fails |
 | `liars_of_two_kinds…`, now two tests (`32b312e`) | The trial had made it too easy | Yes: one keeps the bound of 2.25 against cleverer liars, and the other has the old liars and 1.1 | No smaller stake after a failure: 3.57. No trial: 1.87. Each fails one |

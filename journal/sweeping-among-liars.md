@@ -89,5 +89,4 @@ and 12% to the test's own trace of nonces, which computes each a second time. We
   time without an arrival counts. In virtual time that tail fell from 39.9 to 25.2 s, signing included.
 
 **This did not close it.** In the check that followed, seed 403 passed and seed 407 failed in the same way, on the slowest of 18 hosts.
-The test is also a budget of processor time, and its hosts differ twofold. Not yet tried: fewer log blocks and reports while the
-followers are short of processors, and [cheaper nonces](a-larger-vault.md#making-nonces-cheaper-not-done).
+The test is also a budget of processor time, and its hosts differ twofold. [A starved sweep](a-starved-sweep.md) goes on from here.

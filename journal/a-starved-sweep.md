@@ -1,0 +1,85 @@
+# A starved sweep: what a small host spends its time on
+
+## The problem
+
+`.ci/chaos full 407 407` [did not retire its old key in 180 s](the-second-final-check.md) on a slow host with 8 vCPUs. It was the third
+such failure in three rounds. The test runs 74 debug builds on one host, and a sweep's threads get only what everything else leaves.
+
+We reproduced it by pinning the run to a few of 32 vCPUs (Xeon), and compared versions side by side on disjoint sets of them. Other work
+shared the machine, so only runs of one moment can be compared, and each figure is one run. With the devnet in memory (`TMPDIR=/dev/shm`)
+the log runs at full pace and the test is harder. Times below run from the last fault's end to retirement.
+
+```sh
+cargo build -p custody --features misbehave
+taskset -c 0-4 target/debug/custody chaos --seed 403 --signers 64 --coins 40000 --depositors 2000000 --handovers 1
+```
+
+On 6 vCPUs the sweep's threads had 0.7 to 1.4, and the test's own trace of nonces about 0.8. The rest went whether or not anything was
+swept. We also logged every session and counted every input. Seed 407 asked for 61,000 signatures where it needs 40,000, and a signer
+took 42 pings and 42 pongs a second, half of all its inputs.
+
+## What we kept
+
+| Change | Why | Evidence |
+|---|---|---|
+| **A trial of one signature** before a coordinator's first whole transaction (`dc770ca`) | 17,000 of those signatures were in large sessions that a liar spoilt or a fault cut short | 5 liars of 16, in virtual time: 65,960 partial signatures before, 32,480 after. Liars that behave for the trial cost what they did |
+| **Pings slow down** as a sweep ages (the same commit) | to learn of a hung member after a quarter of the time already taken costs little | 5,010 pings in 30 s before, 1,890 after |
+| **Calls wake only the signing duty** (`330c6b3`), and **heads are polled a third as often** while blocks come (`a825332`) | the duties' bookkeeping was 13% of a starved host, and polls 7% | together, seed 403 on 5 vCPUs: 171 s before, 149 after |
+| **A starved signer reads the log in gulps** (`e530631`) | one certificate then proves several blocks, their entries are checked in a batch, and the duties run once | seed 403 on 4 vCPUs, in the 180 s: 0.85 million partial signatures without, 1.49 with a first version |
+| **The ledger verifies a starved sweep in the foreground** (`189e694`) | see the second wrong guess | its test |
+
+All together, seed 403 on 5 vCPUs took 132 s. Beside it the old code had not finished after 180.
+
+We had [turned down starting small](sweeping-among-liars.md) because it costs five round trips. A trial costs one.
+
+A member counts as starved by the work that it gets through, and not by how long the sweep has taken. A vault of 400,000 coins takes a
+minute on a healthy host, and its payouts must not wait for gulps. Its worst 5 s stayed at 242 ms.
+
+## What lost
+
+**Holding blocks back while a batch is open** (`1e7c84a`, reverted in `821afaa`). A payout needs the block that opens its batch and the one
+that closes it, so the two between looked like pure cost. But on a quiet host with 32 vCPUs (EPYC) the worst 5 s rose in five pairs of six,
+and the host's processor time did not fall:
+
+| | Worst 5 s p99, ms | Host's CPU, s (median) |
+|---|---|---|
+| without (`dc770ca`) | 144, 146, 136, 130, 219, 133 | 400 |
+| with (`32b312e`) | 152, 171, 151, 168, 196, 173 | 402 |
+
+Our reading is that the closing block then also carries the members' reports, which [taking turns](taking-turns.md) had spread out. The
+runs with it also happened to lose more time to other tenants. On starved hosts we saw no clear gain either.
+
+**Giving the sweep normal priority**, tried with a switch and never committed. With one thread at nice 0 the sweep had 1.5 of 4 vCPUs
+where it had 0.35. To use that only when starved, a thread must leave the idle class, which takes privileges, or hand its job to another,
+which it cannot do in mid-job. And on a host with nothing left over, a killed signer's idle threads would [be very slow to die](chaos.md).
+At nice 10 there was next to no gain.
+
+**Reporting blocks every 3 s while starved** made no difference that we could see. A newer libsecp256k1 would make nonces 15% cheaper;
+we [again left it](a-larger-vault.md#making-nonces-cheaper-not-done).
+
+## Wrong guesses
+
+- **That priority does not matter.** The first runs at nice 0 were no faster, and we reasoned that sleepy threads get all they ask for
+  whatever the weights. Probably the disk was slowing the log then, which left the sweep enough.
+- **That the run at nice 0 then failed for lack of processors.** It had signed nearly everything in about 100 s. But the ledger verifies
+  sweeps in the idle class too, and now got nothing. Submissions timed out, so each coordinator sent its signatures to every member, and each
+  verified and submitted them: in one such run 31% of the host went on verifying. The ledger now gives its background a second.
+- **That the trial and the pings would do.** One run on 6 vCPUs halved, and we believed it. On four hosts with 6 vCPUs (EPYC), old and new in
+  turn, seed 42 made a quarter fewer partial signatures, but each version failed two of the four seeds. Those hosts'
+  speed drifts by more than such a gain.
+
+## What it costs elsewhere
+
+`custody bench handover`, the old code (`032c203`) and the new in turn, on a host with 32 vCPUs (EPYC):
+
+| | | Worst 5 s p99, ms | Wait p50, ms | Sweep, s |
+|---|---|---|---|---|
+| all 32 | old | 126, 132, 157, 157, 134 | 69, 77, 73, 70, 66 | 3.2, 2.9, 3.9, 2.8, 3.0 |
+| | new (`e530631`) | 178, 129, 194, 121, 146 | 74, 71, 71, 70, 69 | 3.1, 3.2, 3.5, 2.8, 3.0 |
+| under `taskset -c 0-7` | old | 979, 1,227, 1,031 | 92, 103, 90 | 27, 38, 36 |
+| | new (`470990f`) | 992, 973, 1,167 | 200, 114, 98 | 31, 32, 25 |
+
+The ranges overlap throughout, so this is no gain for the main job. It may be a small loss: two of the new code's runs on 32 lie above all of
+the old's, though [five more](../docs/performance.md#against-the-baseline) had 141 to 173. On 8 vCPUs one run's median wait doubled, as gulps
+would make it.
+
