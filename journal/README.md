@@ -32,6 +32,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [One lead for all payouts, and timeouts that nobody sets](coordinating-payouts.md)
 - [When to take over another member's sweep](taking-over-sweeps.md)
 - [Sweeping among liars: small stakes, one team, and heirs that do not stampede](sweeping-among-liars.md)
+- [A starved sweep: what a small host spends its time on](a-starved-sweep.md)
 - [The anchor is one sync, made by the follower before a signer hears of the block](anchor.md)
 - [A wiped node learns who was in charge from the certified log, not from signatures](trusting-a-snapshot.md)
 - [What a restart costs, and why a decided request takes 16 bytes](restart-time.md)
@@ -69,6 +70,10 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [A hostile review of the final code](review-of-the-final-code.md)
 - [Tests that changed, and the promises listed again](tests-that-changed.md)
 - [The second check after the last fixes](the-second-final-check.md)
+- [Mending what was left open](mending-what-was-left-open.md)
+- [Tests that fail now and then](unreliable-tests.md)
+- [Review of the last changes](review-of-the-last-changes.md)
+- [The third check after the last fixes](the-third-final-check.md)
 
 ## Reading it and trying it
 

@@ -83,3 +83,24 @@ The ranges overlap throughout, so this is no gain for the main job. It may be a 
 the old's, though [five more](../docs/performance.md#against-the-baseline) had 141 to 173. On 8 vCPUs one run's median wait doubled, as gulps
 would make it.
 
+## Result: more room, and still a floor
+
+[The check that followed](the-third-final-check.md) passed all 21 full runs on hosts with 8 vCPUs, with 95 s or more to spare. But it met no
+host as slow as the one that had failed, where eight `custody bench signing` at once took 11.1 s. Four of our Xeon's vCPUs take 10.4 s when
+the machine is quiet. So we ran the final code on four each, while other clusters and builds used the rest:
+
+| Full seed, under `taskset` with 4 vCPUs | Left of the 180 s |
+|---|---|
+| 407, the old code | **failed**. On a quieter machine, earlier, it had 4 s left |
+| 407 | **failed** |
+| 403, 605 | 18 s, 28 s |
+| 407 three more times, with sessions logged to see why | 15 s, **failed**, 15 s |
+
+**So on half the processors the test still sits at its limit, and a host like the one that failed may fail again.** No promise was broken
+in any of them, and no withdrawal waited more than 49 s. In the logged failure a session took about 14 s, since 64 share the host, and
+one that a withholder had stalled was given up only after 25 to 71 s. Its heirs lost 18 of their 53 whole transactions to liars or to one
+another. Payouts were signed about three times over. What we would try next:
+
+- a trial whenever a team gains a member, and not just once a sweep;
+- heirs that begin before a standstill, when an owner has delivered nothing while everyone else has;
+- stand-bys that wait longer for a payout while they are starved.

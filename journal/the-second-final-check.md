@@ -7,7 +7,7 @@ that did nothing else.
 Two runs failed: simulator seed 7654 reported a breach that was none, and full chaos seed 403 did not retire its old key in
 time. After the fixes for those, [the check was repeated](#again-after-the-fixes) on **`99a2f19`**.
 
-**No run in either round broke P1 to P5. In the second, full seed 407 failed as 403 had, and that is open.**
+**No run in either round broke P1 to P5. In the second, full seed 407 failed as 403 had, and that is open.** [The third check](the-third-final-check.md) follows it up.
 
 ## Results on `866a471`
 
