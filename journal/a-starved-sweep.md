@@ -98,8 +98,8 @@ the machine is quiet. So we ran the final code on four each, while other cluster
 
 **So on half the processors the test still sits at its limit, and a host like the one that failed may fail again.** No promise was broken
 in any of them, and no withdrawal waited more than 49 s. In the logged failure a session took about 14 s, since 64 share the host, and
-one that a withholder had stalled was given up only after 25 to 71 s. Its heirs lost 18 of their 53 whole transactions to liars or to one
-another. Payouts were signed about three times over. What we would try next:
+one that a withholder had stalled was given up only after 25 to 71 s. Of the heirs' 53 large sessions, 18 gave no
+signatures. A payout had three sessions on average. What we would try next:
 
 - a trial whenever a team gains a member, and not just once a sweep;
 - heirs that begin before a standstill, when an owner has delivered nothing while everyone else has;
