@@ -25,10 +25,12 @@ took 42 pings and 42 pongs a second, half of all its inputs.
 | **A trial of one signature** before a coordinator's first whole transaction (`dc770ca`) | 17,000 of those signatures were in large sessions that a liar spoilt or a fault cut short | 5 liars of 16, in virtual time: 65,960 partial signatures before, 32,480 after. Liars that behave for the trial cost what they did |
 | **Pings slow down** as a sweep ages (the same commit) | to learn of a hung member after a quarter of the time already taken costs little | 5,010 pings in 30 s before, 1,890 after |
 | **Calls wake only the signing duty** (`330c6b3`), and **heads are polled a third as often** while blocks come (`a825332`) | the duties' bookkeeping was 13% of a starved host, and polls 7% | together, seed 403 on 5 vCPUs: 171 s before, 149 after |
+| **A coordinator with work in hand reviews the sweep every 200 ms**, not 50 (`32b312e`) | walking every flight was about 3% of a starved host | not measured by itself |
 | **A starved signer reads the log in gulps** (`e530631`) | one certificate then proves several blocks, their entries are checked in a batch, and the duties run once | seed 403 on 4 vCPUs, in the 180 s: 0.85 million partial signatures without, 1.49 with a first version |
 | **The ledger verifies a starved sweep in the foreground** (`189e694`) | see the second wrong guess | its test |
 
-All together, seed 403 on 5 vCPUs took 132 s. Beside it the old code had not finished after 180.
+All together, seed 403 on 5 vCPUs took 132 s. Beside it the old code had not finished after 180. On 4 vCPUs, seeds 403 and 407
+both still failed. All four ran in memory.
 
 We had [turned down starting small](sweeping-among-liars.md) because it costs five round trips. A trial costs one.
 
@@ -47,7 +49,8 @@ and the host's processor time did not fall:
 | with (`32b312e`) | 152, 171, 151, 168, 196, 173 | 402 |
 
 Our reading is that the closing block then also carries the members' reports, which [taking turns](taking-turns.md) had spread out. The
-runs with it also happened to lose more time to other tenants. On starved hosts we saw no clear gain either.
+runs with it also happened to lose more time to other tenants, and `32b312e` has the slower review too, which we kept and did not
+separate from it. On starved hosts we saw no clear gain either.
 
 **Giving the sweep normal priority**, tried with a switch and never committed. With one thread at nice 0 the sweep had 1.5 of 4 vCPUs
 where it had 0.35. To use that only when starved, a thread must leave the idle class, which takes privileges, or hand its job to another,
