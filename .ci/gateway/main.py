@@ -3,6 +3,9 @@
 import os
 import subprocess
 import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import dashboard
@@ -13,18 +16,29 @@ PARAMETERS = "block_interval_ms=500 block_vbytes=40000 grace_blocks=20 phase_dea
 CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance"
 
 
+def run_fuzzer(devnet, parameters):
+    folder = Path(tempfile.mkdtemp(dir=devnet.folder))
+    config = "".join(f'"path.{name}" = "{value}"\n' for name, value in parameters.items())
+    (folder / "schemathesis.toml").write_text(f"[parameters]\n{config}")
+    command = [Path(sys.executable).with_name("schemathesis"), "run", f"{devnet.gateway}/openapi.json"]
+    command += ["--checks", CHECKS, "--max-examples", "100", "--workers", "1", "--phases", "coverage,fuzzing"]
+    # The event stream never ends. The Rust tests read it.
+    command += ["--exclude-operation-id", "events"]
+    environment = os.environ | {"NO_PROXY": "127.0.0.1"}
+    return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
+
+
 def fuzz(devnet):
-    """Random input finds no withdrawal and signs none, so the fuzzer is also told of real ones."""
+    """Random input finds no withdrawal and signs none, so half of the fuzzers are also told of a real one.
+
+    They are processes and not threads: Hypothesis calls `ast.parse`, which is not thread-safe in older Pythons.
+    """
     known = devnet.withdraw(devnet.request())
     real = {"account": known["account"], "id": known["id"], "member": "s1"}
-    for parameters in [{}, real]:
-        config = "".join(f'"path.{name}" = "{value}"\n' for name, value in parameters.items())
-        (devnet.folder / "schemathesis.toml").write_text(f"[parameters]\n{config}")
-        command = [Path(sys.executable).with_name("schemathesis"), "run", f"{devnet.gateway}/openapi.json"]
-        command += ["--checks", CHECKS, "--max-examples", "100", "--workers", "4", "--phases", "coverage,fuzzing"]
-        # The event stream never ends. The Rust tests read it.
-        command += ["--exclude-operation-id", "events"]
-        subprocess.run(command, cwd=devnet.folder, env=os.environ | {"NO_PROXY": "127.0.0.1"}, check=True)
+    with ThreadPoolExecutor(4) as pool:
+        for run in pool.map(partial(run_fuzzer, devnet), [{}, {}, real, real]):
+            print(run.stdout, run.stderr, flush=True)
+            run.check_returncode()
 
 
 def lint_metrics(devnet):
