@@ -16,6 +16,7 @@ use crate::{
     ledger::Answer,
     relayer::Relayer,
     signing::Signing,
+    starvation::Starvation,
     step::Step,
     stockpile::Stockpile,
     watcher::Watcher,
@@ -27,12 +28,24 @@ const IDLE_TICK: Duration = Duration::from_millis(200);
 
 /// One member, without its I/O. The same inputs at the same times always give the same actions.
 pub struct Signer {
+    view: View,
+    duties: Duties,
+    wake_at: Time,
+}
+
+/// What the log has told a member.
+struct View {
     me: Key,
     /// None until the log has been caught up with once. Until then we neither vote, report nor answer.
     state: Option<Arc<State>>,
     caught_up: bool,
-    duties: Duties,
-    wake_at: Time,
+}
+
+impl View {
+    fn step<'a>(&'a self, now: Time, duties: &Duties, actions: &'a mut Vec<Action>) -> Option<Step<'a>> {
+        let (state, is_starved) = (self.state.as_ref()?, duties.starvation.is_starved);
+        Some(Step { now, me: self.me, state, caught_up: self.caught_up, is_starved, actions })
+    }
 }
 
 #[derive(Default)]
@@ -47,6 +60,7 @@ struct Duties {
     signing: Signing,
     stockpile: Stockpile,
     workload: Workload,
+    starvation: Starvation,
     coordinator: Coordinator,
     relayer: Relayer,
 }
@@ -97,7 +111,7 @@ impl Signer {
             duties.coordinator.peers.dialled(Time::ZERO, LinkId::loopback(lane), identity, lane);
             duties.signing.accept(LinkId::loopback(lane), identity, lane);
         }
-        Self { me: identity, state: None, caught_up: false, duties, wake_at: Time::ZERO }
+        Self { view: View { me: identity, state: None, caught_up: false }, duties, wake_at: Time::ZERO }
     }
 
     /// Takes in what has happened, if anything, and says what to do about it.
@@ -109,15 +123,7 @@ impl Signer {
             for input in inputs.drain(..) {
                 self.take(now, input, &mut actions);
             }
-            let caught_up = self.caught_up;
-            let step = self.state.as_ref().map(|state| Step {
-                now,
-                me: self.me,
-                state,
-                caught_up,
-                actions: &mut actions,
-            });
-            match step {
+            match self.view.step(now, &self.duties, &mut actions) {
                 Some(mut step) if !wakes_all => self.duties.answer_calls(&mut step),
                 Some(mut step) => self.wake_at = now + self.duties.reconcile(&mut step).unwrap_or(IDLE_TICK),
                 None => self.wake_at = now + IDLE_TICK,
@@ -143,20 +149,14 @@ impl Signer {
     }
 
     fn take(&mut self, now: Time, input: Input, actions: &mut Vec<Action>) {
-        let duties = &mut self.duties;
-        let step = self.state.as_ref().map(|state| Step {
-            now,
-            me: self.me,
-            state,
-            caught_up: self.caught_up,
-            actions,
-        });
-        match (input, step) {
-            (Input::Log { caught_up: false, .. }, None) => {}
-            (Input::Log { state, caught_up }, _) => {
-                duties.follow(&mut Step { now, me: self.me, state: &state, caught_up, actions });
-                (self.state, self.caught_up) = (Some(state), caught_up);
-            }
+        let Self { view, duties, .. } = self;
+        if let Input::Log { state, caught_up } = &input
+            && (*caught_up || view.state.is_some())
+        {
+            (view.state, view.caught_up) = (Some(Arc::clone(state)), *caught_up);
+        }
+        match (input, view.step(now, duties, actions)) {
+            (Input::Log { .. }, Some(mut step)) => duties.follow(&mut step),
             (Input::Keys(keys), _) => duties.ceremonies.add_keys(keys),
             (Input::Dialled { link, peer, lane }, _) => {
                 duties.coordinator.peers.dialled(now, link, peer, lane)
@@ -171,23 +171,22 @@ impl Signer {
             (Input::Reply(link, reply), Some(mut step)) => duties.coordinator.replied(&mut step, link, reply),
             (Input::Done(done), Some(mut step)) => duties.take_result(&mut step, done),
             // Without a state we have asked for nothing.
-            (Input::Reply(..) | Input::Done(_), None) => {}
+            (Input::Log { .. } | Input::Reply(..) | Input::Done(_), None) => {}
         }
     }
 
     /// The figures for its metrics.
     pub fn status(&self) -> Status {
-        let Duties { ceremonies, watcher, signing, stockpile, coordinator, relayer, rank, involved, .. } =
-            &self.duties;
-        let Some(state) = &self.state else { return Status::default() };
+        let Duties { ceremonies, watcher, signing, stockpile, coordinator, relayer, rank, .. } = &self.duties;
+        let Some(state) = &self.view.state else { return Status::default() };
         Status {
             position: state.position(),
             chain_height: watcher.chain.tip.map(|tip| tip.height),
-            serving: state.is_serving(&self.me),
+            serving: state.is_serving(&self.view.me),
             rank: *rank,
             shares: ceremonies.shares_held(),
             stockpile: stockpile.count(),
-            starved: *involved && coordinator.peers.is_starved,
+            starved: self.duties.starvation.is_starved,
             peers: coordinator.peers.links_to_others(Lane::Urgent).count(),
             relayed: relayer.relayed(state),
             unrelayed: relayer.tracker.open().count(),
@@ -232,7 +231,7 @@ impl Duties {
         self.watcher.chain.reconcile(step, self.involved);
         self.ceremonies.reconcile(step, &self.live, self.watcher.observation(step.state));
         if !self.involved {
-            self.rank = None;
+            (self.rank, self.starvation) = Default::default();
             return None;
         }
         self.relayer.tracker.follow(step, &self.watcher.chain);
@@ -253,7 +252,7 @@ impl Duties {
                 self.watcher.post_chunks(step, turn.rank, turn.pace.patience());
             }
         }
-        self.coordinator.tick()
+        self.coordinator.tick(step)
     }
 
     fn answer_calls(&mut self, step: &mut Step) {
@@ -265,8 +264,7 @@ impl Duties {
 
     fn note_workload(&mut self, now: Time) {
         let is_answering = self.signing.has_background_jobs();
-        self.signing.starvation.note(now, is_answering);
-        self.coordinator.peers.is_starved = self.signing.starvation.is_starved(now);
+        self.starvation.note(now, std::mem::take(&mut self.signing.work_done), is_answering);
         let is_signing = is_answering || self.coordinator.has_background_jobs();
         self.workload.note(now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
     }

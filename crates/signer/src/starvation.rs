@@ -21,6 +21,16 @@ const VERDICT_LASTS: Duration = Duration::from_secs(5);
 /// Time in which we were not running ourselves does not count.
 const MAX_STEP: Duration = Duration::from_millis(500);
 
+/// The weight of some background jobs.
+#[derive(Default)]
+pub(crate) struct Work(usize);
+
+impl Work {
+    pub fn add_job(&mut self, weight: usize) {
+        self.0 += JOB_WEIGHT + weight;
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Starvation {
     /// When we last looked, if jobs were out then.
@@ -28,20 +38,13 @@ pub(crate) struct Starvation {
     worked: Duration,
     weight: usize,
     starved_until: Time,
+    pub is_starved: bool,
 }
 
 impl Starvation {
-    pub fn is_starved(&self, now: Time) -> bool {
-        now < self.starved_until
-    }
-
-    /// A background job of this weight has ended.
-    pub fn job_done(&mut self, weight: usize) {
-        self.weight += JOB_WEIGHT + weight;
-    }
-
-    /// Takes note of whether background jobs are out at the end of a step.
-    pub fn note(&mut self, now: Time, is_working: bool) {
+    /// Takes note of the background work that a step has seen done, and of whether more is out at its end.
+    pub fn note(&mut self, now: Time, done: Work, is_working: bool) {
+        self.weight += done.0;
         let before = std::mem::replace(&mut self.working_at, is_working.then_some(now));
         self.worked += before.map_or(Duration::ZERO, |before| MAX_STEP.min(now - before));
         if self.worked >= SPAN {
@@ -50,5 +53,6 @@ impl Starvation {
             }
             (self.worked, self.weight) = (Duration::ZERO, 0);
         }
+        self.is_starved = now < self.starved_until;
     }
 }

@@ -120,7 +120,7 @@ impl Attempt {
             gone.iter().for_each(|seat| peers.shun(&committee.card(seat.member).identity, step.now));
             gone.is_empty() && step.since(open.asked_at) < WRITE_OFF_AFTER
         });
-        let (quorum, pace) = (committee.threshold(), Pace::measure(peers, committee, step.now));
+        let (quorum, pace) = (committee.threshold(), Pace::measure(step, peers, committee));
         if !self.sessions.iter().all(|open| self.is_stalled(step, open, &pace)) {
             return Need::Patience;
         }

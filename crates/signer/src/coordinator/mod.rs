@@ -95,10 +95,10 @@ impl Coordinator {
     }
 
     /// How soon the next step must come, if something urgent is waiting on the clock and we can afford to watch it.
-    pub fn tick(&self) -> Option<Duration> {
+    pub fn tick(&self, step: &Step) -> Option<Duration> {
         let is_ours = self.attempts.values().any(|attempt| attempt.mandate.lane() == Lane::Urgent);
         let tick = if is_ours { TICK_IN_SESSION } else { TICK_STANDING_BY };
-        (!self.peers.is_starved && (self.awaits_payout || self.proving.is_some())).then_some(tick)
+        (!step.is_starved && (self.awaits_payout || self.proving.is_some())).then_some(tick)
     }
 
     pub fn has_background_jobs(&self) -> bool {
@@ -211,7 +211,7 @@ impl Coordinator {
         let mut known = BTreeMap::new();
         let has_quorum = |epoch: &Epoch| {
             let committee = step.state.epoch(*epoch).map(|record| &record.committee);
-            committee.is_some_and(|committee| Pace::measure(&self.peers, committee, step.now).has_quorum)
+            committee.is_some_and(|committee| Pace::measure(step, &self.peers, committee).has_quorum)
         };
         flights
             .map(|flight| (flight, *known.entry(flight.planned.signer).or_insert_with_key(has_quorum)))

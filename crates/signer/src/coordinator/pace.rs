@@ -5,7 +5,7 @@ use std::time::Duration;
 use federation::{Committee, MemberIndex};
 
 use super::Peers;
-use crate::{Time, starvation::GULP};
+use crate::{starvation::GULP, step::Step};
 
 /// Scheduling noise on a busy host stays below this.
 const MIN_TIMEOUT: Duration = Duration::from_millis(40);
@@ -25,11 +25,12 @@ pub(crate) struct Pace {
 
 impl Pace {
     /// How this committee's members are answering just now.
-    pub(super) fn measure(peers: &Peers, committee: &Committee, now: Time) -> Self {
-        let delay = |identity| peers.get(identity).and_then(|peer| peer.delay(now)).unwrap_or(Duration::MAX);
+    pub(super) fn measure(step: &Step, peers: &Peers, committee: &Committee) -> Self {
+        let delay =
+            |identity| peers.get(identity).and_then(|peer| peer.delay(step.now)).unwrap_or(Duration::MAX);
         let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
         let quorum = *delays.clone().select_nth_unstable(committee.threshold() - 1).1;
-        let slack = if peers.is_starved { MIN_TIMEOUT + GULP } else { MIN_TIMEOUT };
+        let slack = if step.is_starved { MIN_TIMEOUT + GULP } else { MIN_TIMEOUT };
         let timeout = quorum.saturating_mul(2).saturating_add(slack).min(MAX_TIMEOUT);
         Self { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
     }

@@ -26,8 +26,6 @@ const MAX_SHUNNED_FOR: Duration = Duration::from_secs(32);
 pub(crate) struct Peers {
     peers: BTreeMap<Key, Peer>,
     links: BTreeMap<LinkId, (Key, Lane)>,
-    /// Whether we are, and so probably they too.
-    pub is_starved: bool,
 }
 
 #[derive(Default)]

@@ -29,7 +29,7 @@ pub(crate) struct Turn {
 
 impl Turn {
     pub(super) fn new(step: &Step, committee: &Committee, peers: &super::Peers) -> Option<Self> {
-        let (me, pace) = (committee.member(&step.me)?, Pace::measure(peers, committee, step.now));
+        let (me, pace) = (committee.member(&step.me)?, Pace::measure(step, peers, committee));
         let rank = (0..me.0).filter(|member| !pace.is_silent(MemberIndex(*member), Duration::ZERO)).count();
         Some(Self { me, size: committee.members.len() as u16, pace, rank })
     }
