@@ -24,6 +24,8 @@ def run_fuzzer(devnet, parameters):
     command += ["--checks", CHECKS, "--max-examples", "100", "--workers", "1", "--phases", "coverage,fuzzing"]
     # The event stream never ends. The Rust tests read it.
     command += ["--exclude-operation-id", "events"]
+    # That check times the fuzzer's own generator, and so fails on a busy host.
+    command += ["--suppress-health-check", "too_slow"]
     environment = os.environ | {"NO_PROXY": "127.0.0.1"}
     return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
 
