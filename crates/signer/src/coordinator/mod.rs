@@ -195,7 +195,7 @@ impl Coordinator {
             self.take_or_leave(step, flight, claim);
         }
         let Some(longest_wait) = longest_wait else {
-            self.peers.forget_trials();
+            self.stake.rest();
             return PROBE_AT_REST;
         };
         PROBE_IN_SWEEP.max(longest_wait / PROBES_IN_SLOW_SWEEP)
@@ -262,7 +262,7 @@ impl Coordinator {
                         if attempt.is_retrying() {
                             self.stake.lose();
                         }
-                        count = count.min(self.stake.limit(&team));
+                        count = count.min(self.stake.limit());
                     }
                     self.hedges += u64::from(!attempt.sessions.is_empty());
                     self.asked += count as u64;
@@ -339,7 +339,6 @@ impl Coordinator {
     ) {
         let Some((subject, open)) = find(&mut self.attempts, id) else { return };
         let first = open.part.start;
-        let team: Vec<_> = open.seats.iter().map(|seat| seat.member).collect();
         let attempt = self.attempts.get_mut(&subject).expect("it was just found");
         let mandate = attempt.mandate.clone();
         attempt.sessions.retain(|open| open.id != id);
@@ -350,8 +349,6 @@ impl Coordinator {
         };
         if mandate.lane() == Lane::Background {
             self.stake.win(part.len());
-            let committee = &mandate.ceremony().committee;
-            team.into_iter().for_each(|member| self.peers.pass_trial(&committee.card(member).identity));
         }
         let Some(signatures) = attempt.signed(first, part) else { return };
         self.attempts.remove(&subject);

@@ -38,9 +38,6 @@ pub(super) struct Peer {
     pinged_at: Option<Time>,
     /// When it last held up background work.
     late_at: Option<Time>,
-    /// Whether it has helped to make a background signature, in this sweep and since its last fault. A new link keeps
-    /// this, or a liar could have every session be a trial.
-    pub has_passed_trial: bool,
     shunned_until: Time,
     suspect_until: Time,
     /// Its bad answers, since it last went unsuspected.
@@ -109,15 +106,6 @@ impl Peers {
 
     pub(super) fn blame(&mut self, identity: &Key, now: Time) {
         self.peers.entry(*identity).or_default().blame(now);
-    }
-
-    pub(super) fn pass_trial(&mut self, identity: &Key) {
-        self.peers.entry(*identity).or_default().has_passed_trial = true;
-    }
-
-    /// There is nothing to sign. By the next sweep, any member may have changed.
-    pub(super) fn forget_trials(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.has_passed_trial = false);
     }
 
     pub(super) fn is_open(&self, link: LinkId) -> bool {
@@ -205,7 +193,6 @@ impl Peer {
         }
         self.shunned_until = self.shunned_until.max(now + SHUNNED_FOR);
         self.suspect_until = self.suspect_until.max(now + self.doubt);
-        self.has_passed_trial = false;
     }
 
     /// It never answered.
@@ -219,7 +206,7 @@ impl Peer {
         let earlier = if self.has_lied(now) { self.lies } else { 0 };
         let shunned_for = MAX_SHUNNED_FOR.min(SHUNNED_FOR.saturating_mul(2_u32.saturating_pow(earlier)));
         (self.shunned_until, self.suspect_until) = (now + shunned_for, now + SUSPECT_FOR);
-        (self.lies, self.has_passed_trial) = (earlier.saturating_add(1), false);
+        self.lies = earlier.saturating_add(1);
     }
 
     pub fn has_lied(&self, now: Time) -> bool {

@@ -1,14 +1,12 @@
 //! How many signatures a background session may be for.
 //!
 //! One liar wastes the work of everyone else in its session, and a partial signature proves nothing to third parties,
-//! so each coordinator has to find each liar for itself. It does that with small sessions. A team with a new or
-//! forgiven member gets a trial of one signature, which finds those that always fail. After a failure the coordinator
-//! stakes next to nothing, and doubles that with each success. A later failure then wastes no more than has been signed
-//! since the one before, plus [`MIN_STAKE`].
+//! so each coordinator has to find each liar for itself. It does that with small sessions. A sweep begins with a trial
+//! of one signature, which finds those that always fail. After a failure the coordinator stakes next to nothing, and
+//! doubles that with each success. A later failure then wastes no more than has been signed since the one before,
+//! plus [`MIN_STAKE`].
 
 use federation::planner::MAX_SWEEP_INPUTS;
-
-use super::team::Candidate;
 
 const MIN_STAKE: usize = 8;
 /// Where nothing fails, a sweep transaction takes one session.
@@ -16,17 +14,19 @@ const MAX_STAKE: usize = MAX_SWEEP_INPUTS as usize;
 
 pub(super) struct Stake {
     limit: usize,
+    /// Whether a session has succeeded since the last rest.
+    has_passed_trial: bool,
 }
 
 impl Default for Stake {
     fn default() -> Self {
-        Self { limit: MAX_STAKE }
+        Self { limit: MAX_STAKE, has_passed_trial: false }
     }
 }
 
 impl Stake {
-    pub fn limit(&self, team: &[Candidate]) -> usize {
-        if team.iter().all(|member| member.has_passed_trial) { self.limit } else { 1 }
+    pub fn limit(&self) -> usize {
+        if self.has_passed_trial { self.limit } else { 1 }
     }
 
     pub fn lose(&mut self) {
@@ -35,6 +35,11 @@ impl Stake {
 
     /// A session has made this many signatures.
     pub fn win(&mut self, signatures: usize) {
-        self.limit = (2 * signatures).clamp(self.limit, MAX_STAKE);
+        (self.limit, self.has_passed_trial) = ((2 * signatures).clamp(self.limit, MAX_STAKE), true);
+    }
+
+    /// There is nothing to sign. By the next sweep, any member may have changed.
+    pub fn rest(&mut self) {
+        self.has_passed_trial = false;
     }
 }

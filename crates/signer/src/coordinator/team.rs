@@ -20,7 +20,6 @@ pub(super) struct Candidate {
     /// How many of its nonces we hold, and when the last came.
     pub stock: usize,
     pub stocked_at: Time,
-    pub has_passed_trial: bool,
     rank: Rank,
 }
 
@@ -75,14 +74,7 @@ pub(super) fn candidates(
             delay,
             place: (usize::from(member) + size - first) % size,
         };
-        Some(Candidate {
-            member,
-            link: line.link,
-            stock: line.stock(),
-            stocked_at: line.stocked_at,
-            has_passed_trial: peer.has_passed_trial,
-            rank,
-        })
+        Some(Candidate { member, link: line.link, stock: line.stock(), stocked_at: line.stocked_at, rank })
     };
     let mut candidates: Vec<_> =
         ceremony.committee.iter().filter_map(|(member, card)| candidate(member, &card.identity)).collect();

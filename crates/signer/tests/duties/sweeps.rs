@@ -290,22 +290,3 @@ fn members_with_a_fair_share_of_a_processor_are_never_starved() {
         assert_eq!(starved_members(&world), 0, "after {tenth} tenths of a second");
     }
 }
-
-/// Chaos seed 407 once more. They were down when the others had their trials, and now take their places in the teams.
-#[test]
-fn liars_that_return_in_mid_sweep_cost_next_to_nothing() {
-    let mut world = World::funded(7, 7, 8_400);
-    world.net.background_cost = Duration::from_micros(200);
-    let liars = [1, 4];
-    world.rotate(0..7);
-    liars.into_iter().for_each(|node| world.net.kill(node));
-    let before = world.net.partials_asked;
-    world.run_until("the trials", |world| world.net.partials_asked > before + 4 * 1_000);
-    for (node, vice) in liars.into_iter().zip([Vice::WithholdsAnswers, Vice::CorruptsAnswers]) {
-        world.net.nodes[node].vice = Some(vice);
-        world.net.restart(node);
-    }
-    world.await_retirement();
-    let (asked, needed) = (world.net.partials_asked - before, 4 * planned_inputs(&world));
-    assert!(asked * 10 <= needed * 11, "{asked} partial signatures for {needed}");
-}
