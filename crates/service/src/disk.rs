@@ -5,12 +5,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::explain;
+use crate::{explain, predecessor::outwait};
 
-/// A killed predecessor may hold its lock for a moment longer, while the kernel tears it down. On a busy host
-/// that takes seconds, since its threads of low priority must run in order to end.
-const LOCK_ATTEMPTS: u32 = 100;
-const LOCK_PAUSE: Duration = Duration::from_millis(50);
+/// A predecessor that was asked to stop may need this long to put its affairs in order.
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A data folder that no other node uses while this value lives. The lock dies with the process.
 #[derive(Debug)]
@@ -31,14 +29,14 @@ impl DataDir {
         fs::create_dir_all(path)?;
         sync_folder(folder_of(path))?;
         let lock = File::create(path.join("lock"))?;
-        for _ in 0..LOCK_ATTEMPTS {
-            match lock.try_lock() {
-                Ok(()) => return Ok(Self { path: path.into(), _lock: lock }),
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
-                Err(TryLockError::Error(error)) => return Err(error),
+        outwait(LOCK_PATIENCE, io::ErrorKind::ResourceBusy, || match lock.try_lock() {
+            Ok(()) => Ok(()),
+            Err(TryLockError::WouldBlock) => {
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is in use by another running node"))
             }
-        }
-        Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is in use by another running node"))
+            Err(TryLockError::Error(error)) => Err(error),
+        })?;
+        Ok(Self { path: path.into(), _lock: lock })
     }
 
     /// Whether a running node has this folder.

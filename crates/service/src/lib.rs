@@ -22,6 +22,7 @@ mod disk;
 pub mod http;
 pub mod logging;
 mod ports;
+mod predecessor;
 mod probes;
 mod process;
 mod seats;

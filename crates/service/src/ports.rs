@@ -4,12 +4,13 @@ use std::fs;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::Rng;
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
 
-use crate::explain;
+use crate::{explain, predecessor::outwait};
 
 /// Above the ports that people pick by hand, and below those that a kernel usually gives to outgoing connections.
 const RESERVABLE: Range<u16> = 10_240..32_768;
@@ -21,7 +22,8 @@ const ATTEMPTS: u32 = 1_000;
 /// Listens on `address`, also straight after a predecessor was killed there. Accepted connections inherit
 /// `TCP_NODELAY`. Must be called inside a Tokio runtime.
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = listen(address).map_err(|error| match error.kind() {
+    let socket = outwait(Duration::ZERO, io::ErrorKind::AddrInUse, || listen(address));
+    let socket = socket.map_err(|error| match error.kind() {
         io::ErrorKind::AddrInUse => io::Error::new(
             error.kind(),
             format!("cannot listen on {address}: the port is in use by another process"),
