@@ -50,14 +50,9 @@ pub enum Error {
     },
 }
 
-/// Saves the blocks at `heights`, waiting for any that are not final yet. The file appears whole or
-/// not at all. [`Reader::live_height`] says how far the log goes.
-pub async fn write(cluster: &Cluster, heights: RangeInclusive<u64>, path: &Path) -> Result<(), Error> {
-    write_patiently(cluster, heights, path, Duration::MAX).await
-}
-
-/// As [`write()`], but waits no longer than `patience` for any one block.
-pub async fn write_patiently(
+/// Saves the blocks at `heights`, waiting up to `patience` for each, also if it is not final yet. The file
+/// appears whole or not at all. [`Reader::live_height`] says how far the log goes.
+pub async fn write(
     cluster: &Cluster,
     heights: RangeInclusive<u64>,
     path: &Path,

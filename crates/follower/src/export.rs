@@ -27,7 +27,7 @@ impl Federation {
         if end < position {
             return Err(Error::NotYetFinal { wanted: position, end });
         }
-        match export::write_patiently(&self.cluster, 1..=position.0, path, PATIENCE).await {
+        match export::write(&self.cluster, 1..=position.0, path, PATIENCE).await {
             Ok(()) => Ok(Exported { position, growing }),
             Err(export::Error::Fork(fork)) => Err(fork.into()),
             Err(error) => Err(Error::file(path, error)),

@@ -1,6 +1,6 @@
 //! The bulletin: requests and responses on its wire, blocks, certificates and exports.
 
-use std::{fs, sync::Arc, sync::LazyLock};
+use std::{fs, sync::Arc, sync::LazyLock, time::Duration};
 
 use bulletin::{AdmitAll, Cluster, Config, Replica, ReplicaInfo, ReplicaKey, Writer, export, fuzzing};
 
@@ -38,7 +38,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         for entry in ENTRIES {
             last = writer.append(entry).await.unwrap();
         }
-        export::write(&cluster, last.saturating_sub(5).max(1)..=last, &file).await.unwrap();
+        export::write(&cluster, last.saturating_sub(5).max(1)..=last, &file, Duration::MAX).await.unwrap();
     });
     let export = fs::read(file).unwrap();
     let frames = fuzzing::frames(&export[64..]).into_iter().map(|frame| tagged(1, frame));

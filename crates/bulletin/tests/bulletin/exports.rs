@@ -1,5 +1,7 @@
 //! An export verifies offline, by this crate or from the documented format, and any damage shows.
 
+use std::time::Duration;
+
 use bulletin::{
     Block, Cluster, ReplicaKey,
     export::{self, Blocks, Error},
@@ -21,10 +23,10 @@ async fn exported() -> (Cluster, Vec<Block>, Vec<u8>) {
     let mut log = Load::start(&net.cluster).await.check(&net).await;
     log.truncate(10);
     let file = net.path("export");
-    eventually("an export", export::write(&net.cluster, 4..=6, &file)).await.unwrap();
+    eventually("an export", export::write(&net.cluster, 4..=6, &file, Duration::MAX)).await.unwrap();
     let middle: Result<Vec<_>, _> = export::read(&net.cluster, &file).unwrap().collect();
     assert_eq!(middle.unwrap(), log[3..6]);
-    eventually("an export", export::write(&net.cluster, 1..=10, &file)).await.unwrap();
+    eventually("an export", export::write(&net.cluster, 1..=10, &file, Duration::MAX)).await.unwrap();
     (net.cluster.clone(), log, std::fs::read(file).unwrap())
 }
 

@@ -45,7 +45,7 @@ async fn appends_are_read_fetched_and_exported() {
         assert!(Reader::live_height(cluster.clone()).await >= last);
 
         let file = folder.path().join("export");
-        export::write(&cluster, 1..=last, &file).await.unwrap();
+        export::write(&cluster, 1..=last, &file, Duration::MAX).await.unwrap();
         let exported: Vec<_> = export::read(&cluster, &file).unwrap().map(Result::unwrap).collect();
         assert_eq!(exported, blocks[..last as usize]);
     };
