@@ -118,6 +118,16 @@ mod tests {
         assert!(all.windows(2).all(|pair| pair[0].range().end <= pair[1].base()));
     }
 
+    /// Locks were once files under `TMPDIR`, which a process with another `TMPDIR` did not see.
+    #[test]
+    fn a_reservation_is_seen_without_any_file() {
+        let ports = free_ports(50).unwrap();
+        for port in ports.range() {
+            let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, port / SLOT * SLOT));
+            assert_eq!(lock.unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        }
+    }
+
     #[tokio::test]
     async fn a_port_in_use_is_named() {
         let ports = free_ports(1).unwrap();
