@@ -52,6 +52,7 @@ fn print(Report { ok, federation_id, position, epochs, counts, books, .. }: &Rep
         books.held.amount.to_sat(),
         books.reserve.to_sat()
     );
+    println!("  covered: {}", operator::cover(books.missing, books.shortfall));
     if *ok {
         println!(
             "Passed: every key follows from its transcript, no coin is planned twice, and the books balance."

@@ -1,4 +1,6 @@
 //! The books: at every position, coins = balances + unsettled withdrawals + held deposits + reserve.
+//!
+//! That holds for lost coins too, so whether we are covered is another question, which `shortfall` answers.
 
 use std::collections::BTreeMap;
 
@@ -69,9 +71,14 @@ pub struct Books {
     pub unsettled: Tally,
     /// Held deposits, as they were paid.
     pub held: Tally,
-    /// What is ours, and pays ledger fees. Below zero, the balances are not covered.
+    /// What is ours, and pays ledger fees.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     pub reserve: SignedAmount,
+    /// What all of the above overstates, unless the deposits that a deep reorganisation took away come back.
+    pub missing: Amount,
+    /// What must be paid in to cover all that we owe: `missing` less the reserve, or zero. Unknown while halted,
+    /// as only the vote to resume says which blocks are lost.
+    pub shortfall: Option<Amount>,
 }
 
 impl Books {
@@ -122,7 +129,10 @@ impl State {
             }
         }
         let unsettled = Tally { count: self.withdrawals.unsettled_count, amount: self.withdrawals.unsettled };
-        Books { coins, balances: self.accounts.total(), unsettled, held: owed, reserve: self.reserve }
+        let (balances, reserve, missing) = (self.accounts.total(), self.reserve, self.missing());
+        let shortfall =
+            (!self.is_halted()).then(|| (signed(missing) - reserve).to_unsigned().unwrap_or_default());
+        Books { coins, balances, unsettled, held: owed, reserve, missing, shortfall }
     }
 
     /// Whether the running sums in the books equal every account and every coin, added up afresh.

@@ -140,9 +140,21 @@ impl Vault {
         self.orphans.values().flatten()
     }
 
-    /// The orphans that others made, and that the custodians still wait for. Ours can always be sent again.
+    /// The orphans that others made. Ours can always be sent again.
+    fn orphaned_deposits(&self) -> impl Iterator<Item = &Txid> {
+        self.orphans().filter(|txid| !self.numbers.contains_key(*txid))
+    }
+
+    /// Those that the custodians still wait for.
     pub fn lost_deposits(&self) -> impl Iterator<Item = &Txid> {
-        self.orphans().filter(|txid| !self.numbers.contains_key(*txid) && !self.abandoned.contains(*txid))
+        self.orphaned_deposits().filter(|txid| !self.abandoned.contains(*txid))
+    }
+
+    /// The orphans that others made, abandoned or not, and every transaction of ours that they strand.
+    pub fn lost_with_deposits(&self) -> BTreeSet<Txid> {
+        let deposits: BTreeSet<Txid> = self.orphaned_deposits().copied().collect();
+        let stranded = self.trace(deposits.clone()).filter(|(_, is_stranded)| *is_stranded);
+        stranded.map(|(flight, _)| flight.planned.txid).chain(deposits).collect()
     }
 
     /// The transactions in flight that cannot be mined unless this one is.
@@ -245,7 +257,8 @@ impl Vault {
         }
     }
 
-    pub(crate) fn is_orphan(&self, txid: &Txid) -> bool {
+    /// Whether this transaction is one of the [orphans](Self::orphans).
+    pub fn is_orphan(&self, txid: &Txid) -> bool {
         self.orphans.contains_key(txid)
     }
 

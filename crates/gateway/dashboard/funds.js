@@ -6,7 +6,7 @@ import { bar, coins, count, empty, h, legend, number, pill, short, show, spread,
 const STATUS_TONES = { accepted: "warn", broadcast: "busy", settled: "good", refused: "bad" };
 
 export function drawReserves({ reserves }) {
-  const { assets, liabilities, balances, unsettled, held, reserve, balanced } = reserves;
+  const { assets, liabilities, balances, unsettled, held, reserve, balanced, missing, shortfall } = reserves;
   const scale = Math.max(assets, liabilities);
   const owed = [
     [balances, "busy", "Depositors' balances"],
@@ -14,14 +14,16 @@ export function drawReserves({ reserves }) {
     [held.amount, "warn", "Held deposits"],
     [reserve, reserve < 0 ? "bad" : "good", "Reserve, which pays fees"],
   ];
+  if (missing) owed.push([-missing, "bad", "Missing after a deep reorganisation"]);
   const verdict =
     (!balanced && pill("bad", "The books do not balance")) ||
-    (reserve < 0 && pill("bad", `Short by ${coins(-reserve)}`)) ||
+    (shortfall === null && pill("bad", "Halted: some of these coins may be lost")) ||
+    (shortfall > 0 && pill("bad", `Short by ${coins(shortfall)}`)) ||
     pill("good", "Covered in full, and the books balance");
   show(
     "reserves",
     spread(h("h3", "Coins"), h("b.amount", coins(assets))),
-    bar(scale, [assets, "good"]),
+    bar(scale, [Math.max(assets - missing, 0), "good"], [Math.min(missing, assets), "bad"]),
     spread(h("h3", "Liabilities"), h("b.amount", coins(liabilities))),
     bar(scale, ...owed.slice(0, 3)),
     h("div.lines", owed.map(([amount, tone, label]) => spread(legend(tone, label), h("span.amount", coins(amount))))),
@@ -77,7 +79,7 @@ export function enableLookup() {
   });
 }
 
-function withdrawal({ id, amount, address, status, sequence, reason, txid, vout, height }) {
+function withdrawal({ id, amount, address, status, sequence, reason, txid, vout, height, orphaned }) {
   const facts = [
     ["Id", id],
     ["To", address],
@@ -89,7 +91,7 @@ function withdrawal({ id, amount, address, status, sequence, reason, txid, vout,
   const known = facts.filter(([, value]) => value !== null);
   return h(
     "div.row",
-    spread(h("b.amount", coins(amount)), pill(STATUS_TONES[status], status)),
+    spread(h("b.amount", coins(amount)), orphaned ? pill("bad", "orphaned") : pill(STATUS_TONES[status], status)),
     h("dl", known.map(([label, value]) => [h("dt", label), h("dd.mono", value)])),
   );
 }

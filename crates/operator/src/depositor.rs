@@ -122,7 +122,9 @@ pub async fn follow(
     let mut told = None;
     loop {
         match gateway.withdrawal(&request.account, request.id).await {
-            Ok(Some(withdrawal)) if withdrawal.status >= goal => return Ok(withdrawal),
+            Ok(Some(withdrawal)) if withdrawal.status >= goal && !withdrawal.orphaned => {
+                return Ok(withdrawal);
+            }
             Ok(Some(withdrawal)) if told < Some(withdrawal.status) => {
                 told = Some(withdrawal.status);
                 tell(&withdrawal);
@@ -141,6 +143,7 @@ pub fn describe(withdrawal: &Withdrawal) -> String {
     let output =
         withdrawal.txid.zip(withdrawal.vout).map(|(txid, vout)| format!(", in output {txid}:{vout}"));
     let state = match (withdrawal.status, withdrawal.reason) {
+        _ if withdrawal.orphaned => "UNPAID, as a deep reorganisation has undone its payout".into(),
         (WithdrawalStatus::Accepted, _) => "accepted, and will be paid".into(),
         (WithdrawalStatus::Broadcast, _) => "broadcast".into(),
         (WithdrawalStatus::Settled, _) => "settled".into(),

@@ -19,3 +19,5 @@ pub mod motion;
 pub mod progress;
 pub mod status;
 mod words;
+
+pub use words::cover;

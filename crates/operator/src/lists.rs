@@ -54,11 +54,12 @@ impl Row for Withdrawal {
     const HEADING: &'static str = "SEQUENCE\tDECIDED\tAMOUNT\tSTATUS\tID\tPAYOUT";
 
     fn cells(&self) -> Vec<String> {
+        let status = if self.orphaned { "orphaned".into() } else { word(&self.status) };
         vec![
             or_dash(self.sequence),
             date(self.decided_time),
             sat(self.amount.to_sat()),
-            self.reason.map_or(word(&self.status), |reason| format!("refused: {}", word(&reason))),
+            self.reason.map_or(status, |reason| format!("refused: {}", word(&reason))),
             self.id.to_string(),
             or_dash(self.txid.zip(self.vout).map(|(txid, vout)| format!("{txid}:{vout}"))),
         ]
@@ -69,8 +70,12 @@ impl Row for Transaction {
     const HEADING: &'static str = "TXID\tPURPOSE\tEPOCH\tINPUTS\tSAT/VB\tAGE\tSTATE";
 
     fn cells(&self) -> Vec<String> {
-        let states =
-            [(self.broadcast, "broadcast"), (self.passed, "passed"), (self.child.is_some(), "has a child")];
+        let states = [
+            (self.stranded, "stranded"),
+            (self.broadcast, "broadcast"),
+            (self.passed, "passed"),
+            (self.child.is_some(), "has a child"),
+        ];
         let states: Vec<_> = states.into_iter().filter_map(|(holds, state)| holds.then_some(state)).collect();
         vec![
             self.txid.to_string(),

@@ -8,7 +8,7 @@ use gateway::Client;
 use gateway::api::{self, Alarm, KeyMargin, Member, Reserves, Severity, SwitchOff};
 use serde::Serialize;
 
-use crate::words::{date, names, sat, span, word};
+use crate::words::{cover, date, names, sat, span, word};
 
 /// What `custody status` shows: `/v1/status`, and the other reads that an operator wants with it.
 #[derive(Serialize)]
@@ -54,6 +54,7 @@ impl fmt::Display for Status {
         }
         let (assets, owed) = (sat(reserves.assets.to_sat()), sat(reserves.liabilities.to_sat()));
         writeln!(f, "Books\tcoins {assets}, owed {owed}, reserve {}", sat(reserves.reserve.to_sat()))?;
+        writeln!(f, "Covered\t{}", cover(reserves.missing, reserves.shortfall))?;
         for KeyMargin { epoch, state, threshold, members, margin, .. } in &self.keys {
             let margin = match margin {
                 0.. => format!("{margin} more may fail"),

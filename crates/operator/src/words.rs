@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use bitcoin::Amount;
 use federation::Timestamp;
 use serde::Serialize;
 
@@ -14,6 +15,19 @@ pub(crate) fn sat(amount: impl Into<i128>) -> String {
     let digits = amount.unsigned_abs().to_string();
     let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
     format!("{}{} sat", if amount < 0 { "-" } else { "" }, groups.join(","))
+}
+
+/// Whether the coins cover all that is owed, from the two figures of the books that tell.
+pub fn cover(missing: Amount, shortfall: Option<Amount>) -> String {
+    let answer = match shortfall {
+        None => "UNKNOWN until the halt has ended".into(),
+        Some(Amount::ZERO) => "yes".into(),
+        Some(shortfall) => format!("NO, short by {}", sat(shortfall.to_sat())),
+    };
+    match missing {
+        Amount::ZERO => answer,
+        _ => format!("{answer}; {} missing after a deep reorganisation", sat(missing.to_sat())),
+    }
 }
 
 /// `2m 5s`.

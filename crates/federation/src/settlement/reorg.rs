@@ -4,12 +4,13 @@
 //! transactions of the lost blocks become **orphans**. Their coins are set aside until they settle again, they
 //! are not classified a second time, and our own are broadcast anew. A deposit that will never return can be
 //! **abandoned** by another vote, so that nothing waits for the transactions that it strands.
+//! Nothing is written off either: the books report what is **missing** beside what they count.
 
 use std::sync::Arc;
 
-use bitcoin::Txid;
+use bitcoin::{Amount, Txid};
 
-use crate::{Event, Height, State};
+use crate::{Event, Height, State, coin::Coin, vault::Flight};
 
 impl State {
     pub(super) fn halt(&mut self) {
@@ -53,5 +54,24 @@ impl State {
         }
         self.vault.abandon(deposit);
         self.planner.request_review();
+    }
+
+    /// All that the books count on, and that descends from a deposit that is off the ledger. The good coins that a
+    /// stranded transaction spends are part of it, since P1 gives them to no other.
+    pub(crate) fn missing(&self) -> Amount {
+        let lost = self.vault.lost_with_deposits();
+        let is_lost = |coin: &Coin| lost.contains(&coin.outpoint.txid);
+        let set_aside = self.vault.orphaned_coins().map(|(_, coin)| *coin);
+        let held = self.held_deposits().filter_map(|held| held.coin);
+        let stranded = || self.vault.flights().filter(|flight| lost.contains(&flight.planned.txid));
+        let arriving = stranded().flat_map(Flight::arriving);
+        let coins: Amount =
+            set_aside.chain(held).chain(arriving).filter(is_lost).map(|coin| coin.amount).sum();
+        // The books count a payment as a coin while it is in flight, and as no longer owed once it has settled.
+        let unpaid: Amount = stranded().map(|flight| flight.planned.paid()).sum();
+        // The open batch will be one transaction, so one lost coin strands it all.
+        let batch = || self.planner.reserved_coins().map(|(_, coin)| coin);
+        let batched = if batch().any(is_lost) { batch().map(|coin| coin.amount).sum() } else { Amount::ZERO };
+        coins + unpaid + batched
     }
 }

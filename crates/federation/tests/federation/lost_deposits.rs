@@ -10,7 +10,7 @@ use federation::{
 use crate::world::{BTC, World};
 
 /// Gives the deposit, and then what of ours descends from it. None of them is in the mempool any more.
-fn lose_a_deposit(spend: impl FnOnce(&mut World)) -> (World, Vec<Transaction>) {
+pub fn lose_a_deposit(spend: impl FnOnce(&mut World)) -> (World, Vec<Transaction>) {
     let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[150_000; 40]);
     let fork = world.tip();
     world.pay(&world.address(0), &[BTC], Some(Memo::Account(world.account())));
@@ -26,19 +26,19 @@ fn lose_a_deposit(spend: impl FnOnce(&mut World)) -> (World, Vec<Transaction>) {
 }
 
 /// More than all other coins are worth.
-fn withdraw_much(world: &mut World) {
+pub fn withdraw_much(world: &mut World) {
     assert!(matches!(world.withdraw(BTC / 4), Event::Accepted { .. }));
     world.wait(1_000);
 }
 
 /// The first payout settles, and the second spends its change.
-fn withdraw_much_twice(world: &mut World) {
+pub fn withdraw_much_twice(world: &mut World) {
     withdraw_much(world);
     world.settle();
     withdraw_much(world);
 }
 
-fn abandon(lost: &[Transaction]) -> Action {
+pub fn abandon(lost: &[Transaction]) -> Action {
     Action::Abandon { txid: lost[0].compute_txid() }
 }
 

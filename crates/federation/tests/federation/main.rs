@@ -13,6 +13,7 @@ mod format;
 mod governance;
 mod lost_deposits;
 mod members;
+mod missing;
 mod planner;
 mod withdrawals;
 mod world;

@@ -64,7 +64,8 @@ pub(crate) fn check(
             when(
                 orphans > 0,
                 &format!(
-                    "Transactions from lost blocks that are not back: {orphans}. The books still count them."
+                    "Transactions from lost blocks that are not back: {orphans}. Missing with them: {} sat.",
+                    books.missing.to_sat()
                 ),
             ),
         ),

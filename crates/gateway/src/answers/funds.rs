@@ -1,6 +1,8 @@
 //! Withdrawals, deposits, coins and transactions.
 
-use bitcoin::Address;
+use std::collections::BTreeSet;
+
+use bitcoin::{Address, Txid};
 use federation::{FeeRate, Purpose, State, vault::Flight};
 
 use crate::{
@@ -27,6 +29,7 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
         txid: payout.map(|payout| payout.txid),
         vout: payout.zip(sequence).map(|(payout, sequence)| sequence.since(payout.first) as u32),
         height: payout.and_then(|payout| payout.height),
+        orphaned: payout.is_some_and(|payout| view.state.vault().is_orphan(&payout.txid)),
         decided_at: position,
         decided_time: time,
     }
@@ -66,10 +69,12 @@ pub(crate) fn reserves(state: &State) -> Reserves {
         reserve_floor: state.params().reserve_floor,
         sweep_cost: state.sweep_cost(),
         balanced: books.is_balanced(),
+        missing: books.missing,
+        shortfall: books.shortfall,
     }
 }
 
-pub(crate) fn transaction(state: &State, flight: &Flight) -> Transaction {
+pub(crate) fn transaction(state: &State, flight: &Flight, lost: &BTreeSet<Txid>) -> Transaction {
     let planned = &flight.planned;
     let purpose = match planned.purpose {
         Purpose::Payout => "payout",
@@ -92,6 +97,7 @@ pub(crate) fn transaction(state: &State, flight: &Flight) -> Transaction {
         age_ms: state.uptime().since(planned.planned_at),
         broadcast: flight.holds_back_payouts() && planned.number < state.relayed(),
         passed: flight.passed,
+        stranded: lost.contains(&planned.txid),
         child: flight.child,
     }
 }

@@ -71,7 +71,8 @@ pub struct DepositQuery {
     pub limit: Option<u32>,
 }
 
-/// What the federation has against what it owes: `assets = liabilities + reserve`.
+/// What the federation has against what it owes: `assets = liabilities + reserve`. It is covered only if
+/// `shortfall` is 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Reserves {
     /// The log position that this answer reflects.
@@ -91,7 +92,7 @@ pub struct Reserves {
     /// The sum of those three.
     #[schema(value_type = u64)]
     pub liabilities: Amount,
-    /// What is the federation's own, and pays ledger fees. Below zero, the balances are not covered.
+    /// What is the federation's own, and pays ledger fees.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     #[schema(value_type = i64)]
     pub reserve: SignedAmount,
@@ -103,6 +104,14 @@ pub struct Reserves {
     pub sweep_cost: Amount,
     /// Whether the equation holds. Its two sides are kept apart.
     pub balanced: bool,
+    /// What the figures above overstate, unless the deposits that a deep reorganisation took away come back: the
+    /// coins that descend from them, and the withdrawals that were to be paid from those.
+    #[schema(value_type = u64)]
+    pub missing: Amount,
+    /// What must be paid in to cover all that is owed: `missing` less `reserve`, or 0. Null while the federation is
+    /// halted, as it does not know yet what is lost.
+    #[schema(value_type = Option<u64>)]
+    pub shortfall: Option<Amount>,
 }
 
 /// The coins under one epoch's key.
@@ -148,6 +157,8 @@ pub struct Transaction {
     pub broadcast: bool,
     /// Whether the custodians have let later payouts pass it.
     pub passed: bool,
+    /// Whether it descends from a deposit that a deep reorganisation took away, and cannot be mined without it.
+    pub stranded: bool,
     /// Its fee-paying child.
     #[schema(value_type = Option<String>)]
     pub child: Option<Txid>,

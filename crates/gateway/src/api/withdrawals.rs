@@ -103,6 +103,9 @@ pub struct Withdrawal {
     pub vout: Option<u32>,
     /// The payout's block, once that is settled.
     pub height: Option<Height>,
+    /// Whether a deep reorganisation has taken that block away, and the payout has not settled again. It is then
+    /// unpaid, although `status` never goes back.
+    pub orphaned: bool,
     /// Where on the log it was decided.
     pub decided_at: Position,
     /// When that was.

@@ -114,7 +114,8 @@ pub(super) async fn alarms(State(gateway): State<Shared>, Current(view): Current
 pub(super) async fn transactions(Current(view): Current) -> Json<List<Transaction>> {
     let oldest = |view: &View| {
         let flights = view.state.vault().flights().take(MAX_PAGE as usize);
-        view.list(flights.map(|flight| funds::transaction(&view.state, flight)))
+        let lost = view.state.vault().lost_with_deposits();
+        view.list(flights.map(|flight| funds::transaction(&view.state, flight, &lost)))
     };
     Json(view.read(oldest).await)
 }

@@ -1,0 +1,136 @@
+//! After a deep reorganisation the books still balance, and must also say what the ledger would: whether we are covered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Amount, OutPoint, Transaction};
+use federation::{Event, Params, governance::Action, settlement::Memo};
+
+use crate::{
+    lost_deposits::{abandon, lose_a_deposit, withdraw_much, withdraw_much_twice},
+    world::{BTC, World, recipient, sats},
+};
+
+/// What the ledger has that we can still spend, less what we owe. It reads the ledger and the events, not the books.
+fn true_surplus(world: &World) -> i64 {
+    let mined = || world.chain.iter().flat_map(|block| &block.txdata);
+    let mut outputs = BTreeMap::new();
+    for transaction in mined() {
+        let txid = transaction.compute_txid();
+        outputs.extend((0..).map(|vout| OutPoint::new(txid, vout)).zip(&transaction.output));
+    }
+    let given: BTreeSet<_> = world.planned().flat_map(|it| &it.inputs).map(|coin| coin.outpoint).collect();
+    let ours = outputs.iter().filter(|(at, output)| output.script_pubkey.is_p2tr() && !given.contains(at));
+    let paid = outputs.iter().filter(|(_, output)| output.script_pubkey == recipient());
+    let have: Amount = ours.chain(paid).map(|(_, output)| output.value).sum();
+    let promised = world.events.iter().map(|event| match event {
+        Event::Accepted { request, .. } => request.amount,
+        Event::DepositHeld { deposit, .. } => deposit.amount,
+        _ => Amount::ZERO,
+    });
+    have.to_sat() as i64 - (promised.sum::<Amount>() + world.state.accounts().total()).to_sat() as i64
+}
+
+/// Lets all settle that can, holds the books to the ledger, and gives what is missing.
+fn missing(world: &mut World) -> u64 {
+    world.advance(20);
+    let (books, surplus) = (world.state.books(), true_surplus(world));
+    assert_eq!(books.reserve.to_sat() - books.missing.to_sat() as i64, surplus);
+    assert_eq!(books.shortfall, Some(sats(surplus.min(0).unsigned_abs())));
+    books.missing.to_sat()
+}
+
+fn fees(world: &World, of: &[Transaction]) -> u64 {
+    let is_among = |txid| of.iter().any(|transaction| transaction.compute_txid() == txid);
+    world.planned().filter(|it| is_among(it.txid)).map(|it| it.fee.to_sat()).sum()
+}
+
+#[test]
+fn a_lost_deposit_is_missing_until_it_returns() {
+    let (mut world, lost) = lose_a_deposit(|_| ());
+    assert_eq!(missing(&mut world), BTC - fees(&world, &lost));
+    assert!(world.state.books().reserve.is_positive(), "which once passed for being covered");
+    world.mine_these(lost);
+    assert_eq!(missing(&mut world), 0);
+}
+
+#[test]
+fn a_payout_that_had_settled_is_owed_again_and_abandoning_changes_nothing() {
+    let (mut world, lost) = lose_a_deposit(withdraw_much_twice);
+    let all = BTC - fees(&world, &lost);
+    assert_eq!(missing(&mut world), all);
+    world.vote(abandon(&lost));
+    world.rotate(4..8);
+    assert_eq!(missing(&mut world), all);
+}
+
+#[test]
+fn the_good_coins_that_a_stranded_payout_spends_are_missing_too() {
+    let (mut world, lost) = lose_a_deposit(|world| {
+        assert!(matches!(world.withdraw(BTC + 200_000), Event::Accepted { .. }));
+        world.wait(1_000);
+    });
+    assert_eq!(missing(&mut world), BTC + 2 * 150_000 - fees(&world, &lost));
+}
+
+#[test]
+fn paying_in_the_shortfall_covers_the_loss() {
+    let (mut world, _) = lose_a_deposit(withdraw_much);
+    let (lost, shortfall) = (missing(&mut world), world.state.books().shortfall.unwrap().to_sat());
+    // In coins too small to split, as that would cost a fee.
+    let mut coins = vec![1_000_000; (shortfall / 1_000_000) as usize];
+    coins.push(shortfall % 1_000_000 - 1);
+    world.pay(&world.address(0), &coins, Some(Memo::Reserve));
+    assert_eq!((missing(&mut world), world.state.books().shortfall), (lost, Some(sats(1))));
+    world.pay(&world.address(0), &[1_000], Some(Memo::Reserve));
+    assert_eq!((missing(&mut world), world.state.books().shortfall), (lost, Some(Amount::ZERO)));
+}
+
+/// Does something in blocks that settle and are then lost, and gives their transactions.
+fn lose(world: &mut World, what: impl FnOnce(&mut World)) -> Vec<Transaction> {
+    let fork = world.tip();
+    what(world);
+    let lost = world.reorganise(world.tip().since(fork) as usize);
+    while !world.state.is_halted() {
+        world.advance(1);
+    }
+    assert_eq!(world.state.books().shortfall, None, "nobody knows yet what is lost");
+    world.vote(Action::Resume { height: fork });
+    lost
+}
+
+#[test]
+fn a_lost_deposit_that_was_held_is_missing() {
+    let mut world = World::small();
+    lose(&mut world, |world| {
+        world.pay(&world.address(0), &[70_000], None);
+        world.settle();
+    });
+    assert_eq!(missing(&mut world), 70_000);
+}
+
+#[test]
+fn a_lost_payout_that_can_be_sent_again_is_not_missing() {
+    let mut world = World::small();
+    let lost = lose(&mut world, |world| {
+        world.withdraw(10_000);
+        world.settle();
+    });
+    assert_eq!((world.state.vault().orphans().count(), world.state.books().missing), (1, Amount::ZERO));
+    world.mine_these(lost);
+    assert_eq!(missing(&mut world), 0);
+}
+
+#[test]
+fn an_open_batch_with_a_lost_coin_is_missing_before_it_closes() {
+    let mut world = World::funded(Params { batch_interval_ms: 30_000, ..Params::default() }, &[150_000; 40]);
+    lose(&mut world, |world| {
+        world.pay(&world.address(0), &[190_000], Some(Memo::Account(world.account())));
+        world.settle();
+        // The first request after a quiet spell is paid at once.
+        world.withdraw(10_000);
+        world.withdraw(200_000);
+    });
+    let books = world.state.books();
+    let reserved: Amount = books.coins.values().map(|coins| coins.reserved.amount).sum();
+    assert!(reserved > sats(190_000) && books.missing == reserved, "{books:?}");
+}
