@@ -13,20 +13,23 @@ import devnet as devnets
 
 OPTIONS = "--signers 16 --spares 3 --coins 6000".split()
 PARAMETERS = "block_interval_ms=500 block_vbytes=40000 grace_blocks=20 phase_deadline_ms=4000 presence_ms=5000".split()
-CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance"
+CHECKS = "no_fault_of_the_server,status_code_conformance,content_type_conformance,response_schema_conformance"
+FIRST_SEED = int(os.environ.get("SEED", 1))
 
 
-def run_fuzzer(devnet, parameters):
+def run_fuzzer(devnet, seed, parameters):
     folder = Path(tempfile.mkdtemp(dir=devnet.folder))
     config = "".join(f'"path.{name}" = "{value}"\n' for name, value in parameters.items())
     (folder / "schemathesis.toml").write_text(f"[parameters]\n{config}")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{devnet.gateway}/openapi.json"]
     command += ["--checks", CHECKS, "--max-examples", "100", "--workers", "1", "--phases", "coverage,fuzzing"]
+    command += ["--seed", str(FIRST_SEED + seed)]
     # The event stream never ends. The Rust tests read it.
     command += ["--exclude-operation-id", "events"]
     # That check times the fuzzer's own generator, and so fails on a busy host.
     command += ["--suppress-health-check", "too_slow"]
-    environment = os.environ | {"NO_PROXY": "127.0.0.1"}
+    hooks = str(Path(__file__).with_name("hooks.py"))
+    environment = os.environ | {"NO_PROXY": "127.0.0.1", "SCHEMATHESIS_HOOKS": hooks, "PYTHONDONTWRITEBYTECODE": "1"}
     return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
 
 
@@ -38,9 +41,11 @@ def fuzz(devnet):
     known = devnet.withdraw(devnet.request())
     real = {"account": known["account"], "id": known["id"], "member": "s1"}
     with ThreadPoolExecutor(4) as pool:
-        for run in pool.map(partial(run_fuzzer, devnet), [{}, {}, real, real]):
+        for run in pool.map(partial(run_fuzzer, devnet), range(4), [{}, {}, real, real]):
             print(run.stdout, run.stderr, flush=True)
             run.check_returncode()
+    # No input has left the gateway catching up for good.
+    devnet.withdraw(devnet.request())
 
 
 def lint_metrics(devnet):
