@@ -65,6 +65,8 @@ async fn no_node_holds_a_key_or_another_nodes_share() -> Result<()> {
     let account =
         Scanner::new([scalar(history.exchanges[0].request.account.to_string().as_str())].into_iter());
     assert!(streams.iter().any(|stream| account.bytes(stream).contains(&(0, true))));
+    // A running replica deletes its old votes under the scan.
+    devnet.kill("b1").await?;
     assert!(account.disk(&devnet.dir().join("b1"))?.contains(&(0, true)));
     assert_eq!(scanner.disk(&evidence::shares_file(&devnet, "s5"))?.len(), 2);
     Ok(())
