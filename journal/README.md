@@ -16,6 +16,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [The planner: cut by share of the vault, and sweep without state](planner.md)
 - [A batch is timed from its first request](timing-a-batch.md)
 - [The grace window is a height, and a deep reorganisation takes nothing back](grace-window.md)
+- [What is missing after a deep reorganisation](what-is-missing.md)
 
 ## The log and the ledger
 
@@ -36,6 +37,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [The anchor is one sync, made by the follower before a signer hears of the block](anchor.md)
 - [A wiped node learns who was in charge from the certified log, not from signatures](trusting-a-snapshot.md)
 - [What a restart costs, and why a decided request takes 16 bytes](restart-time.md)
+- [A node waits for its dying predecessor](a-dying-predecessor.md)
 - [The gateway's index never syncs, and never starts late](gateway-index.md)
 - [What an operator's commands believe, and what a cold key is shown](what-an-operator-believes.md)
 

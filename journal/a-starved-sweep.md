@@ -107,3 +107,41 @@ signatures. A payout had three sessions on average. What we would try next:
 - a trial whenever a team gains a member, and not just once a sweep;
 - heirs that begin before a standstill, when an owner has delivered nothing while everyone else has;
 - stand-bys that wait longer for a payout while they are starved.
+
+## Another round: the floor is arithmetic
+
+We tried the first of those, and counted what the others could gain. Seed 407 ran six times at once, on four vCPUs each, with its
+sessions logged. The sweep needs about 40,000 signatures.
+
+| | From the last fault's end to retirement, s (180 allowed) | Signatures asked for, in thousands |
+|---|---|---|
+| `470990f` | 170, 169, 140; 158, **failed**, 166 | 47.8, 47.1, 44.6; 47.0, 47.0, 45.8 |
+| a trial for each new or forgiven member (`a7a3518`) | 141, 174, and one that [failed before its sweep](a-dying-predecessor.md) | 46.8, 47.4 |
+| without it, and with the reader mended (`af8bff1`) | 177, **failed**, 170 | 48.6, 45.2, 46.7 |
+
+**The trial lost** (reverted in `5cce3e9`). In virtual time it did what we had hoped: two liars of seven that came back in mid-sweep
+made it ask for 36,028 partial signatures, and not 43,882. On real processes we could see no difference in what was wasted.
+
+**Wrong guess: that waste was still the trouble.** It is down to a sixth of the work. All the payouts' sessions together, which more
+patient stand-bys would thin out, are for 2,100 to 4,700 signatures. In mid-sweep, of the four vCPUs:
+
+| Signers' background threads | Their main threads, with the test's trace of nonces | Their followers | Their other threads | Replicas | The test's relays |
+|---|---|---|---|---|---|
+| 0.7 to 1.1 | 1.4 to 1.6 | 0.4 to 0.5 | 0.3 | 0.3 to 0.4 | 0.2 |
+
+The trace works out each public nonce again, which costs as much as making it. A cheaper one would let these runs pass, and would
+make the system no faster, so the test stays as it is. **On four such vCPUs it still fails now and then, and we have no fix.** In
+`.ci/run`, where four full runs share 32, they had about two of their three minutes left.
+
+**A starved signer was not always caught up.** [A reviewer had suspected](review-of-the-last-changes.md) that of more than 7 replicas,
+and we had set it aside. It held for 4 and 7 too. A reader asks for about 4.4 heads a second, and one that gulped took about one answer for
+each pause of 250 ms. So answers queued until they were too old to count, and meanwhile the signer reported no blocks and failed its
+probe. It now takes all that wait before it pauses (`ab46cd0`). The share of 20 s in which four such readers were caught up, under load:
+
+| Replicas | Before, % | After |
+|---|---|---|
+| 4 | 97, 94, 100, 99 | 100 each |
+| 7 | 100, 96, 95, 88 | 100 each |
+| 10 | 19, 10, 12, 14 | 100 each |
+
+It did not shorten the runs above. They may be a little longer, but there are too few to tell.

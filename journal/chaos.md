@@ -80,7 +80,7 @@ that shares a processor with ten busy ones, twice each:
 
 Snapshots are back at nice 19, and the test's limits are unchanged. **Signers and the stand-in ledger keep idle-class threads,** so on a
 host that overloaded they can still fail a run in this way, and their restart waits as long. Small 2 and 3 passed once after the
-change, but at a load average of 50 or less, which does not show that it suffices.
+change, but at a load average of 50 or less, which does not show that it suffices. (It did not: [a successor now waits](a-dying-predecessor.md).)
 
 ## Liars on a busy host
 

@@ -88,3 +88,24 @@ that `checks/outside/run` had killed. `.ci/run` starts nothing beside that check
 
 The scripts ran the test build, not the release build. Not repeated at all: everything with 64 signers, the ignored tests,
 `bench recovery`, chaos and the fuzzers. Twenty runs do not find what fails once in a hundred, as the first test here did.
+
+## The fuzzer that tripped over Python
+
+The next failure in CI was in a step that we had repeated seven times. Schemathesis stopped with `SystemError: AST constructor recursion
+depth mismatch`, after 490 requests that had all been answered well. It ran four threads, and Hypothesis calls `ast.parse` to describe a
+lambda. Python 3.11.7 keeps that function's depth in one counter for all threads, so a collection of garbage that lets another thread in can
+spoil it. A script that invites this failed 165 of 2,000 parses on four threads, and none on one.
+
+The four fuzzers are now processes, each with one thread and a whole set of examples. Since repeating had not found this, someone who had
+written none of the checks then read them for anything else that is left to chance, and repeated the suspects:
+
+| Found | Odds | Now |
+|---|---|---|
+| The fuzzer took any 5xx for a fault, but a gateway owes `503 catching_up` after 2 s without news from the log | 1 run of 196, on a loaded host | that one answer is allowed, and a withdrawal must be accepted afterwards |
+| The P5 scan's control read the folder of a running replica, which deletes old votes | 17 of 6,000 such walks | that replica is killed first |
+| Hypothesis was not pinned, drew new inputs each time, and fails if its own generator is slow (the author's findings) | no failure seen | pinned; seeds 1 to 4 unless `SEED` is set; not timed |
+| An address can spell "null", which the dashboard's check forbids; two races in the tests' own timing | about 1 in 10,000 each, by estimate | left |
+
+With new seeds, 300 runs of the fuzzer found nothing else. None of these failed: `checks/outside/run --tamper` 35 times, `--interface` 20,
+the dashboard 15, `deploy/check` 21, `bench recovery` 4, and two property tests with 200,000 cases each. Reading cannot bound how often
+chaos finds a real bug, and that is now the likeliest way for CI to fail.
