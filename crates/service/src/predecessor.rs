@@ -39,7 +39,8 @@ fn repeat<T>(
                 // It may have ended just now.
                 return attempt();
             }
-            tracing::warn!("waiting for a node that was stopped to end; this host is short of processors");
+            // No warning: that node may have nothing to do with us, and a refusal must stay one clear line.
+            tracing::debug!("waiting for a node that was stopped to end; this host is short of processors");
             look_at = Instant::now() + LOOK_EVERY;
         }
         sleep(PAUSE);
@@ -78,6 +79,18 @@ mod tests {
         assert!(after_five_failures(AddrInUse, true).is_ok());
         assert!(after_five_failures(AddrInUse, false).is_err());
         assert!(after_five_failures(PermissionDenied, true).is_err());
+    }
+
+    #[test]
+    fn a_stranger_that_is_dying_adds_no_line_to_a_refusal() {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
+        let mut looks = [true, false].into_iter();
+        let outcome: io::Result<()> = tracing::subscriber::with_default(logger, || {
+            repeat(Duration::ZERO, AddrInUse, || Err(AddrInUse.into()), || looks.next().unwrap())
+        });
+        assert_eq!(outcome.unwrap_err().kind(), AddrInUse);
+        assert_eq!(fs::read_to_string(log.path()).unwrap(), "");
     }
 
     #[test]
