@@ -76,6 +76,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Tests that fail now and then](unreliable-tests.md)
 - [Review of the last changes](review-of-the-last-changes.md)
 - [The third check after the last fixes](the-third-final-check.md)
+- [Review of the fourth round](review-of-the-fourth-round.md)
 
 ## Reading it and trying it
 

@@ -13,7 +13,7 @@ the test. Whoever kills a signer on a busy host and starts it again is left with
 | *Weighed:* no idle class | It is what lets a payout take the processor from the sweep at once |
 | *Weighed:* a file table of their own for the idle threads | The ports would go with the other threads. But workers wake the runtime through a file descriptor, and it takes `unsafe` |
 | *Weighed:* the holder's pid in the lock file | A wipe deletes that file, and the ports are still taken |
-| **Built:** wait while any process of this program is dying | Linux shows one as a zombie that still has threads. It serves the lock and the ports alike, and a live holder is reported as soon as before |
+| **Built:** wait while any process of this program is dying | Linux shows one as a zombie that still has threads. It serves the lock and the ports alike, and a live holder is reported as soon as no node on the host is dying |
 
 The successor looks only every 2 s, since reading every process's status takes the time that the dying one lacks. Where it cannot
 see its predecessor, as from another container, nothing has changed.
