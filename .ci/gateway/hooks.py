@@ -1,10 +1,21 @@
 """What Schemathesis checks in place of "no status of 500 or more"."""
 
+import time
+
 import schemathesis
+
+PATIENCE_S = 60
+
+
+def is_catching_up(response):
+    return response.status_code == 503 and response.json()["code"] == "catching_up"
 
 
 @schemathesis.check
 def no_fault_of_the_server(ctx, response, case):
-    """A gateway that has lost the log must say so where an old answer would mislead. Nothing else is excused."""
-    is_waiting = response.status_code == 503 and response.json()["code"] == "catching_up"
-    assert response.status_code < 500 or is_waiting, f"status {response.status_code}"
+    """A gateway that has lost the log must say so. We then do as a client should, and send the same request again."""
+    deadline = time.monotonic() + PATIENCE_S
+    while is_catching_up(response) and time.monotonic() < deadline:
+        time.sleep(0.5)
+        response = case.call()
+    assert response.status_code < 500, f"status {response.status_code}"

@@ -44,7 +44,7 @@ def fuzz(devnet):
         for run in pool.map(partial(run_fuzzer, devnet), range(4), [{}, {}, real, real]):
             print(run.stdout, run.stderr, flush=True)
             run.check_returncode()
-    # No input has left the gateway catching up for good.
+    # No input has done the gateway lasting harm.
     devnet.withdraw(devnet.request())
 
 
