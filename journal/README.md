@@ -77,6 +77,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Review of the last changes](review-of-the-last-changes.md)
 - [The third check after the last fixes](the-third-final-check.md)
 - [Review of the fourth round](review-of-the-fourth-round.md)
+- [The fourth check after the last fixes](the-fourth-final-check.md)
 
 ## Reading it and trying it
 

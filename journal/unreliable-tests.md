@@ -101,7 +101,7 @@ written none of the checks then read them for anything else that is left to chan
 
 | Found | Odds | Now |
 |---|---|---|
-| The fuzzer took any 5xx for a fault, but a gateway owes `503 catching_up` after 2 s without news from the log | 1 run of 196, on a loaded host | that one answer is allowed, and a withdrawal must be accepted afterwards |
+| The fuzzer took any 5xx for a fault, but a gateway owes `503 catching_up` after 2 s without news from the log | 1 run of 196, on a loaded host | the request is sent again, for up to a minute. At first we just allowed that answer, and [could have passed on nothing else](review-of-the-fourth-round.md) |
 | The P5 scan's control read the folder of a running replica, which deletes old votes | 17 of 6,000 such walks | that replica is killed first |
 | Hypothesis was not pinned, drew new inputs each time, and fails if its own generator is slow (the author's findings) | no failure seen | pinned; seeds 1 to 4 unless `SEED` is set; not timed |
 | An address can spell "null", which the dashboard's check forbids; two races in the tests' own timing | about 1 in 10,000 each, by estimate | left |
