@@ -56,6 +56,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 
 ## Trying to break it
 
+- [Reviews and test runs, in one table](verification.md)
 - [One history checker](history-checker.md)
 - [How a devnet keeps track of its processes](devnet-processes.md)
 - [The simulator](simulator.md)
