@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
 mod ceremony;
+mod forged_state;
 mod network;
 mod payouts;
 mod relaying;

@@ -20,7 +20,10 @@ pub struct Complaint {
 }
 
 impl Dealing {
-    /// Checks `me`'s share against the commitments, and complains if it is bad.
+    /// Checks `me`'s share against the commitments, and complains if its dealer made it bad.
+    ///
+    /// P5: a complaint opens whatever is encrypted under the dealing's ephemeral key. So it is made only of a dealing
+    /// that passes [`Dealing::check`] here and now, since one that was read from a snapshot may have been altered.
     ///
     /// # Panics
     /// If `secret` is not `me`'s encryption key in this context.
@@ -34,11 +37,15 @@ impl Dealing {
     ) -> Result<(), Complaint> {
         let key = context.encryption_keys.get(usize::from(me));
         assert_eq!(key, Some(&secret.public()), "a member inspects with its own encryption key");
-        let shared_point = self.shared_point(secret);
-        if self.has_good_share(me, shared_point) {
+        if self.has_good_share(me, self.shared_point(secret)) || !self.is_as_dealt(context) {
             return Ok(());
         }
         Err(Complaint::new(self, me, secret, rng))
+    }
+
+    /// Whether the holder of the ephemeral key signed exactly this dealing, for this ceremony.
+    fn is_as_dealt(&self, context: &Context) -> bool {
+        Self::check(&self.to_bytes(), context, self.dealer()).is_ok_and(|checked| checked == *self)
     }
 }
 

@@ -1,0 +1,47 @@
+//! A signer whose snapshot was altered, at its source or on its disk.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use federation::{State, Statement};
+use signer::{Action, Input, Signer, Time};
+
+use crate::world::World;
+
+const VICTIM: usize = 2;
+
+/// The true state, but for one bit of each share that was dealt to the victim. Making it takes no secret.
+fn with_altered_shares(state: &State) -> State {
+    let (ceremony, mut snapshot) = (state.newest_ceremony(), state.snapshot());
+    for dealing in ceremony.counted() {
+        let shares_at = 64 * (ceremony.committee.threshold() + 1);
+        let share = &dealing.to_bytes()[shares_at + 32 * VICTIM..][..32];
+        let at = snapshot.windows(32).position(|window| window == share).unwrap();
+        snapshot[at + 31] ^= 1;
+    }
+    state.restore(&snapshot).unwrap()
+}
+
+/// Each complaint would open one honest dealer's share, and all of them together the victim's share of the key.
+#[test]
+fn a_forged_snapshot_draws_no_complaint() {
+    let mut world = World::funded(4, 4, 10);
+    let victim = &world.net.nodes[VICTIM];
+    let mut signer = Signer::new(victim.card.identity, vec![victim.encryption.clone()]);
+    let state = Arc::new(with_altered_shares(&world.state));
+    let mut actions = VecDeque::from(signer.step(Time::ZERO, [Input::Log { state, caught_up: true }]));
+    let mut jobs = 0;
+    while let Some(action) = actions.pop_front() {
+        match action {
+            Action::Run(_, job) => {
+                jobs += 1;
+                actions.extend(signer.step(Time::ZERO, [Input::Done(job.run(&mut world.rng))]));
+            }
+            Action::Post(Statement::Verdict { complaints, .. }) => assert_eq!(complaints, []),
+            _ => {}
+        }
+    }
+    assert!(
+        jobs > 0 && signer.status().shares == 0,
+        "it tried to derive its share, and the forgery spoilt that"
+    );
+}
