@@ -7,7 +7,6 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::Duration,
 };
 
 use bulletin::Reader;
@@ -55,11 +54,6 @@ impl Progress {
     /// How far the log went at some moment after `since`, once the replicas have told.
     pub fn head_after(&self, since: Instant) -> Option<Position> {
         self.reader.head_after(since).map(Position)
-    }
-
-    /// See [`bulletin::Progress::read_in_gulps`].
-    pub fn read_in_gulps(&self, pause: Duration) {
-        self.reader.read_in_gulps(pause);
     }
 }
 

@@ -16,7 +16,7 @@ use threshold::{
 };
 
 use crate::{
-    Action, Job, Lane, Mandate, Refusal, stagger,
+    Action, Job, Lane, Mandate, Refusal,
     step::Step,
     time::{REPOST_AFTER, Retry},
 };
@@ -88,9 +88,6 @@ impl Ceremonies {
             };
             let seat = self.seats.entry(ceremony.id).or_default();
             seat.derive(step, ceremony, me, secret);
-            if !stagger::may_speak(state, ceremony, me) {
-                continue;
-            }
             if matches!(ceremony.phase, Phase::Dealing { .. }) {
                 seat.deal(step, ceremony, me);
             } else {

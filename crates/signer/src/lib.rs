@@ -30,8 +30,6 @@ mod relayer;
 mod shell;
 mod signer;
 mod signing;
-mod stagger;
-mod starvation;
 mod step;
 mod stockpile;
 mod time;

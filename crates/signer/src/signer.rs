@@ -16,7 +16,6 @@ use crate::{
     ledger::Answer,
     relayer::Relayer,
     signing::Signing,
-    starvation::Starvation,
     step::Step,
     stockpile::Stockpile,
     watcher::Watcher,
@@ -42,9 +41,8 @@ struct View {
 }
 
 impl View {
-    fn step<'a>(&'a self, now: Time, duties: &Duties, actions: &'a mut Vec<Action>) -> Option<Step<'a>> {
-        let (state, is_starved) = (self.state.as_ref()?, duties.starvation.is_starved);
-        Some(Step { now, me: self.me, state, caught_up: self.caught_up, is_starved, actions })
+    fn step<'a>(&'a self, now: Time, actions: &'a mut Vec<Action>) -> Option<Step<'a>> {
+        Some(Step { now, me: self.me, state: self.state.as_ref()?, caught_up: self.caught_up, actions })
     }
 }
 
@@ -60,7 +58,6 @@ struct Duties {
     signing: Signing,
     stockpile: Stockpile,
     workload: Workload,
-    starvation: Starvation,
     coordinator: Coordinator,
     relayer: Relayer,
 }
@@ -80,8 +77,6 @@ pub struct Status {
     pub shares: usize,
     /// The nonces that it has made ahead.
     pub stockpile: usize,
-    /// Whether its part of a sweep is getting too little of the processor. Its driver then reads the log in gulps.
-    pub starved: bool,
     /// The other signers that it has an urgent link to.
     pub peers: usize,
     /// Its ledger node has taken every payout below this number.
@@ -123,7 +118,7 @@ impl Signer {
             for input in inputs.drain(..) {
                 self.take(now, input, &mut actions);
             }
-            match self.view.step(now, &self.duties, &mut actions) {
+            match self.view.step(now, &mut actions) {
                 Some(mut step) if !wakes_all => self.duties.answer_calls(&mut step),
                 Some(mut step) => self.wake_at = now + self.duties.reconcile(&mut step).unwrap_or(IDLE_TICK),
                 None => self.wake_at = now + IDLE_TICK,
@@ -155,7 +150,7 @@ impl Signer {
         {
             (view.state, view.caught_up) = (Some(Arc::clone(state)), *caught_up);
         }
-        match (input, view.step(now, duties, actions)) {
+        match (input, view.step(now, actions)) {
             (Input::Log { .. }, Some(mut step)) => duties.follow(&mut step),
             (Input::Keys(keys), _) => duties.ceremonies.add_keys(keys),
             (Input::Dialled { link, peer, lane }, _) => {
@@ -186,7 +181,6 @@ impl Signer {
             rank: *rank,
             shares: ceremonies.shares_held(),
             stockpile: stockpile.count(),
-            starved: self.duties.starvation.is_starved,
             peers: coordinator.peers.links_to_others(Lane::Urgent).count(),
             relayed: relayer.relayed(state),
             unrelayed: relayer.tracker.open().count(),
@@ -231,7 +225,7 @@ impl Duties {
         self.watcher.chain.reconcile(step, self.involved);
         self.ceremonies.reconcile(step, &self.live, self.watcher.observation(step.state));
         if !self.involved {
-            (self.rank, self.starvation) = Default::default();
+            self.rank = None;
             return None;
         }
         self.relayer.tracker.follow(step, &self.watcher.chain);
@@ -252,7 +246,7 @@ impl Duties {
                 self.watcher.post_chunks(step, turn.rank, turn.pace.patience());
             }
         }
-        self.coordinator.tick(step)
+        self.coordinator.tick()
     }
 
     fn answer_calls(&mut self, step: &mut Step) {
@@ -263,9 +257,7 @@ impl Duties {
     }
 
     fn note_workload(&mut self, now: Time) {
-        let is_answering = self.signing.has_background_jobs();
-        self.starvation.note(now, std::mem::take(&mut self.signing.work_done), is_answering);
-        let is_signing = is_answering || self.coordinator.has_background_jobs();
+        let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
         self.workload.note(now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
     }
 

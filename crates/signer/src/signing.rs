@@ -10,7 +10,7 @@ use threshold::signing::{Answer, PublicNonce, SecretNonce};
 
 use crate::{
     Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time, ceremony::Ceremonies,
-    message::MAX_ORDER, relayer::Relayer, starvation::Work, step::Step, stockpile::Stockpile,
+    message::MAX_ORDER, relayer::Relayer, step::Step, stockpile::Stockpile,
 };
 
 /// The most secret nonces kept for one link. The oldest go first, which clears out any that were skipped.
@@ -26,8 +26,6 @@ const LOG_WAIT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Signing {
     callers: BTreeMap<LinkId, Caller>,
-    /// The background jobs that have ended since this was last taken.
-    pub work_done: Work,
     pub answers: u64,
 }
 
@@ -156,10 +154,7 @@ impl Signing {
     fn job_done(&mut self, link: LinkId) -> Option<&mut Caller> {
         let caller = self.callers.get_mut(&link)?;
         caller.running.sort_unstable();
-        let weight = caller.running.remove(0);
-        if caller.lane == Lane::Background {
-            self.work_done.add_job(weight);
-        }
+        caller.running.remove(0);
         if !caller.is_open {
             self.close(link);
         }

@@ -12,8 +12,6 @@ pub(crate) struct Step<'a> {
     pub me: Key,
     pub state: &'a State,
     pub caught_up: bool,
-    /// Whether our part of a sweep is starved of the processor, and so probably the others' too.
-    pub is_starved: bool,
     pub actions: &'a mut Vec<Action>,
 }
 

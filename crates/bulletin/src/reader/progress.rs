@@ -25,7 +25,6 @@ struct State {
     /// "At this time the log went no further than this height", oldest first.
     sightings: VecDeque<(Instant, u64)>,
     halted: bool,
-    pause: Duration,
 }
 
 impl Progress {
@@ -36,7 +35,6 @@ impl Progress {
             head: 0,
             sightings: VecDeque::new(),
             halted: false,
-            pause: Duration::ZERO,
         })))
     }
 
@@ -65,25 +63,14 @@ impl Progress {
         lock(&self.0).head
     }
 
-    /// Has the reader pause whenever it has all that it knows of. One certificate then proves many blocks, so this
-    /// saves processor time. The pause must be well short of a second, or the reader is never caught up.
-    pub fn read_in_gulps(&self, pause: Duration) {
-        lock(&self.0).pause = pause;
-    }
-
-    pub(super) fn pause(&self) -> Duration {
-        lock(&self.0).pause
-    }
-
     pub(super) fn delivered(&self, height: u64) {
         let mut state = lock(&self.0);
         (state.delivered, state.delivered_at) = (height, Some(Instant::now()));
     }
 
-    /// Whether the caller was given a block `within` this time, leaving a pause out of account.
+    /// Whether the caller was given a block `within` this time.
     pub(super) fn is_fed(&self, within: Duration) -> bool {
-        let state = lock(&self.0);
-        state.delivered_at.is_some_and(|at| at.elapsed() < within + state.pause)
+        lock(&self.0).delivered_at.is_some_and(|at| at.elapsed() < within)
     }
 
     pub(super) fn certified(&self, height: u64) {

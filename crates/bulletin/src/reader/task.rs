@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 
 use super::{
@@ -71,10 +71,7 @@ impl Task {
             let deadline = self.sources.deadline(now);
             tokio::select! {
                 Some(answer) = answers.recv() => self.on_answer(answer)?,
-                Some(record) = self.feed.next() => {
-                    let bytes = self.on_records(record).await?;
-                    self.end_gulp(bytes, &mut answers).await?;
-                }
+                Some(record) = self.feed.next() => self.on_records(record).await?,
                 () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {
                     self.leave("it is behind the others");
                 }
@@ -108,14 +105,13 @@ impl Task {
         Ok(())
     }
 
-    /// Returns how many bytes of the log it has delivered.
-    async fn on_records(&mut self, first: io::Result<Record>) -> Result<usize, Fork> {
+    async fn on_records(&mut self, first: io::Result<Record>) -> Result<(), Fork> {
         let mut verified = Vec::new();
         let outcome = self.take_batch(first, &mut verified);
         if let Ok(Err(Rejected::Fork(fork))) = outcome {
             return Err(fork);
         }
-        let bytes = self.deliver(verified).await?;
+        self.deliver(verified).await?;
         match outcome {
             Ok(Ok(())) => {}
             Ok(Err(lie)) => {
@@ -124,7 +120,7 @@ impl Task {
             }
             Err(error) => self.leave(error),
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// Verifies `first` and whatever else has arrived. The outer error is the socket's.
@@ -153,9 +149,9 @@ impl Task {
         Ok(Ok(()))
     }
 
-    async fn deliver(&mut self, records: Vec<Record>) -> Result<usize, Fork> {
+    async fn deliver(&mut self, records: Vec<Record>) -> Result<(), Fork> {
         if records.is_empty() {
-            return Ok(0);
+            return Ok(());
         }
         let (height, bytes) = (self.chain.height(), records.iter().map(weight).sum());
         for claim in &mut self.ahead {
@@ -168,23 +164,6 @@ impl Task {
         // If the reader is gone, so is this task.
         let _ = self.output.send(Ok(records)).await;
         self.sources.delivered(height, bytes, started.elapsed());
-        Ok(bytes)
-    }
-
-    /// Pauses after a batch of this many bytes, if the reader gulps and has all that it knows of.
-    async fn end_gulp(&mut self, bytes: usize, answers: &mut mpsc::Receiver<Answer>) -> Result<(), Fork> {
-        let pause = self.progress.pause();
-        if pause.is_zero() || !(1..BATCH_BYTES).contains(&bytes) {
-            return Ok(());
-        }
-        // Answers come faster than gulps. Left to queue, they would be too old to show that we are caught up.
-        while let Ok(answer) = answers.try_recv() {
-            self.on_answer(answer)?;
-        }
-        // A source that still owes blocks gets no more time, or it could trickle them for ever.
-        if self.chain.height() >= self.progress.head() {
-            sleep(pause).await;
-        }
         Ok(())
     }
 
@@ -204,55 +183,5 @@ impl Task {
             let address = self.cluster.replicas[source].client_address.clone();
             self.feed = feed::open(address, self.cluster.namespace, self.chain.height().saturating_add(1));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-    use crate::{ReplicaInfo, ReplicaKey, head::Head};
-
-    /// A reader of one replica that has just delivered block 1.
-    fn gulping_reader() -> Task {
-        let replica = ReplicaInfo {
-            name: "b1".into(),
-            key: ReplicaKey::generate(&mut rand::thread_rng()).public(),
-            peer_address: "127.0.0.1:1".into(),
-            client_address: "127.0.0.1:2".into(),
-        };
-        let cluster = Cluster { namespace: [7; 32], replicas: vec![replica] };
-        let verifier = Verifier::new(&cluster).unwrap();
-        let (chain, progress) = (Chain::new(verifier.clone(), 1, None), Progress::new(1));
-        progress.read_in_gulps(Duration::from_secs(3_600));
-        Task::new(cluster, verifier, chain, Scrutiny::EveryBlock, progress, mpsc::channel(1).0)
-    }
-
-    fn pauses(task: &mut Task, answers: &mut mpsc::Receiver<Answer>) -> bool {
-        task.end_gulp(100, answers).now_or_never().is_none()
-    }
-
-    #[tokio::test]
-    async fn a_source_that_trickles_cannot_hide_behind_a_gulping_readers_pauses() {
-        let (mut task, (_, mut answers)) = (gulping_reader(), mpsc::channel(1));
-        task.progress.certified(1);
-        assert!(pauses(&mut task, &mut answers));
-        task.progress.certified(2);
-        assert!(!pauses(&mut task, &mut answers));
-    }
-
-    #[tokio::test]
-    async fn a_gulping_reader_takes_every_waiting_answer_before_it_pauses() {
-        let (mut task, (sender, mut answers)) = (gulping_reader(), mpsc::channel(3));
-        let start = Instant::now();
-        for asked_at in [0, 1, 2].map(|second| start + Duration::from_secs(second)) {
-            let head = Head { live: true, certified: None };
-            assert!(
-                sender.try_send(Answer { replica: 0, asked_at, round_trip: Duration::ZERO, head }).is_ok()
-            );
-        }
-        assert!(pauses(&mut task, &mut answers));
-        assert!(task.progress.head_after(start + Duration::from_secs(2)).is_some());
     }
 }

@@ -85,10 +85,9 @@ async fn a_clock_that_is_an_hour_off_neither_stops_the_log_nor_moves_its_time() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_reader_that_gulps_gets_the_same_log_catches_up_and_outlives_its_source() {
+async fn a_reader_gets_the_same_log_catches_up_and_outlives_its_source() {
     let (mut net, load) = started(4).await;
     let (mut reader, mut blocks) = (Reader::new(net.cluster.clone(), None), Vec::new());
-    reader.progress().read_in_gulps(Duration::from_millis(250));
     for replica in 0..4 {
         net.kill(replica);
         let goal = load.height() + 20;

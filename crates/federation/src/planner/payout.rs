@@ -182,7 +182,7 @@ impl State {
 
     /// Whether a batch is open, or the last one closed so lately that the next is expected. The log then keeps its
     /// pace, which also tells when a batch opened if its request's id does not.
-    pub fn is_paying(&self) -> bool {
+    pub(crate) fn is_paying(&self) -> bool {
         let is_recent = |last| self.uptime.since(last) < QUIET_MS;
         self.planner.batch.is_some() || self.planner.last_close.is_some_and(is_recent)
     }

@@ -4,7 +4,7 @@
 //! built or encoded, or a file is written. Locks are taken in the order `chain`, `record`, `ledger`.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, ScriptBuf, Txid};
@@ -14,7 +14,6 @@ use rayon::prelude::*;
 use service::{DataDir, now_us};
 use tokio::sync::{Mutex as Queue, MutexGuard, Semaphore, oneshot, watch};
 use tokio::task::block_in_place;
-use tokio::time::timeout;
 
 use super::block_cache::BlockCache;
 use super::budget::Budget;
@@ -24,9 +23,6 @@ use crate::store::{self, ChainFile, Record, Syncer};
 
 /// More inputs than this are a sweep's, and are verified in the background.
 const MAX_URGENT_INPUTS: usize = 64;
-/// A sweep that the background has not verified by now is verified like a payout. Otherwise its relayer would give up
-/// on us, and have every other signer verify and submit it.
-const STARVED_AFTER: Duration = Duration::from_secs(1);
 /// How many sweeps may wait for the locks at once.
 const SWEEPS_AT_THE_LOCKS: usize = 2;
 /// Txids share this many locks.
@@ -96,7 +92,6 @@ impl Node {
     pub async fn judge<T>(&self, txs: &[Arc<Tx>], mut decide: impl FnMut(&mut Ledger, u64) -> T) -> T {
         let is_sweep = txs.iter().map(|tx| tx.input.len()).sum::<usize>() > MAX_URGENT_INPUTS;
         let _first_copy = if is_sweep { Some(self.lock_txid(txs[0].txid).await) } else { None };
-        let mut is_starved = false;
         // A parent may come while we verify, and bring more to verify. Each round verifies at least one transaction.
         loop {
             let gate = if is_sweep { Some(self.sweep_gate.acquire().await) } else { None };
@@ -109,10 +104,9 @@ impl Node {
                     block_in_place(|| self.write_record());
                     return decision;
                 }
-                Err(work) if is_sweep && !is_starved => {
+                Err(work) if is_sweep => {
                     drop(gate);
-                    let verified = self.in_background(|| work.into_par_iter().for_each(Unverified::verify));
-                    is_starved = timeout(STARVED_AFTER, verified).await.is_err();
+                    self.in_background(|| work.into_par_iter().for_each(Unverified::verify)).await
                 }
                 Err(work) => block_in_place(|| work.into_iter().for_each(Unverified::verify)),
             }
@@ -216,33 +210,4 @@ fn describe_metrics() {
         "ledger_record_write_seconds",
         "How long an answer waited for the record to be written."
     );
-}
-
-#[cfg(test)]
-mod tests {
-    use bitcoin::{Amount, OutPoint, Transaction, TxIn, TxOut, WitnessVersion};
-
-    use super::*;
-    use crate::model::Guards;
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn a_sweep_is_judged_although_the_background_never_runs() {
-        let folder = tempfile::tempdir().unwrap();
-        let node = Node::open(&Config::new(([127, 0, 0, 1], 0).into(), "password", folder.path())).unwrap();
-        let script_pubkey = ScriptBuf::builder().push_opcode(WitnessVersion::V1.into()).push_slice([1; 32]);
-        let coin = TxOut { value: Amount::from_sat(10_000), script_pubkey: script_pubkey.into_script() };
-        let parent = node.with(|ledger| ledger.pay(0, vec![coin.clone(); 100], now_us())).unwrap();
-        let spend = |vout| TxIn { previous_output: OutPoint::new(parent.txid, vout), ..TxIn::default() };
-        let (version, lock_time, input) = (parent.version, parent.lock_time, (0..100).map(spend).collect());
-        let sweep = [Tx::new(Transaction { version, lock_time, input, output: vec![coin] })];
-        assert_eq!(node.with(|ledger| ledger.unverified(&sweep)).len(), 1);
-
-        let gate = Arc::new(tokio::sync::RwLock::new(()));
-        let (_closed, (arrive, arrivals)) = (gate.clone().write_owned().await, std::sync::mpsc::channel());
-        node.background.spawn_broadcast(move |_| drop((arrive.send(()), gate.blocking_read())));
-        block_in_place(|| arrivals.iter().take(node.background.current_num_threads()).count());
-        let verdict =
-            node.judge(&sweep, |ledger, now_us| ledger.send("test", &sweep[0], Guards::default(), now_us));
-        assert!(timeout(Duration::from_secs(120), verdict).await.unwrap().is_err(), "it has no signatures");
-    }
 }

@@ -155,12 +155,7 @@ impl Attempt {
             return false;
         }
         match self.mandate.lane() {
-            Lane::Urgent => {
-                let lacks_few = open.missing().count() <= self.mandate.ceremony().committee.max_faulty();
-                let wait =
-                    if lacks_few && self.sessions.len() == 1 { pace.hedge_after() } else { pace.timeout };
-                step.since(open.asked_at) > wait + work_time(open.part.len())
-            }
+            Lane::Urgent => step.since(open.asked_at) > pace.timeout + work_time(open.part.len()),
             Lane::Background => {
                 open.missing().any(|seat| pace.is_silent(seat.member, BACKGROUND_GRACE))
                     || self.is_straggling(step, open.asked_at, open.answered_at, open.missing().count())

@@ -44,8 +44,6 @@ const PROOF_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A sweep has hundreds of flights, which are too many to look through at every message.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
-/// With a flight waiting for each that we are signing, we are in no hurry to find more.
-const REVIEW_WITH_FULL_HANDS: Duration = Duration::from_millis(200);
 /// How often we look at the clock, while an urgent session of ours may stall, and while another member's may.
 const TICK_IN_SESSION: Duration = Duration::from_millis(5);
 const TICK_STANDING_BY: Duration = Duration::from_millis(25);
@@ -55,9 +53,6 @@ const PROBE_WHEN_OVERDUE: Duration = Duration::from_millis(300);
 const PROBE_ON_CALL: Duration = Duration::from_secs(1);
 const PROBE_IN_SWEEP: Duration = Duration::from_millis(1_500);
 const PROBE_AT_REST: Duration = Duration::from_secs(10);
-/// In a sweep everyone pings everyone. A slow one may be short of processors, and loses little by learning of a hung
-/// member after this part of the time that it has already taken.
-const PROBES_IN_SLOW_SWEEP: u32 = 4;
 
 /// The coordinator duty.
 #[derive(Default)]
@@ -94,11 +89,11 @@ impl Coordinator {
         self.next_session.0
     }
 
-    /// How soon the next step must come, if something urgent is waiting on the clock and we can afford to watch it.
-    pub fn tick(&self, step: &Step) -> Option<Duration> {
+    /// How soon the next step must come, if something urgent is waiting on the clock.
+    pub fn tick(&self) -> Option<Duration> {
         let is_ours = self.attempts.values().any(|attempt| attempt.mandate.lane() == Lane::Urgent);
         let tick = if is_ours { TICK_IN_SESSION } else { TICK_STANDING_BY };
-        (!step.is_starved && (self.awaits_payout || self.proving.is_some())).then_some(tick)
+        (self.awaits_payout || self.proving.is_some()).then_some(tick)
     }
 
     pub fn has_background_jobs(&self) -> bool {
@@ -132,9 +127,7 @@ impl Coordinator {
             self.proving = None;
         }
         self.awaits_payout = false;
-        let has_full_hands = self.background().count() >= 2 * max_signing(step, Lane::Background);
-        let review_every = if has_full_hands { REVIEW_WITH_FULL_HANDS } else { REVIEW_EVERY };
-        let is_review_due = self.background_review.is_due(step.now, review_every);
+        let is_review_due = self.background_review.is_due(step.now, REVIEW_EVERY);
         if is_review_due {
             self.peers.write_off_debts(step.now);
             self.has_background_news = true;
@@ -184,21 +177,21 @@ impl Coordinator {
     }
 
     fn take_up_background(&mut self, step: &Step, turn: &Turn, relayer: &Relayer) -> Duration {
-        let mut longest_wait = None;
+        let mut is_sweeping = false;
         let flights = relayer.unsigned().filter(|flight| !flight.planned.is_payout());
         for (flight, is_signable) in self.with_quorums(step, flights) {
             let mut claim = None;
             if is_signable {
-                longest_wait = longest_wait.max(Some(step.since(flight.since)));
+                is_sweeping = true;
                 claim = turn.claim_to_background(flight, self.standstill.waves(flight.planned.number));
             }
             self.take_or_leave(step, flight, claim);
         }
-        let Some(longest_wait) = longest_wait else {
+        if !is_sweeping {
             self.stake.rest();
             return PROBE_AT_REST;
-        };
-        PROBE_IN_SWEEP.max(longest_wait / PROBES_IN_SLOW_SWEEP)
+        }
+        PROBE_IN_SWEEP
     }
 
     /// Says of each flight whether a quorum of its key's members can be reached. A committee that has left may leave

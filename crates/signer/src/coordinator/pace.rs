@@ -5,12 +5,10 @@ use std::time::Duration;
 use federation::{Committee, MemberIndex};
 
 use super::Peers;
-use crate::{starvation::GULP, step::Step};
+use crate::step::Step;
 
 /// Scheduling noise on a busy host stays below this.
 const MIN_TIMEOUT: Duration = Duration::from_millis(40);
-/// A payout's second session is cheap and blames nobody, so it does not wait for noise to pass.
-const MIN_HEDGE: Duration = Duration::from_millis(5);
 const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A committee's members, measured against one another.
@@ -30,8 +28,7 @@ impl Pace {
             |identity| peers.get(identity).and_then(|peer| peer.delay(step.now)).unwrap_or(Duration::MAX);
         let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
         let quorum = *delays.clone().select_nth_unstable(committee.threshold() - 1).1;
-        let slack = if step.is_starved { MIN_TIMEOUT + GULP } else { MIN_TIMEOUT };
-        let timeout = quorum.saturating_mul(2).saturating_add(slack).min(MAX_TIMEOUT);
+        let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
         Self { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
     }
 
@@ -42,11 +39,6 @@ impl Pace {
     /// Whether a member is unreachable, or later than the timeout by more than `grace`.
     pub(super) fn is_silent(&self, member: MemberIndex, grace: Duration) -> bool {
         self.delay(member) > self.timeout + grace
-    }
-
-    /// How long a payout waits for the last few of its members, before it also tries others.
-    pub(super) fn hedge_after(&self) -> Duration {
-        self.timeout - MIN_TIMEOUT + MIN_HEDGE
     }
 
     /// How long a coordinator gets before the next wave of stand-bys steps in: enough to hedge once, nearby.

@@ -36,9 +36,7 @@ use tokio::{
 };
 use workers::Workers;
 
-use crate::{
-    Action, Input, checkup::Health, ledger::Answer, ledger::Question, starvation::GULP, time::REPOST_AFTER,
-};
+use crate::{Action, Input, checkup::Health, ledger::Answer, ledger::Question, time::REPOST_AFTER};
 
 /// When this many inputs wait, links stop reading, and TCP holds their peers back.
 const QUEUED_INPUTS: usize = 256;
@@ -102,9 +100,7 @@ impl Shell {
                 _ = publish.tick() => {
                     probes.set_ready(progress.is_caught_up());
                     self.health.send_modify(|health| (health.position, health.caught_up) = (follower.state().position(), probes.is_ready()));
-                    let status = self.signer.status();
-                    progress.read_in_gulps(if status.starved { GULP } else { Duration::ZERO });
-                    gauges::publish(&status);
+                    gauges::publish(&self.signer.status());
                 }
             }
             self.step(inputs);

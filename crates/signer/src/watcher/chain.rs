@@ -14,7 +14,6 @@ use federation::{
 use crate::{
     Action, Time,
     ledger::{Question, Tip},
-    stagger,
     step::Step,
 };
 
@@ -53,10 +52,6 @@ impl Chain {
     pub fn reconcile(&mut self, step: &mut Step, involved: bool) {
         self.trim(step.state);
         let next = self.next_to_read(step.state).filter(|_| involved);
-        // Only when there was nothing else to read, so that a node that lags catches up at full speed.
-        if self.is_current && next.is_some() {
-            self.retry_at = self.retry_at.max(step.now + stagger::reading_delay(step));
-        }
         self.is_current = self.tip.is_some() && involved && next.is_none();
         if step.now < self.retry_at {
             return;

@@ -39,18 +39,3 @@ fn a_bad_share_gets_its_dealer_excluded() {
     assert_eq!(world.state.newest_ceremony().excluded, [(MemberIndex(3), Exclusion::BadShare)].into());
     assert_eq!(world.net.total(|s| s.shares as u64), 7);
 }
-
-#[test]
-fn while_payouts_flow_no_block_holds_half_a_committees_statements() {
-    let mut world = World::funded(64, 64, 400);
-    world.loaded = true;
-    world.run_for(ms(300));
-    world.start_rotation(0..64);
-    world.run_until("the ceremony", |world| world.state.running_ceremony().is_some());
-    for _ in 0..80 {
-        let before = world.entries;
-        world.run_for(ms(25));
-        assert!(world.entries - before < 32, "{} entries at {:?}", world.entries - before, world.net.now);
-    }
-    assert_eq!(world.state.epochs().count(), 2);
-}

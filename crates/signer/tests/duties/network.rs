@@ -68,7 +68,6 @@ pub struct Network {
     pub background_cost: Duration,
     /// The partial signatures that coordinators have asked of others.
     pub partials_asked: u64,
-    pub pings: u64,
     background_free_at: Time,
     due: BTreeMap<(Time, u64), (usize, u32, Input)>,
     serial: u64,
@@ -120,7 +119,6 @@ impl Network {
             trials: BTreeSet::new(),
             background_cost: Duration::from_micros(2),
             partials_asked: 0,
-            pings: 0,
             background_free_at: Time::ZERO,
             due: BTreeMap::new(),
             serial: LinkId::FIRST.0,
@@ -176,7 +174,6 @@ impl Network {
                 self.ambush(from, to);
             }
             (Call::Ping(_), Some(Vice::ForgesSignatures)) => self.forge(link, to),
-            (Call::Ping(_), _) => self.pings += 1,
             _ => {}
         }
         self.deliver(to, self.delay(from, to), Input::Call(link, call));

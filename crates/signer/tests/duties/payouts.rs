@@ -33,19 +33,6 @@ fn twenty_one_paused_members_cost_one_timeout() {
 }
 
 #[test]
-fn a_member_that_stalls_for_a_moment_is_not_waited_for() {
-    let mut world = warmed_up(10);
-    let hedges = world.net.total(|s| s.hedges);
-    for node in 1..10 {
-        world.net.nodes[node].paused = true;
-        assert!(worst(&world.waits_over(ms(200))) <= 30);
-        world.net.nodes[node].paused = false;
-        world.run_for(ms(50));
-    }
-    assert!(world.net.total(|s| s.hedges) > hedges);
-}
-
-#[test]
 fn a_paused_lead_and_the_twenty_after_it_cost_a_moment_and_then_nothing() {
     let mut world = warmed_up(64);
     world.net.nodes[..21].iter_mut().for_each(|node| node.paused = true);

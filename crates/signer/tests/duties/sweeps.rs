@@ -148,21 +148,6 @@ fn liars_that_pass_the_trial_cost_each_coordinator_one_whole_session() {
     assert!(asked * 4 <= needed * 9, "{asked} partial signatures for {needed}");
 }
 
-/// Chaos seed 407 again. At first members ping one another every 1.5 s.
-#[test]
-fn a_slow_sweep_is_not_slowed_further_by_pings() {
-    let mut world = World::funded(16, 16, 3_200);
-    world.net.background_cost = Duration::from_micros(2_000);
-    world.rotate(0..16);
-    world.run_for(ms(30_000));
-    let before = world.net.pings;
-    world.run_for(ms(30_000));
-    assert!(world.net.nodes[0].signer.as_ref().unwrap().status().unrelayed > 0, "the sweep goes on");
-    // The lead and its two stand-bys ping every second, whatever happens.
-    let (pings, on_call, others) = (world.net.pings - before, 3 * 15 * 30, 13 * 15 * 4);
-    assert!(pings <= on_call + others, "{pings} pings");
-}
-
 /// THORChain's vault mca3. To this member, every sweep that has been mined looks missing.
 #[test]
 fn a_member_whose_ledger_node_is_stuck_does_not_sign_the_sweep_again() {
@@ -259,34 +244,4 @@ fn a_long_sweep_on_a_saturated_host_does_not_put_off_taking_over_from_a_hung_coo
     let took =
         world.run_until("the rest", |world| hung.iter().all(|sweep| world.taken.contains_key(&sweep.txid)));
     assert!(worst(&[took]) < 30_000, "the longest head start, which a backlog alone used to bring about");
-}
-
-fn starved_members(world: &World) -> usize {
-    world.net.total(|status| status.starved.into()) as usize
-}
-
-/// Chaos seeds 403 and 407 at full size.
-#[test]
-fn members_know_while_they_are_starved_and_still_sign_everything_once() {
-    let mut world = World::funded(7, 7, 2_000);
-    world.net.background_cost = Duration::from_micros(1_200);
-    world.rotate(0..7);
-    world.run_until("starvation", |world| starved_members(world) == 7);
-    world.await_retirement();
-    world.run_for(ms(5_000));
-    assert_eq!(starved_members(&world), 0);
-    assert_eq!(signatures(&world), planned_inputs(&world));
-}
-
-/// Gulps delay payouts, so a sweep that is merely long must not bring them on. Nor must a pause.
-#[test]
-fn members_with_a_fair_share_of_a_processor_are_never_starved() {
-    let mut world = World::funded(7, 7, 8_400);
-    world.net.background_cost = Duration::from_micros(60);
-    world.rotate(0..7);
-    for tenth in 0..100 {
-        world.net.nodes[3].paused = (1..40).contains(&tenth);
-        world.run_for(ms(100));
-        assert_eq!(starved_members(&world), 0, "after {tenth} tenths of a second");
-    }
 }
