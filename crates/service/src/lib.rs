@@ -17,6 +17,7 @@
 //!
 //! Every error here reads as one line that an operator can act on.
 
+mod backoff;
 pub mod config;
 mod disk;
 pub mod http;
@@ -27,6 +28,7 @@ mod probes;
 mod process;
 mod seats;
 
+pub use backoff::{Backoff, Budget, Retry};
 pub use disk::{DataDir, folder_of, sync_folder, write_atomically};
 pub use ports::{Ports, bind, free_ports};
 pub use probes::Probes;
