@@ -75,12 +75,12 @@ impl Relayer {
         self.tracker.open_payouts().filter(|tracked| !self.is_signed(tracked.planned.number))
     }
 
-    /// P4: the first payout that our ledger node has not taken. No later one is submitted before it.
+    /// P4: the first payout that the ledger has never taken. No later one is submitted before it.
     fn next_payout(&self, state: &State) -> Option<&Tracked> {
-        self.tracker.open_payouts().find(|tracked| holds_back_payouts(state, &tracked.planned))
+        self.tracker.open_payouts().find(|tracked| holds_back_payouts(state, tracked))
     }
 
-    /// Our ledger node has taken every payout below this number.
+    /// The ledger has taken every payout below this number, though it may have evicted some since.
     pub fn relayed(&self, state: &State) -> PlanNumber {
         self.next_payout(state).map_or(state.vault().next_number(), |tracked| tracked.planned.number)
     }
@@ -110,15 +110,14 @@ impl Relayer {
                 .is_some_and(|s| s.eager || tracked.planned.is_payout() && on_call)
         };
         // A payout of ours may be waiting behind those that we had left to others.
-        let in_order =
-            self.tracker.open_payouts().filter(|tracked| holds_back_payouts(state, &tracked.planned));
+        let in_order = self.tracker.open_payouts().filter(|tracked| holds_back_payouts(state, tracked));
         let waiting = in_order.skip(1).any(is_eager);
         let payout = self
             .next_payout(state)
             .filter(|tracked| self.is_due(step, tracked, waiting || is_eager(tracked)));
         let signed = self.signed.keys().filter_map(|number| self.tracker.get_open(*number));
         let others = signed.filter(|tracked| {
-            !holds_back_payouts(state, &tracked.planned)
+            !holds_back_payouts(state, tracked)
                 && self.is_due(step, tracked, is_eager(tracked))
                 && !self.waits_for_parent(state, &tracked.planned)
         });
@@ -203,7 +202,11 @@ impl Relayer {
     }
 }
 
-fn holds_back_payouts(state: &State, planned: &Planned) -> bool {
-    planned.is_payout()
-        && state.vault().flight(planned.number).is_some_and(|flight| flight.holds_back_payouts())
+/// P4's order is met once. A payout that the ledger has taken, as we or most members saw, holds back nothing if it is
+/// evicted later: it may not get back in before its child is signed, and the later ones pay enough.
+fn holds_back_payouts(state: &State, tracked: &Tracked) -> bool {
+    let number = tracked.planned.number;
+    !tracked.was_taken
+        && number >= state.relayed()
+        && state.vault().flight(number).is_some_and(|flight| flight.holds_back_payouts())
 }

@@ -41,6 +41,8 @@ impl Standing {
 pub(crate) struct Tracked {
     pub planned: Arc<Planned>,
     pub standing: Standing,
+    /// Whether our ledger node has ever had it.
+    pub was_taken: bool,
     /// Since when it has been waiting for someone to sign or submit it.
     pub since: Time,
     checked_at: Time,
@@ -119,7 +121,13 @@ impl Tracker {
     fn add(&mut self, step: &Step, planned: &Arc<Planned>) -> Standing {
         let is_fresh = step.caught_up && step.state.uptime().since(planned.planned_at) <= FRESH_MS;
         let standing = if is_fresh { Standing::Fresh } else { Standing::Unknown };
-        let tracked = Tracked { planned: planned.clone(), standing, since: step.now, checked_at: step.now };
+        let tracked = Tracked {
+            planned: planned.clone(),
+            standing,
+            was_taken: false,
+            since: step.now,
+            checked_at: step.now,
+        };
         self.flights.insert(planned.number, tracked);
         self.set(step.now, planned.number, standing);
         tracing::trace!(number = %planned.number, payout = planned.is_payout(), log_ms = step.state.now().0, ?standing, "planned");
@@ -132,6 +140,7 @@ impl Tracker {
             tracked.since = now;
         }
         (tracked.standing, tracked.checked_at) = (standing, now);
+        tracked.was_taken |= standing.is_taken();
         self.is_in_doubt |= standing == Standing::Unknown;
         if !standing.is_taken() {
             self.open.insert(number);

@@ -76,3 +76,18 @@ fn a_payout_that_is_refused_for_its_fee_goes_in_with_its_child() {
     world.waits_from(0);
     world.settle();
 }
+
+/// No block comes, so the first payout gets no child and cannot return.
+#[test]
+fn an_evicted_payout_holds_back_no_later_one_even_after_everyone_restarts() {
+    let mut world = World::funded(4, 4, 400);
+    world.mining = false;
+    world.waits_over(ms(200));
+    world.fee_floor = Some(FeeRate(20));
+    world.ledger.set_fee_market(FeeMarket { rate: Rate(20_000), share: 1.0 });
+    world.ledger.evict(None);
+    world.run_for(ms(3_000));
+    world.waits_over(ms(500));
+    (0..4).for_each(|node| world.net.restart(node));
+    world.waits_over(ms(500));
+}
