@@ -123,6 +123,9 @@ pub struct MempoolInfo {
     /// The least that a transaction must ever pay.
     #[serde(rename = "minrelaytxfee", deserialize_with = "fee_rate")]
     pub min_relay_fee: FeeRate,
+    /// The least that it must pay now, which is more while the mempool is full.
+    #[serde(rename = "mempoolminfee", deserialize_with = "fee_rate")]
+    pub floor: FeeRate,
 }
 
 /// From `gettxout`.

@@ -11,7 +11,7 @@ use super::mempool::Update;
 use super::policy::{MAX_REPLACED_CLUSTERS, is_unspendable};
 use super::rejection::{require, require_fee};
 use super::view::View;
-use super::{Block, Entry, Ledger, Rate, Rejection, Tx, cluster, consensus, script};
+use super::{Block, Entry, Ledger, Rate, Rejection, Tx, cluster, consensus, script, truc};
 
 /// A sender's own limits against mistakes: Core's `maxfeerate` and `maxburnamount`. The default has none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,7 +40,8 @@ impl Guards {
 pub(super) enum Route {
     /// From a client. They pay their fees together, and a lone one may replace others.
     Submitted(Guards),
-    /// From a disconnected block or from the mempool itself. They have paid once, and replace nothing.
+    /// From a disconnected block or from the mempool itself. They have paid once, replace nothing, and need not
+    /// keep version 3's limits.
     Returning,
 }
 
@@ -80,12 +81,15 @@ impl Ledger {
             view.add(tx);
         }
 
-        let conflicts: BTreeSet<_> = group.iter().flat_map(|tx| self.mempool.conflicts(tx)).collect();
+        let mut conflicts: BTreeSet<_> = group.iter().flat_map(|tx| self.mempool.conflicts(tx)).collect();
         if let Route::Submitted(_) = route {
             self.check_fee(
                 entries.iter().map(|entry| entry.fee).sum(),
                 group.iter().map(|tx| tx.vbytes).sum(),
             )?;
+            for (place, tx) in group.iter().enumerate() {
+                conflicts.extend(truc::check(tx, &group[..place], &self.mempool)?);
+            }
         }
         let update = match (route, &entries[..]) {
             _ if conflicts.is_empty() => self.mempool.prepare(entries, conflicts)?,

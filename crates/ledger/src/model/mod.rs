@@ -14,8 +14,8 @@
 //! assert_eq!(ledger.take_submissions().len(), 1);
 //! ```
 //!
-//! A transaction meets the rules in `consensus` and `script` wherever it goes, and those in `policy` and
-//! `admission` on its way into the `mempool`. The `miner` moves it from there to the `blockchain`.
+//! A transaction meets the rules in `consensus` and `script` wherever it goes, and those in `policy`, `truc`
+//! and `admission` on its way into the `mempool`. The `miner` moves it from there to the `blockchain`.
 //!
 //! The two slow steps can be taken out of a lock. Signatures: [`Ledger::unverified`], then [`Unverified::verify`],
 //! then submit. Blocks: [`Ledger::draft`], then [`Draft::fill`] and [`Draft::seal`], then [`Ledger::apply`].
@@ -34,6 +34,7 @@ mod policy;
 mod rejection;
 mod script;
 mod submit;
+mod truc;
 mod tx;
 mod view;
 mod wallet;

@@ -35,8 +35,7 @@ impl Rate {
 }
 
 pub(super) fn check_standard(tx: &Transaction) -> Result<(), Rejection> {
-    // Core also takes version 3, under rules of its own (BIP 431).
-    require(matches!(tx.version.0, 1 | 2), "version")?;
+    require(matches!(tx.version.0, 1..=3), "version")?;
     require(tx.weight() <= MAX_WEIGHT, "tx-size")?;
     require(tx.output.iter().all(|output| is_standard_output(&output.script_pubkey)), "scriptpubkey")?;
     // Core excepts one dust output of a transaction without a fee, if a child spends it at once.

@@ -47,10 +47,20 @@ impl Wallet {
 
     /// Spends its coins, each given with its satoshis. What `outputs` leave over is the fee.
     pub fn spend(&self, coins: &[(OutPoint, u64)], outputs: Vec<TxOut>) -> Transaction {
+        self.spend_in(transaction::Version::TWO, coins, outputs)
+    }
+
+    /// The same, in a transaction of this version.
+    pub fn spend_in(
+        &self,
+        version: transaction::Version,
+        coins: &[(OutPoint, u64)],
+        outputs: Vec<TxOut>,
+    ) -> Transaction {
         let sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
         let input = |&(previous_output, _): &_| TxIn { previous_output, sequence, ..TxIn::default() };
         let mut tx = Transaction {
-            version: transaction::Version::TWO,
+            version,
             lock_time: absolute::LockTime::ZERO,
             input: coins.iter().map(input).collect(),
             output: outputs,

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hashes::Hash;
+use bitcoin::transaction::Version;
 use bitcoin::{Amount, BlockHash, OutPoint, Transaction, Txid, Witness};
 use chain::{Client, Error, code};
 use ledger::Wallet;
@@ -38,6 +39,7 @@ async fn the_node_answers_as_the_federation_expects() {
     node.a_transaction_gets_a_different_answer_at_each_stage().await;
     node.refusals_have_cores_codes_and_reasons().await;
     node.a_child_pays_for_its_parent().await;
+    node.a_version_3_child_evicts_its_sibling().await;
     node.a_reorganisation_returns_a_transaction_to_the_mempool().await;
     node.bad_calls_have_cores_codes().await;
     both_dialects_of_json_rpc_are_spoken(&url).await;
@@ -197,6 +199,23 @@ impl Node {
         let entry = self.rpc.get_mempool_entry(parent.compute_txid()).await.unwrap().unwrap();
         assert_eq!((entry.descendant_count, entry.fees.descendant.to_sat()), (2, 1_000));
         assert_eq!(entry.spent_by, [child.compute_txid()]);
+        assert_eq!(self.rpc.get_block(self.mine().await).await.unwrap().txdata[1..], [parent, child]);
+    }
+
+    async fn a_version_3_child_evicts_its_sibling(&mut self) {
+        let coin = self.coins.pop().unwrap();
+        let spend = |coin: Coin, outputs: &[u64]| {
+            let outputs = outputs.iter().map(|satoshis| self.wallet.output(*satoshis)).collect();
+            self.wallet.spend_in(Version(3), &[coin], outputs)
+        };
+        let parent = spend(coin, &[100_000, coin.1 - 101_000]);
+        let pin = spend(first_output(&parent), &[99_000]);
+        let child = spend((OutPoint::new(parent.compute_txid(), 1), coin.1 - 101_000), &[coin.1 - 103_000]);
+        assert!(self.rpc.submit_package(&[parent.clone(), pin.clone()]).await.unwrap().is_success());
+        let grandchild = self.rpc.send_raw_transaction(&spend(first_output(&pin), &[98_000])).await;
+        assert_refused(grandchild, code::REJECTED, "TRUC-violation");
+
+        self.rpc.send_raw_transaction(&child).await.unwrap();
         assert_eq!(self.rpc.get_block(self.mine().await).await.unwrap().txdata[1..], [parent, child]);
     }
 

@@ -11,4 +11,5 @@ mod replacement;
 mod rules;
 mod served;
 mod sim_methods;
+mod truc;
 mod world;

@@ -48,8 +48,12 @@ async fn tip(client: &Client, known: Option<BlockHash>) -> Result<Tip, Error> {
         Some(_) => client.wait_for_new_block(TIP_WAIT, known).await?,
         None => client.get_blockchain_info().await?.tip(),
     };
-    let estimate = client.estimate_smart_fee(FEE_TARGET_BLOCKS).await?;
-    let fee_rate = estimate.map(|rate| FeeRate(rate.to_sat_per_vb_ceil()));
+    // An estimate is never below the mempool's floor, but a node that has just started may have none.
+    let estimate = match client.estimate_smart_fee(FEE_TARGET_BLOCKS).await? {
+        Some(estimate) => estimate,
+        None => client.get_mempool_info().await?.floor,
+    };
+    let fee_rate = Some(FeeRate(estimate.to_sat_per_vb_ceil()));
     Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate })
 }
 
