@@ -51,6 +51,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Five thousand withdrawals a second, and more than that](headroom.md)
 - [A second session after a timeout, or always two](hedging-or-two-sessions.md)
 - [One machine for each node, on one site and in four regions](real-machines.md)
+- [Distances and thin links on one host](a-network-on-one-host.md)
 - [One standing lead, or a new one for each payout](standing-or-rotating-lead.md)
 - [Members take turns, and a payout hedges early](taking-turns.md)
 

@@ -35,7 +35,7 @@ pub use depositors::{BUSY_ACCOUNTS, Depositors};
 pub use devnet::{Devnet, Options, Role, Rotation};
 pub use history::{Answer, History};
 pub use patience::{PATIENCE, eventually, patiently};
-pub use recorder::Recorder;
+pub use recorder::{LogGrowth, Recorder};
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a thread panicked while holding the lock")

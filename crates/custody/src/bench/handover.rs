@@ -9,9 +9,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use lab::{
-    Devnet, Options,
-    bench::handover::{Plan, Report},
+    Devnet, Options, Role,
+    bench::handover::{Plan, Report, replicas_traffic},
     history::Wait,
+    network::{Network, Shape},
 };
 
 use crate::{
@@ -32,7 +33,7 @@ pub struct Args {
     #[command(flatten)]
     plan: Plan,
     /// Drive the running devnet in this folder, instead of starting one.
-    #[arg(long, value_name = "DIR", conflicts_with = "devnet")]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["devnet", "shape"])]
     attach: Option<PathBuf>,
     /// Write every request's wait to this file, as CSV.
     #[arg(long, value_name = "FILE")]
@@ -64,17 +65,29 @@ pub fn run(args: Args) -> Result<()> {
 
 async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Report> {
     let say = timed_progress();
+    let binary = std::env::current_exe()?;
+    let needed = if plan.steady.is_some() { 0 } else { plan.replace.min(options.signers) };
+    let (spares, regions) = (options.spares.max(needed), options.regions || plan.shape.has_regions());
     let devnet = match attach {
         Some(dir) => open(dir)?,
-        None => {
-            let needed = if plan.steady.is_some() { 0 } else { plan.replace.min(options.signers) };
-            let options = Options { spares: options.spares.max(needed), ..options.clone() };
-            say(format!("starting and funding a federation of {} signers", options.signers));
-            Devnet::temporary(std::env::current_exe()?, &options).await?
-        }
+        None => Devnet::scratch(&binary, &Options { spares, regions, ..options.clone() })?,
     };
+    plan.check(&devnet)?;
+    let install = || Network::install(&binary, &devnet, plan.shape, &devnet.names(Role::Signer));
+    let network = (plan.shape != Shape::default()).then(install).transpose()?;
+    // A run that a drowned log has ended gives no report, and these bytes are what explains it.
+    let say_traffic = |_: &anyhow::Error| {
+        replicas_traffic(&devnet, network.as_ref())
+            .iter()
+            .for_each(|(name, it)| say(format!("{name}: {it:?}")));
+    };
+    if attach.is_none() {
+        say(format!("starting and funding a federation of {} signers", options.signers));
+        devnet.up().await.inspect_err(say_traffic)?;
+    }
     let running = devnet.processes();
-    let report = lab::bench::handover::run(&devnet, plan, &say).await;
+    let report =
+        lab::bench::handover::run(&devnet, network.as_ref(), plan, &say).await.inspect_err(say_traffic);
     let still: Vec<&String> = devnet.processes().iter().map(|(node, _)| &node.name).collect();
     // The federation is built to hide a crash from its clients, so the figures would not show one.
     for (node, _) in running.iter().filter(|(node, _)| !still.contains(&&node.name)) {
@@ -92,6 +105,10 @@ fn print(report: &Report, json: bool) -> Result<()> {
     let top_level = text.lines().filter_map(|line| line.strip_prefix("  \"")?.split_once("\": "));
     for (name, value) in top_level.filter(|(_, value)| !value.starts_with(['[', '{'])) {
         println!("{name:<32}{}", value.trim_end_matches(','));
+    }
+    for (name, traffic) in &report.replicas {
+        println!("{:<32}{}", format!("{name}.received_bytes"), traffic.received_bytes);
+        println!("{:<32}{}", format!("{name}.sent_bytes"), traffic.sent_bytes);
     }
     for (name, value) in serde_json::to_value(report.surge)?.as_object().into_iter().flatten() {
         println!("surge.{name:<26}{value}");

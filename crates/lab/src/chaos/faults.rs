@@ -17,7 +17,7 @@ use crate::{
         layout::LEDGER,
         signals::{SLOW_CYCLE, signal_all},
     },
-    network::{CLIENTS, Effect},
+    network::{self, Effect},
     patiently,
 };
 
@@ -70,7 +70,7 @@ impl World {
             }
             Kind::Twin => self.run_twin(nodes, begin).await?,
             Kind::Partition => {
-                let _cuts = [network.impose(nodes, others, cut)?, network.impose(others, nodes, cut)?];
+                let _cuts = network.partition(nodes, others, fault.lossy)?;
                 sleep_until(begin()).await;
             }
             Kind::Mute | Kind::Deaf | Kind::Lag | Kind::LostReplies => {
@@ -101,8 +101,7 @@ impl World {
     }
 
     fn all_but(&self, names: &[String]) -> Vec<String> {
-        let nodes = self.machines.devnet.nodes().iter().map(|node| node.name.clone());
-        nodes.chain([CLIENTS.into()]).filter(|name| !names.contains(name)).collect()
+        network::names(&self.machines.devnet).into_iter().filter(|name| !names.contains(name)).collect()
     }
 
     async fn restart(&self, nodes: &[String]) -> Result<()> {

@@ -27,7 +27,12 @@ pub use report::{Blow, Report};
 pub use script::{Fault, Kind, Phase};
 
 use self::{handover::Handover, machines::Machines, script::Script, world::World};
-use crate::{Devnet, Options, Recorder, Role, evidence, load::Profile, lock, network::Network};
+use crate::{
+    Devnet, Options, Recorder, Role, evidence,
+    load::Profile,
+    lock,
+    network::{Network, Shape},
+};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 
@@ -65,7 +70,7 @@ pub async fn run(
 ) -> Result<Report> {
     let devnet = Devnet::scratch(binary, &with_defaults(options, plan))?;
     let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
-    let (network, gateways) = Network::install(binary, &devnet, &script.exposed)?;
+    let network = Network::install(binary, &devnet, Shape::default(), &script.exposed)?;
     for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
         fs::write(devnet.clock_file(&node.name), 0_i64.to_le_bytes())?;
     }
@@ -76,7 +81,7 @@ pub async fn run(
     }
     say(format!("seed {}: starting {} signers, with the liars {liars:?}", plan.seed, options.signers));
     devnet.up().await?;
-    let recorder = Recorder::through(&devnet, &gateways).await?;
+    let recorder = Recorder::through(&devnet, &network.gateways).await?;
     let machines = Machines::new(devnet)?;
     let world = Arc::new(World { machines, network, recorder, blows: Mutex::default(), say: Box::new(say) });
 

@@ -24,6 +24,7 @@ pub struct Load {
 #[derive(Clone, Copy)]
 enum Change {
     Rate(f64),
+    Burst(u32),
     Stop,
 }
 
@@ -50,6 +51,11 @@ impl Load {
         let _run_dry = self.changes.send((service::now_us(), Change::Rate(rate)));
     }
 
+    /// Adds this many withdrawals, spread evenly over the coming second.
+    pub fn burst(&self, count: u32) {
+        let _run_dry = self.changes.send((service::now_us(), Change::Burst(count)));
+    }
+
     /// Whether the load has ended early, because the accounts have nothing left.
     pub fn has_run_dry(&self) -> bool {
         self.orders.is_closed()
@@ -74,6 +80,7 @@ fn keep_to(
             match coming.take().map_or_else(|| changes.recv_timeout(early), Ok) {
                 Ok((at_us, change)) if at_us > time_us => break coming = Some((at_us, change)),
                 Ok((_, Change::Rate(rate))) => schedule.set_rate(rate),
+                Ok((_, Change::Burst(count))) => schedule.add_burst(time_us, count),
                 Ok((_, Change::Stop)) | Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) => break,
             }

@@ -1,6 +1,10 @@
 //! What depositors do, and when. It is fixed by a seed and depends on no answer, so the load is open-loop.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap},
+    sync::Arc,
+};
 
 use bitcoin::{Address, Network, PubkeyHash, ScriptBuf, ScriptHash, WPubkeyHash, WScriptHash, hashes::Hash};
 use federation::{Amount, Digest, Key, Request, RequestId, State, Timestamp, accounts::Accounts};
@@ -101,6 +105,8 @@ pub struct Schedule {
     spell_ends: f64,
     next_withdrawal: f64,
     next_deposit: f64,
+    /// The times of withdrawals on top of the profile's.
+    extra_us: BinaryHeap<Reverse<u64>>,
 }
 
 impl Schedule {
@@ -120,6 +126,7 @@ impl Schedule {
             spell_ends: CALM.mean_s * rng.sample::<f64, _>(Exp1),
             next_withdrawal: 0.0,
             next_deposit: 1.0 / profile.deposit_rate,
+            extra_us: BinaryHeap::new(),
             profile,
             rng,
         }
@@ -128,6 +135,12 @@ impl Schedule {
     /// Changes the rate of withdrawals from the next one on.
     pub fn set_rate(&mut self, rate: f64) {
         self.profile.rate = rate;
+    }
+
+    /// Adds this many withdrawals, spread evenly over the second from `from_us` on.
+    pub fn add_burst(&mut self, from_us: u64, count: u32) {
+        let count = u64::from(count);
+        self.extra_us.extend((0..count).map(|index| Reverse(from_us + index * 1_000_000 / count)));
     }
 
     fn advance_withdrawals(&mut self) {
@@ -196,6 +209,10 @@ impl Iterator for Schedule {
 
     fn next(&mut self) -> Option<Self::Item> {
         let time_us = self.start_us + (self.next_deposit.min(self.next_withdrawal) * 1e6) as u64;
+        if let Some(&Reverse(extra_us)) = self.extra_us.peek().filter(|extra_us| extra_us.0 < time_us) {
+            self.extra_us.pop();
+            return Some((extra_us, self.withdrawal(extra_us)?));
+        }
         if self.next_deposit < self.next_withdrawal {
             self.next_deposit += self.rng.sample::<f64, _>(Exp1) / self.profile.deposit_rate;
             return Some((time_us, self.deposit()));

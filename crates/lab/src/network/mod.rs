@@ -1,33 +1,48 @@
-//! A network that can be cut, slowed and made lossy without privileges: every link runs through a relay of ours.
+//! A network with distances and thin links, which can be cut, slowed and made lossy. It needs no privileges:
+//! every connection runs through a relay of ours.
 //!
 //! A relayed connection takes two file descriptors, and in an outage clients open tens of thousands. So the relays
 //! run in processes of their own, which all listen on every route, and which the kernel deals connections to.
 
+mod links;
 mod relay;
+mod shape;
 mod wiretap;
 mod wiring;
 
 use std::{
+    fs::File,
     io::{self, Read, Write},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Mutex,
 };
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
 
-use self::relay::{Relays, Route, Rule};
-pub use self::wiretap::Wiretap;
-pub(crate) use self::{relay::Effect, wiring::CLIENTS};
-use crate::{Devnet, lock};
+use self::{
+    links::Links,
+    relay::{Relays, Route, Rule},
+};
+pub use self::{
+    links::Traffic,
+    shape::{Places, Shape},
+    wiretap::Wiretap,
+};
+pub(crate) use self::{relay::Effect, shape::Region, wiring::names};
+use crate::{Devnet, Role, lock};
 
 /// Enough for 15,000 connections of clients, and for those that they abandon during the longest cut.
 const PROCESSES: usize = 8;
 const STOPPED: &str = "a relay has stopped";
 
-/// One line of a relay process's input.
+/// The first line of a relay process's input: where the links are, and whose they are.
+type Greeting = (PathBuf, Vec<String>);
+
+/// Each further line.
 #[derive(Serialize, Deserialize)]
 enum Order {
     Open(Route),
@@ -38,26 +53,53 @@ enum Order {
 }
 
 /// The relay processes. They end when it is dropped, and also if this process is killed.
-pub(crate) struct Network {
+pub struct Network {
+    /// The URLs at which clients reach the gateways.
+    pub(crate) gateways: Vec<String>,
     processes: Mutex<Vec<Child>>,
-    port: service::Ports,
+    links: Links,
+    _port: service::Ports,
 }
 
 /// A rule holds until this is dropped.
 pub(crate) struct InForce<'a>(&'a Network, u64);
 
 impl Network {
-    /// Puts the devnet, which must not have started, on a new network. Also returns the URLs at which clients reach
-    /// the gateways. Two signers are linked directly unless one is `exposed`.
-    pub(crate) fn install(binary: &Path, devnet: &Devnet, exposed: &[String]) -> Result<(Self, Vec<String>)> {
+    /// Puts the devnet, which must not have started, on a new network of `binary`'s relays.
+    /// Two signers are linked directly unless one is `exposed`.
+    pub fn install(binary: &Path, devnet: &Devnet, shape: Shape, exposed: &[String]) -> Result<Self> {
+        // In memory if possible: a page that is being written to a disk holds up whoever changes it.
+        let file = NamedTempFile::new_in("/dev/shm").or_else(|_| NamedTempFile::new())?;
+        let links = Links::map(file.as_file(), names(devnet))?;
+        for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
+            links.of(&node.name).cap(shape.link_mbit);
+        }
+        let port = service::free_ports(1)?;
+        let (routes, gateways) = wiring::wire(devnet, shape, port.base(), exposed)?;
         let start =
             |_| Command::new(binary).arg("relay").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let processes = (0..PROCESSES).map(start).collect::<io::Result<_>>()?;
-        let network = Self { processes: Mutex::new(processes), port: service::free_ports(1)? };
-        let (routes, gateways) = wiring::wire(devnet, network.port.base(), exposed)?;
+        let network = Self { gateways, processes: Mutex::new(processes), links, _port: port };
+        let greeting: Greeting = (file.path().into(), names(devnet));
+        network.tell(&greeting)?;
         routes.into_iter().try_for_each(|route| network.tell(&Order::Open(route)))?;
-        network.confirm()?;
-        Ok((network, gateways))
+        network.confirm().map(|()| network)
+    }
+
+    /// What a node has received and sent so far.
+    pub fn traffic(&self, name: &str) -> Traffic {
+        self.links.of(name).traffic()
+    }
+
+    /// Nothing passes between these nodes and the others, in either direction.
+    pub(crate) fn partition(
+        &self,
+        nodes: &[String],
+        others: &[String],
+        breaks: bool,
+    ) -> Result<[InForce<'_>; 2]> {
+        let cut = Effect::Cut { breaks };
+        Ok([self.impose(nodes, others, cut)?, self.impose(others, nodes, cut)?])
     }
 
     /// Affects all that any of `from` sends to any of `to`, whichever of them dialled.
@@ -79,12 +121,12 @@ impl Network {
         })
     }
 
-    fn tell(&self, order: &Order) -> Result<()> {
+    fn tell(&self, order: &impl Serialize) -> Result<()> {
         tell(&mut lock(&self.processes), order)
     }
 }
 
-fn tell(processes: &mut [Child], order: &Order) -> Result<()> {
+fn tell(processes: &mut [Child], order: &impl Serialize) -> Result<()> {
     let line = serde_json::to_string(order)? + "\n";
     let mut inputs = processes.iter_mut().map(|process| process.stdin.as_mut().expect("it is piped"));
     inputs.try_for_each(|input| input.write_all(line.as_bytes())).context(STOPPED)
@@ -106,10 +148,15 @@ impl Drop for Network {
 
 /// One relay process: it follows the orders on its standard input, until that ends.
 pub fn relay() -> Result<()> {
+    // A real network does not queue for the nodes' processors either.
+    crate::load::favour_this_thread();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _inside = runtime.enter();
-    let mut relays = Relays::new(None);
-    for line in io::stdin().lines() {
+    let mut lines = io::stdin().lines();
+    let (file, names): Greeting = serde_json::from_str(&lines.next().context("no orders came")??)?;
+    let mut relays =
+        Relays::new(Links::map(&File::options().read(true).write(true).open(file)?, names)?, None);
+    for line in lines {
         match serde_json::from_str(&line?)? {
             Order::Open(route) => relays.open(route)?,
             Order::Impose(id, rule) => relays.impose(id, rule),

@@ -1,10 +1,11 @@
-//! Carries bytes between nodes, and does to them what the rules in force say.
+//! Carries bytes between nodes: through both their links, over the distance between them, and past the rules in
+//! force.
 //!
 //! To a node, a cut looks like a peer that has gone silent. What it sent meanwhile arrives late, or its connection
 //! breaks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     net::SocketAddr,
     sync::{Arc, Mutex},
@@ -13,6 +14,7 @@ use std::{
 
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use socket2::SockRef;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -21,13 +23,20 @@ use tokio::{
     },
     sync::watch,
     task::JoinSet,
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
 
+use super::links::{Links, PACKET_BYTES};
 use crate::lock;
 
 const BACKLOG: u32 = 4_096;
-const CHUNK_BYTES: usize = 64 << 10;
+const MAX_PIECE_BYTES: usize = 64 << 10;
+/// The most that one direction of a connection has on its way: Linux's largest send buffer, by default.
+const WINDOW_BYTES: usize = 4 << 20;
+/// Timers fire up to a millisecond late, so a connection queues its next piece this long before the last has left.
+const READ_AHEAD: Duration = Duration::from_millis(2);
+/// For the same reason pieces are due this much early. That makes delays right on average.
+const TIMER_LATENESS: Duration = Duration::from_micros(500);
 
 /// What happens to bytes on their way.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +72,8 @@ pub(super) struct Route {
     pub(super) callee: String,
     pub(super) address: SocketAddr,
     pub(super) target: SocketAddr,
+    /// One way.
+    pub(super) delay: Duration,
 }
 
 /// The rules in force with their ids, oldest first.
@@ -73,24 +84,29 @@ pub(super) type Tape = Arc<Mutex<BTreeMap<[SocketAddr; 2], Vec<u8>>>>;
 
 /// One process's relays. They end when it is dropped.
 pub(super) struct Relays {
+    links: Arc<Links>,
     rules: Rules,
     tape: Option<Tape>,
     tasks: JoinSet<()>,
 }
 
 impl Relays {
-    pub(super) fn new(tape: Option<Tape>) -> Self {
-        Self { rules: Rules::default(), tape, tasks: JoinSet::new() }
+    pub(super) fn new(links: Links, tape: Option<Tape>) -> Self {
+        Self { links: Arc::new(links), rules: Rules::default(), tape, tasks: JoinSet::new() }
     }
 
     /// Other processes may open the same route, and then share its connections.
     pub(super) fn open(&mut self, route: Route) -> io::Result<()> {
-        let socket = TcpSocket::new_v4()?;
+        let relay = Relay {
+            route,
+            links: Arc::clone(&self.links),
+            rules: self.rules.clone(),
+            tape: self.tape.clone(),
+        };
+        let socket = relay.socket()?;
         socket.set_reuseaddr(true)?;
         socket.set_reuseport(true)?;
-        socket.set_nodelay(true)?;
-        socket.bind(route.address)?;
-        let relay = Relay { route, rules: self.rules.clone(), tape: self.tape.clone() };
+        socket.bind(relay.route.address)?;
         self.tasks.spawn(Arc::new(relay).serve(socket.listen(BACKLOG)?));
         Ok(())
     }
@@ -106,11 +122,23 @@ impl Relays {
 
 struct Relay {
     route: Route,
+    links: Arc<Links>,
     rules: Rules,
     tape: Option<Tape>,
 }
 
 impl Relay {
+    /// On loopback, packets are huge and the kernel buffers megabytes. That would hide a thin link from a sender.
+    fn socket(&self) -> io::Result<TcpSocket> {
+        let (socket, Route { caller, callee, .. }) = (TcpSocket::new_v4()?, &self.route);
+        socket.set_nodelay(true)?;
+        if self.links.of(caller).piece_bytes(self.links.of(callee), 0).is_some() {
+            SockRef::from(&socket).set_tcp_mss(PACKET_BYTES as u32)?;
+            socket.set_recv_buffer_size(MAX_PIECE_BYTES as u32)?;
+        }
+        Ok(socket)
+    }
+
     async fn serve(self: Arc<Self>, listener: TcpListener) {
         let mut connections = JoinSet::new();
         loop {
@@ -123,20 +151,24 @@ impl Relay {
     }
 
     async fn relay(self: Arc<Self>, mut near: TcpStream) -> io::Result<()> {
-        let Route { caller, callee, target, .. } = &self.route;
+        let Route { caller, callee, target, delay, .. } = &self.route;
+        // The kernel has answered the call at once. Over the distance, TCP's handshake takes a round trip.
+        if !delay.is_zero() {
+            sleep(2 * *delay).await;
+        }
         let diverted = self.effects(caller, callee).into_iter().find_map(|effect| match effect {
             Effect::Divert(address) if rand::random() => Some(address),
             _ => None,
         });
-        let far = TcpStream::connect(diverted.unwrap_or(*target)).await;
-        let mut far = far.inspect_err(assert_descriptors_suffice)?;
-        far.set_nodelay(true)?;
+        let far = self.socket().inspect_err(assert_descriptors_suffice)?;
+        let mut far = far.connect(diverted.unwrap_or(*target)).await?;
         let (near, far) = (near.split(), far.split());
         let there = self.carry(caller, callee, near.0, far.1);
         let back = self.carry(callee, caller, far.0, near.1);
         tokio::try_join!(there, back).map(drop)
     }
 
+    /// One direction of a connection. While the receiver takes nothing, nothing is taken from the sender.
     async fn carry(
         &self,
         from: &str,
@@ -144,17 +176,42 @@ impl Relay {
         mut source: ReadHalf<'_>,
         mut sink: WriteHalf<'_>,
     ) -> io::Result<()> {
+        let (sender, receiver) = (self.links.of(from), self.links.of(to));
+        // Pieces with their times of arrival. An empty one is the end of the stream.
+        let mut on_way: VecDeque<(Instant, Vec<u8>)> = VecDeque::new();
+        let (mut bytes_on_way, mut next_read, mut has_ended) = (0, Instant::now(), false);
         loop {
-            source.peek(&mut [0]).await?;
-            self.suffer(from, to).await?;
-            // Thousands of links are idle, so none keeps a buffer.
-            let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-            match source.read_buf(&mut chunk).await? {
-                0 => return sink.shutdown().await,
-                _ => sink.write_all(&chunk).await?,
-            }
-            if let Some(tape) = &self.tape {
-                lock(tape).entry([source.peer_addr()?, source.local_addr()?]).or_default().extend(chunk);
+            let arrival = on_way.front().map(|(arrival, _)| *arrival);
+            let readable = async {
+                until(next_read).await;
+                source.peek(&mut [0]).await
+            };
+            tokio::select! {
+                biased;
+                () = until(arrival.unwrap_or(next_read)), if arrival.is_some() => {
+                    let (_, piece) = on_way.pop_front().expect("it has arrived");
+                    if piece.is_empty() {
+                        return sink.shutdown().await;
+                    }
+                    sink.write_all(&piece).await?;
+                    bytes_on_way -= piece.len();
+                    if let Some(tape) = &self.tape {
+                        lock(tape).entry([source.peer_addr()?, source.local_addr()?]).or_default().extend(piece);
+                    }
+                }
+                readable = readable, if !has_ended && bytes_on_way < WINDOW_BYTES => {
+                    readable?;
+                    self.suffer(from, to).await?;
+                    let now_ns = service::now_us() * 1_000;
+                    let most = sender.piece_bytes(receiver, now_ns).unwrap_or(usize::MAX).min(MAX_PIECE_BYTES);
+                    // Thousands of links are idle, so none keeps a buffer.
+                    let mut piece = Vec::with_capacity(most);
+                    has_ended = source.read_buf(&mut piece).await? == 0;
+                    piece.shrink_to_fit();
+                    let through = Instant::now() + sender.send(receiver, piece.len(), now_ns);
+                    (bytes_on_way, next_read) = (bytes_on_way + piece.len(), through - READ_AHEAD);
+                    on_way.push_back((through + self.route.delay - TIMER_LATENESS, piece));
+                }
             }
         }
     }
@@ -189,6 +246,13 @@ impl Relay {
     }
 }
 
+/// A timer would round a time that has just passed up to the next millisecond.
+async fn until(time: Instant) {
+    if time > Instant::now() {
+        sleep_until(time).await;
+    }
+}
+
 /// A relay that dropped connections for lack of them would be a fault that no script asked for.
 fn assert_descriptors_suffice(error: &io::Error) {
     assert_ne!(Errno::from_io_error(error), Some(Errno::MFILE), "a relay is out of file descriptors");
@@ -200,16 +264,39 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_cut_holds_one_direction_until_it_ends_and_a_loss_breaks_the_connection() {
+    /// The two ends of a connection from `a` to `b`.
+    async fn connect(delay: Duration, mbit_of_b: Option<u32>) -> (Relays, TcpStream, TcpStream) {
         let (port, server) =
             (service::free_ports(1).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let links = Links::map(&tempfile::tempfile().unwrap(), vec!["a".into(), "b".into()]).unwrap();
+        links.of("b").cap(mbit_of_b);
         let (mut relays, address, target) =
-            (Relays::new(None), port.address(0), server.local_addr().unwrap());
-        relays.open(Route { caller: "a".into(), callee: "b".into(), address, target }).unwrap();
-        let mut a = TcpStream::connect(address).await.unwrap();
-        let mut b = server.accept().await.unwrap().0;
+            (Relays::new(links, None), port.address(0), server.local_addr().unwrap());
+        relays.open(Route { caller: "a".into(), callee: "b".into(), address, target, delay }).unwrap();
+        (relays, TcpStream::connect(address).await.unwrap(), server.accept().await.unwrap().0)
+    }
 
+    /// Only the least times are asserted, which no busy machine can break.
+    #[tokio::test]
+    async fn a_far_thin_link_delivers_everything_but_no_sooner_than_it_can_and_holds_its_sender_back() {
+        let start = Instant::now();
+        let (relays, mut a, mut b) = connect(Duration::from_millis(50), Some(80)).await;
+        let sent: Vec<u8> = (0..4_000_000).map(|index: u32| (index % 251) as u8).collect();
+        let send = async {
+            a.write_all(&sent).await.unwrap();
+            a.shutdown().await.unwrap();
+            relays.links.of("b").traffic().received_bytes
+        };
+        let mut received = Vec::new();
+        let (crossed_when_written, _) = tokio::join!(send, b.read_to_end(&mut received));
+        assert!(received == sent);
+        assert!(start.elapsed() > Duration::from_millis(3 * 50 + 400), "{:?}", start.elapsed());
+        assert!(crossed_when_written > 2_000_000, "{crossed_when_written}");
+    }
+
+    #[tokio::test]
+    async fn a_cut_holds_one_direction_until_it_ends_and_a_loss_breaks_the_connection() {
+        let (relays, mut a, mut b) = connect(Duration::ZERO, None).await;
         relays.impose(1, Rule::new(&["a".into()], &["b".into()], Effect::Cut { breaks: false }));
         a.write_u8(1).await.unwrap();
         b.write_u8(2).await.unwrap();

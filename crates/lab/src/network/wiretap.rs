@@ -3,6 +3,8 @@
 use anyhow::Result;
 
 use super::{
+    Shape,
+    links::Links,
     relay::{Relays, Tape},
     wiring,
 };
@@ -21,8 +23,10 @@ impl Wiretap {
     /// The devnet must not have started, and cannot run once this is dropped.
     pub fn install(devnet: &Devnet) -> Result<Self> {
         let (tape, port) = (Tape::default(), service::free_ports(1)?);
-        let (routes, gateways) = wiring::wire(devnet, port.base(), &devnet.names(Role::Signer))?;
-        let mut relays = Relays::new(Some(tape.clone()));
+        let (routes, gateways) =
+            wiring::wire(devnet, Shape::default(), port.base(), &devnet.names(Role::Signer))?;
+        let links = Links::map(&tempfile::tempfile()?, wiring::names(devnet))?;
+        let mut relays = Relays::new(links, Some(tape.clone()));
         routes.into_iter().try_for_each(|route| relays.open(route))?;
         Ok(Self { gateways, tape, _relays: relays, _port: port })
     }

@@ -5,21 +5,31 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
-use super::relay::Route;
+use super::{Shape, relay::Route};
 use crate::{
     Devnet, Role,
     devnet::{Node, layout::LEDGER},
 };
 
 /// The load's name on the network.
-pub(crate) const CLIENTS: &str = "clients";
+const CLIENTS: &str = "clients";
 /// Each route has a loopback address of its own, so that its relay knows who is calling.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 
+/// All who have a link.
+pub(crate) fn names(devnet: &Devnet) -> Vec<String> {
+    devnet.nodes().iter().map(|node| node.name.clone()).chain([CLIENTS.into()]).collect()
+}
+
 /// Returns the routes, which all use `port`, and the URLs at which clients reach the gateways.
 /// Two signers are linked directly unless one is `exposed`.
-pub(super) fn wire(devnet: &Devnet, port: u16, exposed: &[String]) -> Result<(Vec<Route>, Vec<String>)> {
-    let mut wires = Wires { devnet, exposed, port, caller: CLIENTS, routes: Vec::new() };
+pub(super) fn wire(
+    devnet: &Devnet,
+    shape: Shape,
+    port: u16,
+    exposed: &[String],
+) -> Result<(Vec<Route>, Vec<String>)> {
+    let mut wires = Wires { devnet, shape, exposed, port, caller: CLIENTS, routes: Vec::new() };
     let gateways = devnet.with_role(Role::Gateway).map(|node| Ok(format!("http://{}", wires.to(node, 0)?)));
     let gateways = gateways.collect::<Result<_>>()?;
     for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
@@ -31,6 +41,7 @@ pub(super) fn wire(devnet: &Devnet, port: u16, exposed: &[String]) -> Result<(Ve
 
 struct Wires<'a> {
     devnet: &'a Devnet,
+    shape: Shape,
     exposed: &'a [String],
     port: u16,
     caller: &'a str,
@@ -74,10 +85,18 @@ impl Wires<'_> {
     }
 
     fn to(&mut self, node: &Node, port: usize) -> Result<SocketAddr> {
-        let target = node.address(node.ports[port]).parse().context("chaos runs on one machine")?;
+        let target =
+            node.address(node.ports[port]).parse().context("relays serve only nodes on this machine")?;
         let host = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.routes.len() as u32);
         let address = SocketAddr::from((host, self.port));
-        self.routes.push(Route { caller: self.caller.into(), callee: node.name.clone(), address, target });
+        let delay = self.shape.one_way_delay(self.devnet, self.caller, &node.name);
+        self.routes.push(Route {
+            caller: self.caller.into(),
+            callee: node.name.clone(),
+            address,
+            target,
+            delay,
+        });
         Ok(address)
     }
 }

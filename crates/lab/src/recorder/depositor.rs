@@ -32,7 +32,7 @@ impl Depositor {
             }
             Order::Deposit { account, amount, stale } => {
                 // The checker reads deposits off the chain, so one that fails here is simply not one.
-                let _ledger_is_down = self.deposit(&self.address(stale), account, amount).await;
+                let _ledger_is_down = self.deposit(&self.address(stale), &[account], amount).await;
             }
         }
     }
@@ -56,10 +56,13 @@ impl Depositor {
         last
     }
 
-    pub(super) async fn deposit(&self, key: &Key, account: Key, amount: Amount) -> Result<OutPoint> {
+    /// One transaction, with a deposit for each account. Returns the first.
+    pub(super) async fn deposit(&self, key: &Key, accounts: &[Key], amount: Amount) -> Result<OutPoint> {
         let payment = TxOut { value: amount, script_pubkey: key.script() };
-        let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
-        Ok(OutPoint::new(self.ledger.pay(&[payment, memo], true).await?.compute_txid(), 0))
+        let memo = |account| TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
+        let outputs: Vec<TxOut> =
+            accounts.iter().flat_map(|account| [payment.clone(), memo(*account)]).collect();
+        Ok(OutPoint::new(self.ledger.pay(&outputs, true).await?.compute_txid(), 0))
     }
 
     /// The active key or, if `stale`, the oldest whose grace window is open.

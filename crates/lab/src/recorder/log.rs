@@ -7,6 +7,7 @@ use bulletin::{Block, Reader};
 use federation::{Entry, State, Timestamp};
 use follower::Federation;
 use rayon::prelude::*;
+use serde::Serialize;
 use tokio::{runtime::Handle, sync::watch};
 
 use crate::{history::LogBlock, lock};
@@ -14,8 +15,18 @@ use crate::{history::LogBlock, lock};
 /// Fewer entries are not worth waking other threads for.
 const ENTRIES_PER_THREAD: usize = 64;
 
+/// How the log has grown.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LogGrowth {
+    /// All its entries, without the headers and certificates of their blocks.
+    pub log_bytes: u64,
+    /// The longest gap between two blocks since the first key became active, so the funding counts.
+    pub log_stall_max_ms: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Kept {
+    pub(super) growth: LogGrowth,
     pub(super) blocks: Vec<LogBlock>,
     /// The least by which our clock was ahead of a block's when it arrived: the offset between the two clocks,
     /// and a few milliseconds of consensus.
@@ -53,8 +64,11 @@ fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
     let offset_us = service::now_us() as i64 - time_us as i64;
     let entries = block.entries.par_iter().with_min_len(ENTRIES_PER_THREAD);
     let entries: Vec<Entry> = entries.filter_map(|bytes| Entry::open(bytes, &id).ok()).collect();
+    let gap_ms = state.active().map_or(0, |_| block.timestamp_ms.saturating_sub(state.now().0));
     let events = state.apply(Timestamp(block.timestamp_ms), &entries);
     let mut kept = lock(kept);
+    kept.growth.log_bytes += block.entries.iter().map(|entry| entry.len() as u64).sum::<u64>();
+    kept.growth.log_stall_max_ms = kept.growth.log_stall_max_ms.max(gap_ms);
     kept.clock_offset_us = Some(kept.clock_offset_us.map_or(offset_us, |least| least.min(offset_us)));
     if !entries.is_empty() || !events.is_empty() {
         kept.blocks.push(LogBlock { position: state.position(), time_us, entries, events });

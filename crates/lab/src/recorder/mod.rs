@@ -17,10 +17,12 @@ use federation::{
     Amount, Event, Key, Position, Request, State, accounts::Accounts, ceremony::Phase, epochs::EpochState,
 };
 use follower::Federation;
+use futures::future::try_join_all;
 use gateway::api::{DepositStatus, SignedRequest};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 
 use self::depositor::Depositor;
+pub use self::log::LogGrowth;
 use crate::{
     Answer, Depositors, Devnet, History,
     devnet::Carried,
@@ -32,6 +34,9 @@ use crate::{
 /// A devnet without generated depositors gets this many, by deposits.
 const OPENED_ACCOUNTS: u64 = 100;
 const OPENING_DEPOSIT: Amount = Amount::from_int_btc(5);
+const BURST_DEPOSIT: Amount = Amount::from_sat(1_000_000);
+/// A taproot output and its memo.
+const DEPOSIT_VBYTES: u64 = 43 + 46;
 const MAX_READINGS: usize = 200;
 
 /// Records from the moment it starts. The log and the ledger are read from their beginnings.
@@ -155,7 +160,23 @@ impl Recorder {
 
     /// Has the faucet pay the active address, with a memo for `account`.
     pub async fn deposit(&self, account: Key, amount: Amount) -> Result<OutPoint> {
-        self.depositor.deposit(&self.depositor.address(false), account, amount).await
+        self.depositor.deposit(&self.depositor.address(false), &[account], amount).await
+    }
+
+    /// The same for this many accounts at once, in transactions that are as large as the ledger takes.
+    pub async fn deposit_burst(&self, count: u32) -> Result<()> {
+        let accounts = block_in_place(|| Depositors { count: count.into(), ..self.depositors }.accounts());
+        let (address, params) = (self.depositor.address(false), &self.federation.genesis.charter.params);
+        let amount = BURST_DEPOSIT.max(params.min_deposit);
+        let batches = accounts.chunks((params.block_vbytes / 2 / DEPOSIT_VBYTES).clamp(1, 1_000) as usize);
+        try_join_all(batches.map(|accounts| self.depositor.deposit(&address, accounts, amount)))
+            .await
+            .map(drop)
+    }
+
+    /// How the log has grown, up to the newest block that has reached us.
+    pub fn log_growth(&self) -> LogGrowth {
+        lock(&self.log).growth
     }
 
     /// Starts a load. It counts on its accounts' balances as they are now, so run one at a time.
@@ -247,10 +268,10 @@ async fn read_gateway(
     let deposits = gateway.all_deposits(None).await?;
     let describe =
         |it: &gateway::api::Deposit| (OutPoint::new(it.txid, it.vout), it.status == DepositStatus::Credited);
-    let mut readings = Vec::new();
-    for &account in accounts {
+    let read = async |&account| {
         let answer = gateway.account(&account).await?;
-        readings.push(Reading { account, position: answer.position, balance: answer.balance });
-    }
+        anyhow::Ok(Reading { account, position: answer.position, balance: answer.balance })
+    };
+    let readings = try_join_all(accounts.iter().map(read)).await?;
     Ok((readings, Listing { position, deposits: deposits.iter().map(describe).collect() }))
 }

@@ -14,13 +14,14 @@ use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::usage::Usage;
+use super::{Plan, usage::Usage};
 use crate::{
     Devnet, Recorder, Role,
     devnet::{
         Carried, Metrics, Node,
         signals::{SLOW_CYCLE, signal_all},
     },
+    network::{self, InForce, Network, Region},
     patiently,
 };
 
@@ -45,6 +46,23 @@ pub enum Fault {
     PauseSigners,
     /// Let four members run only a tenth of the time.
     SlowSigners,
+    /// Cut the west off from the other regions. It needs --network regions, as do the next two.
+    CutWest,
+    /// Cut Europe off.
+    CutEurope,
+    /// Cut Asia off.
+    CutAsia,
+}
+
+impl Fault {
+    pub(super) fn region(self) -> Option<Region> {
+        match self {
+            Self::CutWest => Some(Region::West),
+            Self::CutEurope => Some(Region::Europe),
+            Self::CutAsia => Some(Region::Asia),
+            _ => None,
+        }
+    }
 }
 
 /// The victims, chosen beforehand so that a failure strikes at once.
@@ -57,8 +75,8 @@ pub(super) struct Targets<'a> {
 }
 
 impl<'a> Targets<'a> {
-    pub(super) fn of(devnet: &'a Devnet, state: &State, seed: u64) -> Self {
-        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    pub(super) fn of(devnet: &'a Devnet, state: &State, plan: &Plan) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(plan.seed);
         let running = devnet.processes();
         let mut shuffled = |role| {
             let mut nodes: Vec<&Node> = devnet.with_role(role).collect();
@@ -66,14 +84,17 @@ impl<'a> Targets<'a> {
             nodes.shuffle(rng);
             nodes
         };
+        let choose = |nodes: Vec<&'a Node>| {
+            nodes.iter().find(|node| plan.victim.contains(&node.name)).or(nodes.last()).copied()
+        };
         let committees = || state.unretired_epochs().map(|epoch| &epoch.committee);
         let mut members = shuffled(Role::Signer);
         members.retain(|node| committees().all(|all| all.members.iter().any(|card| card.name == node.name)));
         members.truncate(committees().map(|committee| committee.max_faulty()).min().unwrap_or(0));
         Self {
             members,
-            replica: shuffled(Role::Bulletin).pop(),
-            gateway: shuffled(Role::Gateway).pop(),
+            replica: choose(shuffled(Role::Bulletin)),
+            gateway: choose(shuffled(Role::Gateway)),
             pids: running.iter().map(|(node, pid)| (node.name.as_str(), *pid)).collect(),
         }
     }
@@ -102,17 +123,19 @@ pub(super) async fn await_mid_sweep(devnet: &Devnet, recorder: &Recorder, rotati
     patiently("the sweep to get under way", watch).await
 }
 
-/// What has been done to a devnet. Dropping it wakes the nodes that it paused.
+/// What has been done to a devnet. Dropping it wakes the nodes that it paused, and ends its cuts.
 pub(super) struct Damage<'a> {
     devnet: &'a Devnet,
+    network: Option<&'a Network>,
+    cuts: Vec<InForce<'a>>,
     killed: Vec<&'a Node>,
     paused: Vec<Pid>,
     slowed: Vec<(mpsc::Sender<()>, JoinHandle<()>)>,
 }
 
 impl<'a> Damage<'a> {
-    pub(super) fn new(devnet: &'a Devnet) -> Self {
-        Self { devnet, killed: Vec::new(), paused: Vec::new(), slowed: Vec::new() }
+    pub(super) fn new(devnet: &'a Devnet, network: Option<&'a Network>) -> Self {
+        Self { devnet, network, cuts: Vec::new(), killed: Vec::new(), paused: Vec::new(), slowed: Vec::new() }
     }
 
     /// Says what it did.
@@ -132,6 +155,7 @@ impl<'a> Damage<'a> {
             }
             Fault::PauseSigners => targets.members.clone(),
             Fault::SlowSigners => targets.members.iter().take(SLOW_SIGNERS).copied().collect(),
+            Fault::CutWest | Fault::CutEurope | Fault::CutAsia => return self.cut_off(fault.region()),
         };
         let pid = |node: &&Node| {
             targets.pids.get(node.name.as_str()).copied().context("the node does not run here")
@@ -139,9 +163,7 @@ impl<'a> Damage<'a> {
         let pids = nodes.iter().map(pid).collect::<Result<Vec<Pid>>>()?;
         let verb = match fault {
             Fault::KillLead | Fault::KillReplica | Fault::KillGateway => {
-                if nodes[0].role == Role::Signer {
-                    usage.close(nodes[0]).await;
-                }
+                usage.close(nodes[0]).await;
                 kill_process(pids[0], Signal::KILL)?;
                 self.killed.push(nodes[0]);
                 "killed"
@@ -150,7 +172,7 @@ impl<'a> Damage<'a> {
                 self.slowed.push(slow_down(pids));
                 "slowed"
             }
-            Fault::PauseLead | Fault::PauseReplica | Fault::PauseGateway | Fault::PauseSigners => {
+            _ => {
                 self.paused.extend(&pids);
                 pids.iter().try_for_each(|pid| kill_process(*pid, Signal::STOP))?;
                 "paused"
@@ -159,7 +181,17 @@ impl<'a> Damage<'a> {
         Ok(format!("{verb} {}", nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ")))
     }
 
-    pub(super) async fn heal(self) -> Result<()> {
+    fn cut_off(&mut self, region: Option<Region>) -> Result<String> {
+        let is_inside = |name: &String| Some(Region::of(self.devnet, name)) == region;
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            network::names(self.devnet).into_iter().partition(is_inside);
+        self.cuts
+            .extend(self.network.context("there is no network to cut")?.partition(&inside, &outside, false)?);
+        Ok(format!("cut off {}", inside.join(", ")))
+    }
+
+    pub(super) async fn heal(mut self) -> Result<()> {
+        self.cuts.clear();
         for node in &self.killed {
             self.devnet.start(&node.name).await?;
             self.devnet.await_ready(&node.name).await?;

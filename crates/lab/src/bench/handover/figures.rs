@@ -213,7 +213,7 @@ fn seconds(from_us: u64, to_us: u64) -> f64 {
     (to_us.saturating_sub(from_us) / 1_000) as f64 / 1e3
 }
 
-fn rounded(value: f64) -> f64 {
+pub(super) fn rounded(value: f64) -> f64 {
     (value * 100.0).round() / 100.0
 }
 

@@ -19,10 +19,11 @@ use self::{
     usage::{Usage, Used},
 };
 use crate::{
-    Answer, Devnet, History, Recorder, Violation,
-    devnet::Carried,
+    Answer, Devnet, History, LogGrowth, Recorder, Role, Violation,
+    devnet::{self, Carried},
     history::Wait,
     load::{Load, On503, Profile},
+    network::{Network, Shape, Traffic},
 };
 
 /// What the benchmark does.
@@ -56,6 +57,32 @@ pub struct Plan {
     /// A failure from mid-sweep to the end of each handover. It may be given several times.
     #[arg(long, value_enum, conflicts_with = "steady")]
     pub fault: Vec<Fault>,
+    /// The replica or the gateway that a fault strikes, such as b2 or g1 [default: the seed chooses].
+    #[arg(long, value_name = "NODE", requires = "fault")]
+    pub victim: Vec<String>,
+    /// Send this many more requests within a second: at the proposal, at activation and in mid-sweep.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "steady", value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    pub burst: u32,
+    /// Pay this many deposits at once, at activation.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "steady", value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    pub deposit_burst: u32,
+    /// The network, if the benchmark starts the devnet.
+    #[command(flatten)]
+    pub shape: Shape,
+}
+
+impl Plan {
+    /// Fails if the plan names what this devnet does not have.
+    pub fn check(&self, devnet: &Devnet) -> Result<(), devnet::Usage> {
+        let may_be_named = [Role::Bulletin, Role::Gateway].map(|role| devnet.names(role)).concat();
+        if let Some(name) = self.victim.iter().find(|name| !may_be_named.contains(name)) {
+            Err(devnet::Usage(format!("--victim {name}: the devnet has no such replica or gateway")))
+        } else if self.fault.iter().any(|fault| fault.region().is_some()) && !self.shape.has_regions() {
+            Err(devnet::Usage("a region can be cut off only with --network regions".into()))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 fn rate(text: &str) -> Result<f64, &'static str> {
@@ -77,6 +104,17 @@ pub struct Report {
     /// With several handovers, the worst of each figure.
     #[serde(flatten)]
     pub figures: Figures,
+    /// The log's size and its longest stall.
+    #[serde(flatten)]
+    pub log: LogGrowth,
+    /// The processor time of all nodes, from their starts.
+    pub run_cpu_s: f64,
+    /// What each replica has received and sent since its start, if the links run through relays.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub replicas: BTreeMap<String, Traffic>,
+    /// The most that one of them has received, divided by the log's bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replica_received_per_log_byte: Option<f64>,
     /// How late the load generator was with its sends. It is part of the waits.
     pub send_lag_p99_ms: f64,
     /// How often a request was left undecided, by the code of the 503, or `no_answer`.
@@ -97,9 +135,15 @@ pub struct Report {
     pub waits: Vec<Wait>,
 }
 
-/// Runs the plan on a devnet that is up and funded. `say` is told of its progress.
-pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<Report> {
-    let recorder = Recorder::start(devnet).await?;
+/// Runs the plan on a devnet that is up and funded, perhaps on a `network`. `say` is told of its progress.
+pub async fn run(
+    devnet: &Devnet,
+    network: Option<&Network>,
+    plan: &Plan,
+    say: &dyn Fn(String),
+) -> Result<Report> {
+    let gateways = network.map_or(&devnet.manifest().gateways, |network| &network.gateways);
+    let recorder = Recorder::through(devnet, gateways).await?;
     let profile =
         Profile { rate: plan.rate, bursty: plan.steady.is_none(), seed: plan.seed, ..Profile::default() };
     say(format!("sending {} withdrawals a second, with seed {}", plan.rate, plan.seed));
@@ -114,7 +158,7 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
         sleep(Duration::from_secs(plan.warm_up.into())).await;
         for _ in 0..plan.handovers {
             usage.take().await;
-            let rotation = hand_over(devnet, &recorder, plan, &mut usage, say).await?;
+            let rotation = hand_over(devnet, network, &recorder, &load, plan, &mut usage, say).await?;
             spans.push((Some(rotation), usage.take().await));
         }
     }
@@ -125,6 +169,10 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
         spans.push((None, usage.take().await));
     }
     let history = recorder.finish().await?;
+    network.map(Network::confirm).transpose()?;
+    let (log, replicas) = (recorder.log_growth(), replicas_traffic(devnet, network));
+    let most_received = replicas.values().map(|traffic| traffic.received_bytes).max();
+    usage.take().await;
 
     say("checking the promises".into());
     let violations = crate::check(&history);
@@ -139,6 +187,11 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
         sent: run.waits.len(),
         refused: run.waits.iter().filter(|wait| wait.sequence.is_none()).count(),
         figures: each.iter().copied().reduce(Figures::worse).context("nothing was measured")?,
+        log,
+        run_cpu_s: figures::rounded(usage.run_cpu_s),
+        replicas,
+        replica_received_per_log_byte: most_received
+            .map(|bytes| figures::rounded(bytes as f64 / log.log_bytes as f64)),
         send_lag_p99_ms: figures::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
         retries: count_retries(&history),
         on_503,
@@ -153,6 +206,12 @@ pub async fn run(devnet: &Devnet, plan: &Plan, say: &dyn Fn(String)) -> Result<R
 /// The figures of all the requests in a history, whatever else happened in it.
 pub fn overall(history: &History) -> Figures {
     Run::of(history).figures(None, Used::default())
+}
+
+/// What each replica has received and sent so far. Only a `network` counts that.
+pub fn replicas_traffic(devnet: &Devnet, network: Option<&Network>) -> BTreeMap<String, Traffic> {
+    let replicas = devnet.with_role(Role::Bulletin);
+    replicas.filter_map(|node| Some((node.name.clone(), network?.traffic(&node.name)))).collect()
 }
 
 fn count_retries(history: &History) -> BTreeMap<String, usize> {
@@ -182,23 +241,32 @@ async fn hold_steady(load: &Load, plan: &Plan, time: Duration) -> Range<u64> {
 
 async fn hand_over<'a>(
     devnet: &'a Devnet,
+    network: Option<&'a Network>,
     recorder: &Recorder,
+    load: &Load,
     plan: &Plan,
     usage: &mut Usage<'a>,
     say: &dyn Fn(String),
 ) -> Result<Carried> {
     let rotation = devnet.rotate(&devnet.replacement(&recorder.state(), plan.replace.into())?).await?;
+    load.burst(plan.burst);
     say(format!("the rotation to epoch {} is approved", rotation.epoch));
     let state = recorder.await_activation(&rotation).await?;
+    load.burst(plan.burst);
     say(format!("epoch {} is active", rotation.epoch));
-    let mut damage = faults::Damage::new(devnet);
-    if !plan.fault.is_empty() {
-        let prepared = faults::Targets::of(devnet, &state, plan.seed);
-        faults::await_mid_sweep(devnet, recorder, &rotation).await?;
-        for fault in &plan.fault {
-            say(damage.inflict(*fault, &prepared, usage).await?);
+    let mut damage = faults::Damage::new(devnet, network);
+    let in_mid_sweep = async {
+        if !plan.fault.is_empty() || plan.burst > 0 {
+            let prepared = faults::Targets::of(devnet, &state, plan);
+            faults::await_mid_sweep(devnet, recorder, &rotation).await?;
+            load.burst(plan.burst);
+            for fault in &plan.fault {
+                say(damage.inflict(*fault, &prepared, usage).await?);
+            }
         }
-    }
+        Ok(())
+    };
+    tokio::try_join!(recorder.deposit_burst(plan.deposit_burst), in_mid_sweep)?;
     recorder.await_handover(&rotation).await?;
     say("the old epoch has retired".into());
     damage.heal().await?;
