@@ -33,6 +33,7 @@ mod signing;
 mod step;
 mod stockpile;
 mod time;
+mod timing;
 mod watcher;
 mod workload;
 

@@ -12,7 +12,7 @@ use threshold::Secret;
 use crate::{
     Action, Done, Input, Lane, LinkId, Time,
     ceremony::Ceremonies,
-    coordinator::{Coordinator, Turn},
+    coordinator::{Coordinator, Turns},
     ledger::Answer,
     relayer::Relayer,
     signing::Signing,
@@ -174,6 +174,7 @@ impl Signer {
     pub fn status(&self) -> Status {
         let Duties { ceremonies, watcher, signing, stockpile, coordinator, relayer, rank, .. } = &self.duties;
         let Some(state) = &self.view.state else { return Status::default() };
+        let counts = &coordinator.sessions.counts;
         Status {
             position: state.position(),
             chain_height: watcher.chain.tip.map(|tip| tip.height),
@@ -185,11 +186,11 @@ impl Signer {
             relayed: relayer.relayed(state),
             unrelayed: relayer.tracker.open().count(),
             answers: signing.answers,
-            sessions: coordinator.sessions(),
-            hedges: coordinator.hedges,
-            asked: coordinator.asked,
-            signatures: coordinator.signatures,
-            liars: coordinator.liars,
+            sessions: counts.sessions,
+            hedges: counts.hedges,
+            asked: counts.asked,
+            signatures: counts.signatures,
+            liars: counts.liars,
         }
     }
 }
@@ -230,19 +231,19 @@ impl Duties {
         }
         self.relayer.tracker.follow(step, &self.watcher.chain);
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
-        let turn = self.coordinator.turn(step);
-        self.rank = turn.as_ref().map(|turn| turn.rank);
-        self.relayer.reconcile(step, turn.as_ref().is_some_and(Turn::is_on_call));
+        let turns = Turns::new(step, &self.coordinator.peers, &self.live);
+        self.rank = turns.rank();
+        self.relayer.reconcile(step, turns.is_on_call());
         self.relayer.share(step, |lane| self.coordinator.peers.links_to_others(lane));
         // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
         let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
         let busy_until = if lags { step.now } else { self.workload.busy_until };
-        self.coordinator.reconcile(step, turn.as_ref(), &self.relayer, busy_until);
+        self.coordinator.reconcile(step, &turns, &self.relayer, busy_until);
         self.note_workload(step.now);
         self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));
-            if let Some(turn) = &turn {
+            if let Some(turn) = turns.active() {
                 self.watcher.post_chunks(step, turn.rank, turn.pace.patience());
             }
         }
@@ -257,7 +258,8 @@ impl Duties {
     }
 
     fn note_workload(&mut self, now: Time) {
-        let is_signing = self.signing.has_background_jobs() || self.coordinator.has_background_jobs();
+        let is_signing =
+            self.signing.has_background_jobs() || self.coordinator.sessions.has_background_jobs();
         self.workload.note(now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
     }
 

@@ -5,11 +5,10 @@ use std::time::Duration;
 use federation::{Committee, MemberIndex};
 
 use super::Peers;
-use crate::step::Step;
-
-/// Scheduling noise on a busy host stays below this.
-const MIN_TIMEOUT: Duration = Duration::from_millis(40);
-const MAX_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::{
+    step::Step,
+    timing::{MAX_TIMEOUT, MIN_TIMEOUT},
+};
 
 /// A committee's members, measured against one another.
 ///
@@ -30,6 +29,10 @@ impl Pace {
         let quorum = *delays.clone().select_nth_unstable(committee.threshold() - 1).1;
         let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
         Self { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
+    }
+
+    pub(super) fn members(&self) -> impl ExactSizeIterator<Item = MemberIndex> {
+        (0..self.delays.len() as u16).map(MemberIndex)
     }
 
     pub(super) fn delay(&self, member: MemberIndex) -> Duration {

@@ -8,19 +8,11 @@ use std::{
 use federation::Key;
 use threshold::signing::PublicNonce;
 
-use crate::{Action, Call, Lane, LinkId, SessionId, Time, step::Step};
-
-/// A pong this late says nothing of the present, so the peer is asked again.
-const STALE_PONG: Duration = Duration::from_secs(1);
-/// An answer that has not come by now counts as a fault, and is no longer waited for.
-pub(super) const WRITE_OFF_AFTER: Duration = Duration::from_secs(120);
-/// After a fault a peer is left out for a moment, and then is the last choice for a long while.
-const SHUNNED_FOR: Duration = Duration::from_secs(1);
-/// An honest member may refuse, so at first it is the last choice only for this long.
-const FIRST_DOUBT: Duration = Duration::from_secs(10);
-const SUSPECT_FOR: Duration = Duration::from_secs(600);
-/// Each bad answer doubles that moment, up to this. A session with a liar in it wastes every other member's work.
-const MAX_SHUNNED_FOR: Duration = Duration::from_secs(32);
+use crate::{
+    Action, Call, Lane, LinkId, SessionId, Time,
+    step::Step,
+    timing::{FIRST_DOUBT, MAX_SHUNNED_FOR, SHUNNED_FOR, STALE_PONG, SUSPECT_FOR, WRITE_OFF_AFTER},
+};
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -180,6 +172,16 @@ impl Peer {
         }
     }
 
+    /// Stocks the nonces that we ordered. To send any others is a fault.
+    pub fn delivered(&mut self, now: Time, lane: Lane, nonces: Vec<PublicNonce>) {
+        let Some(line) = &mut self.lines[lane as usize] else { return };
+        if line.order.take().is_none_or(|(count, _)| count != nonces.len()) {
+            return self.shun(now);
+        }
+        line.stock.extend(nonces);
+        line.stocked_at = now;
+    }
+
     pub fn heard(&mut self, now: Time, asked: Time) {
         (self.latency, self.heard_at) = (Some(now - asked), now);
     }
@@ -252,16 +254,6 @@ impl Line {
             self.order = Some((target - self.stock(), step.now));
             step.act(Action::Call(self.link, Call::Order(target - self.stock())));
         }
-    }
-
-    /// False if this is not what we ordered.
-    pub fn deliver(&mut self, now: Time, nonces: Vec<PublicNonce>) -> bool {
-        let is_ordered = self.order.take().is_some_and(|(count, _)| count == nonces.len());
-        if is_ordered {
-            self.stock.extend(nonces);
-            self.stocked_at = now;
-        }
-        is_ordered
     }
 
     /// Gives out nonces for one session, with the number of the first. There must be enough.

@@ -1,72 +1,82 @@
 //! Whose turn it is to coordinate. Nothing is elected: each member works it out from what it sees, and when two
 //! disagree the worst outcome is a second set of signatures on the same transaction.
 //!
-//! The active committee coordinates everything, also for older keys, since coordinating takes no share. So all
-//! payouts pass through one lead, and keeping their order across epochs costs nothing.
+//! A key's transactions are coordinated by its own committee, which is needed to sign them anyway. So an old and a new
+//! committee need not reach each other. The members of a retired epoch only answer, and the active committee asks them.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use federation::{Committee, MemberIndex, PlanNumber};
+use federation::{CeremonyId, Committee, Epoch, MemberIndex, Planned};
 
-use super::{pace::Pace, team::BACKGROUND_GRACE};
-use crate::{
-    relayer::{Standing, Tracked},
-    step::Step,
-    time::wave,
-};
+use super::{Peers, pace::Pace};
+use crate::step::Step;
 
-/// The lead and this many stand-bys hold nonces, and submit payouts at once.
+/// The lead and this many stand-bys are on call: they hold nonces, and submit payouts at once.
 const STAND_BYS: usize = 2;
 
 /// Our place in one committee, at one moment.
 pub(crate) struct Turn {
-    me: MemberIndex,
-    size: u16,
+    pub me: MemberIndex,
     pub pace: Pace,
     /// How many members come before us and are answering. The lead has rank 0.
     pub rank: usize,
 }
 
 impl Turn {
-    pub(super) fn new(step: &Step, committee: &Committee, peers: &super::Peers) -> Option<Self> {
+    fn new(step: &Step, peers: &Peers, committee: &Committee) -> Option<Self> {
         let (me, pace) = (committee.member(&step.me)?, Pace::measure(step, peers, committee));
         let rank = (0..me.0).filter(|member| !pace.is_silent(MemberIndex(*member), Duration::ZERO)).count();
-        Some(Self { me, size: committee.members.len() as u16, pace, rank })
-    }
-
-    pub fn is_on_call(&self) -> bool {
-        self.rank <= STAND_BYS
-    }
-
-    pub(super) fn has_come_for_payout(&self, step: &Step, payout: &Tracked) -> bool {
-        // A large payout takes even the lead a while.
-        let patience = self.pace.patience() + super::attempt::work_time(payout.planned.inputs.len());
-        payout.standing != Standing::Unknown && step.since(payout.since) >= patience * wave(self.rank)
-    }
-
-    /// Background flights are dealt out in rotation. One passes to its first heir when its owner falls silent, and
-    /// to more of them with each of the `waves` of a standstill. Gives our claim to it, if our turn has come: 0 for
-    /// the owner, 1 for the first heir, and so on.
-    pub(super) fn claim_to_background(&self, flight: &Tracked, waves: u32) -> Option<usize> {
-        let number = flight.planned.number;
-        let owner = MemberIndex((number.0 % u64::from(self.size)) as u16);
-        if owner == self.me {
-            return (flight.standing != Standing::Unknown).then_some(0);
-        }
-        let is_there = |member: &MemberIndex| !self.pace.is_silent(*member, BACKGROUND_GRACE);
-        if flight.standing != Standing::Missing || waves == 0 && is_there(&owner) {
-            return None;
-        }
-        let is_before_us =
-            |member: &MemberIndex| *member == owner || lot(number, *member) < lot(number, self.me);
-        let rank = (0..self.size).map(MemberIndex).filter(is_before_us).filter(is_there).count();
-        (waves >= wave(rank)).then_some(rank + 1)
+        Some(Self { me, pace, rank })
     }
 }
 
-/// Orders the heirs differently for each flight, so that a dead region's work is spread over everyone else.
-fn lot(number: PlanNumber, member: MemberIndex) -> u64 {
-    const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
-    let mixed = (number.0 << 16 | u64::from(member.0)).wrapping_mul(ODD);
-    (mixed ^ mixed >> 32).wrapping_mul(ODD)
+/// Our places in all the committees that coordinate something.
+pub(crate) struct Turns {
+    /// In each unretired epoch that we are a member of.
+    epochs: BTreeMap<Epoch, Turn>,
+    active: Option<Epoch>,
+    /// The retired epochs that have something in flight, and a quorum that answers us.
+    retired: Vec<Epoch>,
+    /// In the running ceremony.
+    pub(super) next: Option<Turn>,
+}
+
+impl Turns {
+    /// `live` are the ceremonies whose keys may have something to sign.
+    pub fn new(step: &Step, peers: &Peers, live: &[CeremonyId]) -> Self {
+        let (state, mut epochs, mut retired) = (step.state, BTreeMap::new(), Vec::new());
+        for record in state.epochs().filter(|record| live.contains(&record.ceremony)) {
+            if record.retired_time.is_none() {
+                epochs.extend(Turn::new(step, peers, &record.committee).map(|turn| (record.epoch, turn)));
+            } else if Pace::measure(step, peers, &record.committee).has_quorum {
+                retired.push(record.epoch);
+            }
+        }
+        let next = state.running_ceremony().and_then(|running| Turn::new(step, peers, &running.committee));
+        Self { epochs, active: state.active().map(|active| active.epoch), retired, next }
+    }
+
+    /// Our place in the active committee, if we have one.
+    pub fn active(&self) -> Option<&Turn> {
+        self.epochs.get(&self.active?)
+    }
+
+    /// Our place among those who coordinate this transaction, if we have one and a quorum of its signers answers. A
+    /// committee that has left may leave flights behind for ever, and they must not keep us busy.
+    pub(super) fn to_sign(&self, planned: &Planned) -> Option<&Turn> {
+        if self.retired.contains(&planned.signer) {
+            return self.active();
+        }
+        self.epochs.get(&planned.signer).filter(|turn| turn.pace.has_quorum)
+    }
+
+    /// Our best rank in any epoch.
+    pub fn rank(&self) -> Option<usize> {
+        self.epochs.values().map(|turn| turn.rank).min()
+    }
+
+    /// Whether we are the lead or one of its first stand-bys, in an epoch or in the running ceremony.
+    pub fn is_on_call(&self) -> bool {
+        self.epochs.values().chain(&self.next).any(|turn| turn.rank <= STAND_BYS)
+    }
 }

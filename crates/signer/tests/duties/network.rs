@@ -59,6 +59,8 @@ pub struct Network {
     pub wide: bool,
     /// How much longer the replies that a coordinator gets from a member take.
     pub lag: fn(usize, usize) -> Duration,
+    /// Whether two nodes can link with each other.
+    pub reaches: fn(usize, usize) -> bool,
     /// Whether nodes with a vice coordinate nothing either.
     pub liars_idle: bool,
     /// Whether nodes with a vice answer a session for one message as they should.
@@ -114,6 +116,7 @@ impl Network {
             now: Duration::from_secs(1),
             wide: false,
             lag: |_, _| Duration::ZERO,
+            reaches: |_, _| true,
             liars_idle: false,
             liars_pass_trials: false,
             trials: BTreeSet::new(),
@@ -265,7 +268,7 @@ impl Network {
         ours.retain(|(_, (from, to))| *from == node || *to == node);
         for other in 0..self.nodes.len() {
             let wants = |a: usize, b: usize| self.nodes[a].peers.contains(&self.nodes[b].card.identity);
-            let wanted = wants(node, other) && wants(other, node);
+            let wanted = wants(node, other) && wants(other, node) && (self.reaches)(node, other);
             for (from, to) in [(node, other), (other, node)] {
                 let open: Vec<_> =
                     ours.iter().filter(|(_, ends)| *ends == (from, to)).map(|(link, _)| *link).collect();

@@ -1,6 +1,6 @@
 //! Who signs a sweep, how often, and what payouts notice of it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bitcoin::{Amount, TxOut};
 use federation::{Epoch, Purpose};
@@ -79,6 +79,22 @@ fn payouts_keep_their_order_and_pace_across_disjoint_committees() {
             && payouts().any(|payout| payout.signer.0 == 1)
     );
     assert_eq!(world.net.total(|s| s.shares as u64), 4, "the old committee has forgotten its shares");
+}
+
+/// Each side has a quorum, the log and the ledger.
+#[test]
+fn a_split_between_the_old_and_the_new_committee_delays_nothing() {
+    let mut world = World::funded(4, 8, 1_000);
+    world.net.reaches = |one, other| one / 4 == other / 4;
+    world.loaded = true;
+    world.rotate(4..8);
+    assert!(worst(&[world.await_retirement()]) < 15_000);
+    world.run_for(ms(500));
+    // Where one key's payout follows the other's, its relayers wait to see that one in their mempool.
+    assert!(worst(&world.waits_from(0)) <= 150);
+    let signers: BTreeSet<_> =
+        world.planned.iter().filter(|(_, it)| it.is_payout()).map(|(_, it)| it.signer).collect();
+    assert_eq!(signers.len(), 2, "both keys have paid");
 }
 
 fn sweep_despite(fault: impl Fn(&mut World, usize)) -> Duration {

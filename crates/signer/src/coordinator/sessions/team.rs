@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use federation::MemberIndex;
 
-use super::{pace::Pace, peers::Peers};
-use crate::{Lane, LinkId, Mandate, Time, step::Step};
-
-/// A sweep is costly to sign twice, so a member must be this much later than for a payout to count as gone.
-pub(super) const BACKGROUND_GRACE: Duration = Duration::from_millis(700);
+use crate::{
+    Lane, LinkId, Mandate, Time,
+    coordinator::{pace::Pace, peers::Peers},
+    step::Step,
+    timing::BACKGROUND_GRACE,
+};
 
 /// A member that could join a session.
 pub(super) struct Candidate {
@@ -55,7 +56,7 @@ pub(super) fn candidates(
 ) -> Vec<Candidate> {
     let (ceremony, lane) = (mandate.ceremony(), mandate.lane());
     let size = ceremony.committee.members.len();
-    let first = first_member(step, size);
+    let first = ceremony.committee.member(&step.me).map_or(0, usize::from);
     let lately = step.ago(in_vain / 4);
     let candidate = |member: MemberIndex, identity| {
         let peer = peers.get(identity).filter(|peer| !peer.is_shunned(lately) && peer.heard_at >= since)?;
@@ -91,11 +92,4 @@ pub(super) fn shortlist(candidates: &mut Vec<Candidate>, lane: Lane, quorum: usi
         (Lane::Urgent, sound) if sound >= quorum => candidates.truncate(sound),
         (Lane::Urgent, _) => {}
     }
-}
-
-/// Our place in the active committee, scaled to one of `size` members.
-fn first_member(step: &Step, size: usize) -> usize {
-    let Some(active) = step.state.active() else { return 0 };
-    let me = active.committee.member(&step.me).map_or(0, usize::from);
-    me * size / active.committee.members.len()
 }

@@ -3,35 +3,29 @@
 //!
 //! A background session may be for only the next few messages (`stake.rs`), so the signatures can come in parts.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::MemberIndex;
 use threshold::signing::Session;
 
-use super::{
-    pace::Pace,
-    peers::{Peers, WRITE_OFF_AFTER},
-    team::{self, BACKGROUND_GRACE, Candidate},
+use super::team::{self, Candidate};
+use crate::{
+    Action, Job, Lane, LinkId, Mandate, SessionId, Time,
+    coordinator::{pace::Pace, peers::Peers},
+    step::Step,
+    timing::{BACKGROUND_GRACE, MIN_BACKGROUND_TIMEOUT, WORK_PER_SIGNATURE, WRITE_OFF_AFTER},
 };
-use crate::{Action, Job, Lane, LinkId, Mandate, SessionId, Time, step::Step};
 
 /// ROAST keeps all its sessions, at most n − t + 1, or liars could crowd out the one that is about to finish. Large
 /// ones take too much memory for that, so beyond this many, and this many messages in all, the oldest is dropped.
 const KEPT_SESSIONS: usize = 6;
 const KEPT_MESSAGES: usize = 1_024;
-/// Background answers come from low-priority threads, so they are only ever late by comparison with one another.
-const MIN_BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A generous guess at the arithmetic on a session's critical path.
-pub(super) fn work_time(messages: usize) -> Duration {
-    Duration::from_micros(300) * messages as u32
-}
 
 pub(super) struct Attempt {
     pub mandate: Mandate,
     /// How many members have a better right to coordinate it.
-    pub claim: usize,
+    pub rank: usize,
     pub sessions: Vec<Open>,
     /// Those of the mandate's first messages.
     signatures: Vec<Signature>,
@@ -48,14 +42,15 @@ pub(super) struct Open {
     pub id: SessionId,
     /// Which of the mandate's messages it is for.
     pub part: Range<usize>,
-    pub seats: Vec<Seat>,
+    pub cosigners: Vec<Cosigner>,
     /// None while a job has it.
     pub session: Option<Box<Session>>,
     pub asked_at: Time,
     pub answered_at: Time,
 }
 
-pub(super) struct Seat {
+/// A member that has been asked to sign in a session.
+pub(super) struct Cosigner {
     pub member: MemberIndex,
     pub link: LinkId,
     pub first_nonce: u64,
@@ -73,16 +68,16 @@ pub(super) enum Need {
 }
 
 impl Open {
-    fn missing(&self) -> impl Iterator<Item = &Seat> {
-        self.seats.iter().filter(|seat| !seat.has_answered)
+    fn missing(&self) -> impl Iterator<Item = &Cosigner> {
+        self.cosigners.iter().filter(|cosigner| !cosigner.has_answered)
     }
 }
 
 impl Attempt {
-    pub fn new(mandate: Mandate, claim: usize) -> Self {
+    pub fn new(mandate: Mandate, rank: usize) -> Self {
         Self {
             mandate,
-            claim,
+            rank,
             sessions: Vec::new(),
             signatures: Vec::new(),
             is_retrying: false,
@@ -116,8 +111,8 @@ impl Attempt {
         let committee = &self.mandate.ceremony().committee;
         self.sessions.retain(|open| {
             // To hang up is to refuse, also before the request has gone out.
-            let gone: Vec<_> = open.missing().filter(|seat| !peers.is_open(seat.link)).collect();
-            gone.iter().for_each(|seat| peers.shun(&committee.card(seat.member).identity, step.now));
+            let gone: Vec<_> = open.missing().filter(|cosigner| !peers.is_open(cosigner.link)).collect();
+            gone.iter().for_each(|cosigner| peers.shun(&committee.card(cosigner.member).identity, step.now));
             gone.is_empty() && step.since(open.asked_at) < WRITE_OFF_AFTER
         });
         let (quorum, pace) = (committee.threshold(), Pace::measure(step, peers, committee));
@@ -128,7 +123,7 @@ impl Attempt {
         let stalled_at = self.sessions.last().map_or(Time::ZERO, |open| open.asked_at);
         peers.probe(step, stalled_at);
         let is_awaited =
-            |member| self.sessions.iter().flat_map(Open::missing).any(|seat| seat.member == member);
+            |member| self.sessions.iter().flat_map(Open::missing).any(|cosigner| cosigner.member == member);
         let mut candidates = team::candidates(step, &self.mandate, peers, &pace, stalled_at, in_vain);
         candidates.retain(|candidate| !is_awaited(candidate.member));
         if candidates.len() < quorum {
@@ -155,9 +150,11 @@ impl Attempt {
             return false;
         }
         match self.mandate.lane() {
-            Lane::Urgent => step.since(open.asked_at) > pace.timeout + work_time(open.part.len()),
+            Lane::Urgent => {
+                step.since(open.asked_at) > pace.timeout + WORK_PER_SIGNATURE * open.part.len() as u32
+            }
             Lane::Background => {
-                open.missing().any(|seat| pace.is_silent(seat.member, BACKGROUND_GRACE))
+                open.missing().any(|cosigner| pace.is_silent(cosigner.member, BACKGROUND_GRACE))
                     || self.is_straggling(step, open.asked_at, open.answered_at, open.missing().count())
             }
         }
@@ -188,17 +185,20 @@ impl Attempt {
         team: Vec<Candidate>,
         count: usize,
     ) {
-        let seat = |Candidate { member, link, .. }| {
+        let cosigner = |Candidate { member, link, .. }| {
             let (first_nonce, nonces) = peers.line(link).expect("a candidate has a line").take(count);
-            (Seat { member, link, first_nonce, has_answered: false }, (member, nonces))
+            (Cosigner { member, link, first_nonce, has_answered: false }, (member, nonces))
         };
-        let (seats, nonces) = team.into_iter().map(seat).unzip();
+        let (cosigners, nonces) = team.into_iter().map(cosigner).unzip();
         // Every open session has stalled, or we would need no other.
-        self.sessions.iter().flat_map(Open::missing).for_each(|seat| peers.note_late(seat.link, step.now));
+        self.sessions
+            .iter()
+            .flat_map(Open::missing)
+            .for_each(|cosigner| peers.note_late(cosigner.link, step.now));
         if self.sessions.len() >= KEPT_SESSIONS && self.open_messages() + count > KEPT_MESSAGES {
             // Whoever makes us drop a session must not be free to stall the next.
-            for seat in self.sessions.remove(0).missing() {
-                peers.at(seat.link).into_iter().for_each(|(peer, _)| peer.shun(step.now));
+            for cosigner in self.sessions.remove(0).missing() {
+                peers.at(cosigner.link).into_iter().for_each(|(peer, _)| peer.shun(step.now));
             }
         }
         let part = self.signatures.len()..self.signatures.len() + count;
@@ -206,7 +206,7 @@ impl Attempt {
         self.sessions.push(Open {
             id,
             part,
-            seats,
+            cosigners,
             session: None,
             asked_at: step.now,
             answered_at: step.now,

@@ -1,0 +1,45 @@
+//! Who coordinates a payout: the lead at once, and its stand-bys by waves for as long as it stays unsigned.
+
+use federation::PlanNumber;
+
+use super::{Sessions, Turns, waves::Waves};
+use crate::{
+    Subject,
+    relayer::{Relayer, Standing, Tracked},
+    step::Step,
+    timing::WORK_PER_SIGNATURE,
+};
+
+#[derive(Default)]
+pub(super) struct Payouts {
+    waves: Waves<PlanNumber>,
+}
+
+impl Payouts {
+    pub fn reconcile(&mut self, step: &Step, turns: &Turns, relayer: &Relayer, sessions: &mut Sessions) {
+        // One that may be on the ledger already is not signed again until we have looked.
+        let turn = |payout: &Tracked| {
+            turns.to_sign(&payout.planned).filter(|_| payout.standing != Standing::Unknown)
+        };
+        let waiting = relayer.unsigned_payouts().filter_map(|payout| {
+            // A large payout takes even the lead a while.
+            let work = WORK_PER_SIGNATURE * payout.planned.inputs.len() as u32;
+            Some((payout.planned.number, turn(payout)?.pace.patience() + work))
+        });
+        self.waves.advance(step.now, waiting);
+        for payout in relayer.unsigned_payouts() {
+            let is_ours =
+                turn(payout).is_some_and(|turn| self.waves.has_come(&payout.planned.number, turn.rank));
+            sessions.claim(step, Subject::of(&payout.planned), is_ours.then_some(0));
+        }
+    }
+
+    /// Whether a payout that could be signed is not.
+    pub fn is_waiting(&self) -> bool {
+        !self.waves.is_empty()
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.waves.is_overdue()
+    }
+}

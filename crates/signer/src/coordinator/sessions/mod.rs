@@ -1,0 +1,257 @@
+//! Runs the signing sessions for whatever the coordinator's policies have claimed.
+//!
+//! An `attempt` holds the sessions for one mandate. `team` chooses their signers, and `stake` says how many signatures
+//! one may be for. This module shares out the nonces and the memory between attempts.
+
+mod attempt;
+mod stake;
+mod team;
+
+use std::collections::BTreeMap;
+
+use attempt::{Attempt, Need, Open};
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::CeremonyId;
+use stake::Stake;
+use threshold::signing::{self, Answer, Session};
+
+use super::{Peers, proof::unproven_key};
+use crate::{
+    Action, Call, Job, Lane, LinkId, Mandate, Refusal, SessionId, Subject, relayer::Relayer, step::Step,
+};
+
+/// The most mandates of one key that have sessions open, by lane.
+const MAX_URGENT: usize = 24;
+const MAX_BACKGROUND: usize = 3;
+/// About this many background sessions keep a whole committee busy. More only add to what a failure spoils.
+const BACKGROUND_SESSIONS: usize = 64;
+/// The most signatures that open sessions are for, in each lane. A session holds 128 bytes for each, for each signer.
+const MAX_MESSAGES: usize = 2_048;
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    attempts: BTreeMap<Subject, Attempt>,
+    /// Whether a background attempt may have something to do. Most steps are about payouts, and pass them over.
+    has_background_news: bool,
+    stake: Stake,
+    pub counts: Counts,
+}
+
+/// For the metrics. [`Status`](crate::Status) describes each.
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub sessions: u64,
+    pub hedges: u64,
+    pub liars: u64,
+    pub asked: u64,
+    pub signatures: u64,
+}
+
+/// What the older attempts for one key, in one lane, have taken up.
+#[derive(Default)]
+struct Used {
+    signing: usize,
+    messages: usize,
+    /// One attempt orders nonces at a time, so stocks need no reservations.
+    is_ordering: bool,
+}
+
+impl Sessions {
+    fn in_lane(&self, lane: Lane) -> impl Iterator<Item = &Attempt> {
+        self.attempts.values().filter(move |attempt| attempt.mandate.lane() == lane)
+    }
+
+    pub(super) fn has_urgent(&self) -> bool {
+        self.in_lane(Lane::Urgent).next().is_some()
+    }
+
+    pub(super) fn has_background(&self) -> bool {
+        self.in_lane(Lane::Background).next().is_some()
+    }
+
+    pub fn has_background_jobs(&self) -> bool {
+        self.in_lane(Lane::Background)
+            .flat_map(|attempt| &attempt.sessions)
+            .any(|open| open.session.is_none())
+    }
+
+    /// Something has happened in this lane, so its attempts are looked at in the next [`Self::advance`].
+    pub(super) fn wake(&mut self, lane: Lane) {
+        self.has_background_news |= lane == Lane::Background;
+    }
+
+    /// There is no background work for anyone.
+    pub(super) fn rest(&mut self) {
+        self.stake.rest();
+    }
+
+    pub(super) fn drop_finished(&mut self, step: &Step, relayer: &Relayer) {
+        self.attempts.retain(|subject, _| match subject {
+            Subject::Proof(key) => unproven_key(step.state) == Some(*key),
+            Subject::Transaction(number, _) => {
+                relayer.tracker.is_open(*number) && !relayer.is_signed(*number)
+            }
+        });
+    }
+
+    /// Takes `subject` up if we have a `rank` in line for it. Otherwise leaves it to others, unless we have begun.
+    pub(super) fn claim(&mut self, step: &Step, subject: Subject, rank: Option<usize>) {
+        match (self.attempts.get_mut(&subject), rank) {
+            (Some(attempt), Some(rank)) => attempt.rank = rank,
+            (Some(attempt), None) if !attempt.has_begun() => drop(self.attempts.remove(&subject)),
+            (None, Some(rank)) => {
+                let mandate = Mandate::find(step.state, subject).ok();
+                self.attempts.extend(mandate.map(|mandate| (subject, Attempt::new(mandate, rank))));
+            }
+            (_, None) => {}
+        }
+    }
+
+    /// Moves the attempts along: by our rank, or all stand-bys would rush to the same flight, and then oldest first.
+    /// Each key has limits of its own, so that a frozen committee holds up no other.
+    pub(super) fn advance(&mut self, step: &mut Step, peers: &mut Peers) {
+        let is_all = std::mem::take(&mut self.has_background_news);
+        if is_all {
+            peers.write_off_debts(step.now);
+        }
+        let mut attempts: Vec<_> = self.attempts.values_mut().collect();
+        attempts.retain(|attempt| is_all || attempt.mandate.lane() == Lane::Urgent);
+        attempts.sort_by_key(|attempt| if attempt.has_begun() { 0 } else { attempt.rank });
+        let mut used: BTreeMap<(Lane, CeremonyId), Used> = BTreeMap::new();
+        for attempt in attempts {
+            let lane = attempt.mandate.lane();
+            let used = used.entry((lane, attempt.mandate.ceremony().id)).or_default();
+            let is_spent = used.is_ordering
+                || used.signing >= max_signing(&attempt.mandate)
+                || used.messages >= MAX_MESSAGES;
+            if is_spent && !attempt.has_begun() {
+                continue;
+            }
+            match attempt.need(step, peers) {
+                Need::Nonces(from) if !used.is_ordering => {
+                    attempt.order(step, peers, from);
+                    used.is_ordering = true;
+                }
+                Need::Session(team) => {
+                    let mut count = attempt.unsigned();
+                    if lane == Lane::Background {
+                        if attempt.is_retrying() {
+                            self.stake.lose();
+                        }
+                        count = count.min(self.stake.limit());
+                    }
+                    self.counts.hedges += u64::from(!attempt.sessions.is_empty());
+                    self.counts.asked += count as u64;
+                    attempt.start(step, peers, SessionId(self.counts.sessions), team, count);
+                    self.counts.sessions += 1;
+                }
+                Need::Nonces(_) | Need::Patience => {}
+            }
+            used.signing += usize::from(attempt.has_begun());
+            used.messages += attempt.open_messages();
+        }
+    }
+
+    /// A session's nonces have been added up, so its members can be asked.
+    pub(super) fn started(
+        &mut self,
+        step: &mut Step,
+        peers: &mut Peers,
+        id: SessionId,
+        started: Result<Box<Session>, signing::Error>,
+    ) {
+        let session = started.expect("we chose a quorum of distinct members, each with enough nonces");
+        let Some((subject, open)) = find(&mut self.attempts, id) else { return };
+        for cosigner in &open.cosigners {
+            let Some(line) = peers.line(cosigner.link) else { continue };
+            line.owed.insert(id, step.now);
+            let (first_message, first_nonce) = (open.part.start, cosigner.first_nonce);
+            let request = session.request().clone();
+            let call = Call::Sign { session: id, subject, first_message, first_nonce, request };
+            step.act(Action::Call(cosigner.link, call));
+        }
+        (open.session, open.asked_at, open.answered_at) = (Some(session), step.now, step.now);
+    }
+
+    pub(super) fn answered(
+        &mut self,
+        step: &mut Step,
+        peers: &mut Peers,
+        link: LinkId,
+        id: SessionId,
+        answer: Result<Answer, Refusal>,
+    ) {
+        let Some(asked_at) = peers.line(link).and_then(|line| line.owed.remove(&id)) else { return };
+        let Some((peer, lane)) = peers.at(link) else { return };
+        if lane == Lane::Urgent {
+            peer.heard(step.now, asked_at);
+        }
+        let Some((_, open)) = find(&mut self.attempts, id) else { return };
+        let cosigner = open.cosigners.iter_mut().find(|cosigner| cosigner.link == link);
+        let (Some(cosigner), Some(session)) = (cosigner, &mut open.session) else { return };
+        match answer.map(|answer| session.receive(cosigner.member, answer)) {
+            Ok(Ok(())) => {
+                (cosigner.has_answered, open.answered_at) = (true, step.now);
+                if let Some(answered) = open.session.take_if(|session| session.is_complete()) {
+                    step.act(Action::Run(lane, Job::Finish { session: id, answered }));
+                }
+                return;
+            }
+            Ok(Err(_)) => peer.blame(step.now),
+            Err(refusal) => {
+                tracing::debug!(member = %cosigner.member, ?refusal, "a member did not sign");
+                peer.shun(step.now);
+            }
+        }
+        self.attempts.values_mut().for_each(|attempt| attempt.sessions.retain(|open| open.id != id));
+    }
+
+    /// Takes a session's verified signatures, or blames its liars. Returns a subject's signatures once it has them all.
+    pub(super) fn finished(
+        &mut self,
+        step: &Step,
+        peers: &mut Peers,
+        id: SessionId,
+        result: Result<Vec<Signature>, signing::Error>,
+    ) -> Option<(Subject, Vec<Signature>)> {
+        let (subject, open) = find(&mut self.attempts, id)?;
+        let first = open.part.start;
+        let attempt = self.attempts.get_mut(&subject).expect("it was just found");
+        attempt.sessions.retain(|open| open.id != id);
+        let is_background = attempt.mandate.lane() == Lane::Background;
+        self.has_background_news |= is_background;
+        let part = match result {
+            Ok(part) => part,
+            Err(signing::Error::Liars(liars)) => {
+                for card in liars.iter().map(|liar| attempt.mandate.ceremony().committee.card(*liar)) {
+                    tracing::warn!(member = card.name, "a member sent a bad partial signature");
+                    self.counts.liars += 1;
+                    peers.blame(&card.identity, step.now);
+                }
+                return None;
+            }
+            Err(error) => unreachable!("a complete session failed: {error}"),
+        };
+        if is_background {
+            self.stake.win(part.len());
+        }
+        let signatures = attempt.signed(first, part)?;
+        self.attempts.remove(&subject);
+        self.counts.signatures += signatures.len() as u64;
+        Some((subject, signatures))
+    }
+}
+
+fn max_signing(mandate: &Mandate) -> usize {
+    let coordinators = mandate.ceremony().committee.members.len();
+    match mandate.lane() {
+        Lane::Urgent => MAX_URGENT,
+        Lane::Background => MAX_BACKGROUND.min(BACKGROUND_SESSIONS.div_ceil(coordinators)),
+    }
+}
+
+fn find(attempts: &mut BTreeMap<Subject, Attempt>, id: SessionId) -> Option<(Subject, &mut Open)> {
+    attempts.iter_mut().find_map(|(subject, attempt)| {
+        Some((*subject, attempt.sessions.iter_mut().find(|open| open.id == id)?))
+    })
+}

@@ -1,0 +1,46 @@
+//! The clock by which stand-bys step in.
+//!
+//! It counts waves and not seconds, and a wave lasts as long as the work should take *at that moment*. So while
+//! everyone is slow it hardly runs, and when the slowness ends nobody finds that their turn came long ago.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{Time, time::wave, timing::MAX_STEP};
+
+/// For how many waves each thing has waited.
+pub(super) struct Waves<K> {
+    waited: BTreeMap<K, f32>,
+    advanced_at: Time,
+}
+
+impl<K> Default for Waves<K> {
+    fn default() -> Self {
+        Self { waited: BTreeMap::new(), advanced_at: Time::ZERO }
+    }
+}
+
+impl<K: Ord> Waves<K> {
+    /// Takes all that is `waiting` now, each with how long its waves last. Whatever is left out starts afresh.
+    pub fn advance(&mut self, now: Time, waiting: impl IntoIterator<Item = (K, Duration)>) {
+        let passed = MAX_STEP.min(now - std::mem::replace(&mut self.advanced_at, now));
+        let before = std::mem::take(&mut self.waited);
+        for (key, length) in waiting {
+            let waited = before.get(&key).map_or(0.0, |waited| waited + passed.div_duration_f32(length));
+            self.waited.insert(key, waited);
+        }
+    }
+
+    /// Whether this is waiting, and the wave has come that includes the stand-by of this rank. The lead's is at once.
+    pub fn has_come(&self, key: &K, rank: usize) -> bool {
+        self.waited.get(key).is_some_and(|waited| *waited >= wave(rank) as f32)
+    }
+
+    /// Whether anything has waited for a whole wave.
+    pub fn is_overdue(&self) -> bool {
+        self.waited.values().any(|waited| *waited >= 1.0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waited.is_empty()
+    }
+}

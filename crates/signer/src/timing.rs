@@ -1,0 +1,73 @@
+//! Every span of time that a signer goes by, each with its reason. None is a setting: wherever distance matters, a
+//! timeout is worked out from measured round trips, and these only bound it.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+// Looking at the clock.
+
+/// While an urgent session of ours is open, so that a stall is noticed well within [`MIN_TIMEOUT`].
+pub(crate) const TICK_IN_SESSION: Duration = ms(5);
+/// While another member's is, so that we step in soon after our wave has come.
+pub(crate) const TICK_STANDING_BY: Duration = ms(25);
+/// A sweep has hundreds of flights, which are too many to look through at every message.
+pub(crate) const REVIEW_EVERY: Duration = ms(50);
+/// A longer gap between two steps means that we were not running, which is nothing against anyone else.
+pub(crate) const MAX_STEP: Duration = ms(250);
+
+// Timeouts of signing sessions.
+
+/// Added to every timeout. Scheduling noise on a busy machine stays below this.
+pub(crate) const MIN_TIMEOUT: Duration = ms(40);
+/// A committee whose fastest quorum takes longer than this to answer counts as unreachable.
+pub(crate) const MAX_TIMEOUT: Duration = secs(5);
+/// A generous guess at the arithmetic on a session's critical path, for each signature.
+pub(crate) const WORK_PER_SIGNATURE: Duration = Duration::from_micros(300);
+/// A sweep is costly to sign twice, so a member must be this much later than for a payout to count as gone.
+pub(crate) const BACKGROUND_GRACE: Duration = ms(700);
+/// A sweep's answers queue behind other work, so one is late only if it is this far behind the others.
+pub(crate) const MIN_BACKGROUND_TIMEOUT: Duration = secs(1);
+/// An answer that has not come by now counts as a fault, and is no longer waited for.
+pub(crate) const WRITE_OFF_AFTER: Duration = secs(120);
+
+// Stand-bys.
+
+/// A key's proof is seen to be done only on the log, so each wave of stand-bys allows this much for that.
+pub(crate) const PROOF_PATIENCE: Duration = ms(300);
+/// Shorter pauses between sweeps that reach the ledger come with any handover.
+pub(crate) const SWEEP_LULL: Duration = secs(1);
+/// Each wave of stand-bys for a sweep steps in after this much more of a lull.
+pub(crate) const SWEEP_WAVE: Duration = secs(2);
+/// The same while we have work of our own, as the others then may. Liars can keep us busy, so it is not for ever.
+pub(crate) const SWEEP_WAVE_WHILE_BUSY: Duration = secs(120);
+
+// How long a peer may go unheard before it is pinged.
+
+/// While a payout is late, so that the members before us are soon known to be gone if they are.
+pub(crate) const PING_WHEN_OVERDUE: Duration = ms(300);
+/// By the lead and its stand-bys, which choose a payout's signers by their latency.
+pub(crate) const PING_ON_CALL: Duration = secs(1);
+/// During a sweep, in which every member coordinates.
+pub(crate) const PING_IN_SWEEP: Duration = ms(1_500);
+/// Otherwise. It only keeps the ranks roughly right.
+pub(crate) const PING_AT_REST: Duration = secs(10);
+/// A pong this late says nothing of the present, so the peer is asked again.
+pub(crate) const STALE_PONG: Duration = secs(1);
+
+// Peers that have failed us.
+
+/// After a fault a peer is left out of every session for this long, so that the next one is tried without it.
+pub(crate) const SHUNNED_FOR: Duration = secs(1);
+/// Each bad answer doubles that, up to this. A session with a liar in it wastes every other member's work.
+pub(crate) const MAX_SHUNNED_FOR: Duration = secs(32);
+/// An honest member may refuse, so at first it is the last choice only for this long.
+pub(crate) const FIRST_DOUBT: Duration = secs(10);
+/// A liar is the last choice for this long, which outlasts a sweep.
+pub(crate) const SUSPECT_FOR: Duration = secs(600);
