@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: "A member was dealt a bad share of the active key. Rotate now."
           runbook: docs/runbook.md#lost-key
+      - alert: CustodyFalseComplaint
+        expr: max without (instance) (federation_alarm{code="false_complaint"}) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A member complained of a good share, so its own share may be public. Rotate now."
+          runbook: docs/runbook.md#false-complaint
       - alert: CustodyPayoutsBehind
         expr: max without (instance) (federation_oldest_unrelayed_payout_seconds) > 60
         labels: { severity: critical }

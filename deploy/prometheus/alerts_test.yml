@@ -57,6 +57,15 @@ tests:
       - { expr: *firing, eval_time: 9m, exp_samples: [] }
       - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyBadShare"}', value: 1 }] }
 
+  - name: CustodyFalseComplaint
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_alarm{code="false_complaint",job="custody-x",instance="a"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyFalseComplaint"}', value: 1 }] }
+
   - name: CustodyPayoutsBehind
     interval: 1m
     input_series:

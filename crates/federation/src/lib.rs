@@ -22,6 +22,7 @@ pub mod coin;
 pub mod committee;
 mod decided;
 pub mod deposits;
+pub mod endorsement;
 pub mod entry;
 pub mod epochs;
 pub mod event;

@@ -13,17 +13,25 @@ pub struct Recovery {
     pub trust: Trust,
 }
 
-/// The root of a wiped node's belief in a snapshot.
+/// Whose signatures make a wiped node believe a snapshot. None is believed without a threshold of them on the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Trust {
     /// Epoch 0's committee, and whoever the certified log shows to have succeeded it. The node reads the whole
     /// log, but checks only the entries that change the committee.
     Founders,
     /// The same, but the log must have activated this key, and before the snapshot.
     GroupKey(Key),
-    /// This one snapshot, whose name the operator has from a node that they trust. No history is read.
+    /// The same as `Founders`, but only for this one snapshot.
     Checkpoint(#[serde(with = "as_text")] Checkpoint),
+    /// The holders of the key that is active today, for this one snapshot. The log before it is not read.
+    Recent {
+        /// The snapshot.
+        #[serde(with = "as_text")]
+        checkpoint: Checkpoint,
+        /// The key that the operator knows to be the active one.
+        group_key: Key,
+    },
 }
 
 mod as_text {

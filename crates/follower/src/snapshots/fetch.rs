@@ -3,6 +3,9 @@
 //! A retired committee could sign an invented one, and an invented hand-over to go with it. So no signature is
 //! taken from a source. The node reads the *certified log*, learns from it who was active when ([`Succession`]),
 //! and asks the sources only for bytes whose hash it already knows.
+//!
+//! An operator can spare it the history by naming a checkpoint and the active key. The name proves nothing, since it
+//! may have come from a liar. The snapshot counts once the log after it shows that key's holders' [`Endorsement`].
 
 use std::{
     collections::VecDeque,
@@ -11,7 +14,9 @@ use std::{
 };
 
 use bulletin::Reader;
-use federation::{Checkpoint, Position, State, Timestamp, succession::Succession};
+use federation::{
+    Checkpoint, Key, Position, State, Timestamp, endorsement::Endorsement, succession::Succession,
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use reqwest::Client;
@@ -42,7 +47,7 @@ pub(super) async fn fetch(
     }
     let mut sources = recovery.sources.clone();
     sources.shuffle(&mut rand::thread_rng());
-    for checkpoint in believed(federation, recovery.trust, limit).await? {
+    for checkpoint in candidates(federation, recovery.trust, limit).await? {
         for source in &sources {
             let url = format!("{source}/snapshots/{checkpoint}");
             let Some(bytes) = download(&client, &url, checkpoint.bytes).await else { continue };
@@ -52,6 +57,12 @@ pub(super) async fn fetch(
                 tracing::warn!(source, %checkpoint, "a source sent other bytes than the checkpoint names");
                 continue;
             };
+            if let Trust::Recent { group_key, .. } = recovery.trust
+                && !is_endorsed(federation, checkpoint, &snapshot.state, group_key).await?
+            {
+                tracing::error!(%checkpoint, %group_key, "the holders of this key have not signed this checkpoint");
+                break;
+            }
             // The reader would notice another branch too, but only once the node had this state in hand.
             let block = bulletin::block_at(federation.cluster.clone(), checkpoint.position.0).await?;
             Anchor { position: checkpoint.position, hash: snapshot.hash }.check(block.hash)?;
@@ -64,20 +75,29 @@ pub(super) async fn fetch(
     Ok(None)
 }
 
-/// The checkpoints that `trust` vouches for, newest first.
-async fn believed(federation: &Federation, trust: Trust, limit: Position) -> Result<Vec<Checkpoint>, Error> {
-    let pinned = match trust {
-        Trust::Checkpoint(named) => return Ok(Vec::from_iter((named.position <= limit).then_some(named))),
-        Trust::GroupKey(key) => Some(key),
-        Trust::Founders => None,
+/// The checkpoints to ask for, newest first. All are signed, but for that of [`Trust::Recent`].
+async fn candidates(
+    federation: &Federation,
+    trust: Trust,
+    limit: Position,
+) -> Result<Vec<Checkpoint>, Error> {
+    let (pinned, named) = match trust {
+        Trust::Founders => (None, None),
+        Trust::GroupKey(key) => (Some(key), None),
+        Trust::Checkpoint(named) => (None, Some(named)),
+        Trust::Recent { checkpoint, .. } => {
+            return Ok(Vec::from_iter((checkpoint.position <= limit).then_some(checkpoint)));
+        }
     };
+    let is_wanted =
+        |signed: &Checkpoint| signed.position <= limit && named.is_none_or(|named| named == *signed);
     let mut succession = Succession::new(&federation.genesis);
     let mut reader = Reader::new(federation.cluster.clone(), None);
     let (started, mut signed) = (Instant::now(), VecDeque::new());
     while !reader.is_caught_up() {
         let block = reader.next().await?;
         succession.apply(Timestamp(block.timestamp_ms), &block.entries);
-        let newest = succession.signed_checkpoint().filter(|newest| newest.position <= limit);
+        let newest = succession.signed_checkpoint().filter(is_wanted);
         if let Some(newest) = newest.filter(|newest| signed.front() != Some(newest)) {
             signed.push_front(newest);
             signed.truncate(CANDIDATES);
@@ -86,6 +106,30 @@ async fn believed(federation: &Federation, trust: Trust, limit: Position) -> Res
     tracing::info!(took = ?started.elapsed(), "read the whole log, to learn whose checkpoints count");
     let since = pinned.map_or(Some(Position(0)), |key| succession.activation_of(&key));
     Ok(signed.into_iter().filter(|signed| since.is_some_and(|since| signed.position >= since)).collect())
+}
+
+/// Whether the log so far holds the signatures of a threshold of `group_key`'s holders on `checkpoint`.
+async fn is_endorsed(
+    federation: &Federation,
+    checkpoint: Checkpoint,
+    claimed: &State,
+    group_key: Key,
+) -> Result<bool, Error> {
+    let Some(mut endorsement) = Endorsement::new(checkpoint, claimed, group_key) else { return Ok(false) };
+    let (from, head) = (checkpoint.position.0, Reader::live_height(federation.cluster.clone()).await);
+    if from >= head {
+        return Ok(false);
+    }
+    // Not from the snapshot's own hash, or a forger could make the log look forked.
+    let hash = bulletin::block_at(federation.cluster.clone(), from).await?.hash;
+    let mut reader = Reader::new(federation.cluster.clone(), Some((from, hash)));
+    for _ in from..head {
+        endorsement.count(&reader.next().await?.entries);
+        if endorsement.is_complete() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Spares a new federation's nodes the search. A lie here costs only time.

@@ -89,10 +89,59 @@ async fn an_operator_may_name_a_key_or_a_checkpoint() {
     let start =
         async |options, trust| site.recover(options, &[&url], trust).await.unwrap().state().position();
     assert_eq!(start(Options::default(), Trust::Checkpoint(signed)).await, signed.position);
+    let recent = |group_key| Trust::Recent { checkpoint: signed, group_key };
+    assert_eq!(start(Options::default(), recent(key)).await, signed.position);
+    assert_eq!(start(Options::default(), recent(Key([9; 32]))).await, Position(0));
     assert!(start(Options::default(), Trust::GroupKey(key)).await >= signed.position);
     assert_eq!(start(Options::default(), Trust::GroupKey(Key([9; 32]))).await, Position(0));
     let indexed = Options { no_later_than: Some(Position(1)), ..Options::default() };
     assert_eq!(start(indexed, Trust::Founders).await, Position(0));
+}
+
+/// The true state with `true_bytes` replaced wherever they stand, and as its source would serve it.
+async fn alter(site: &Site, state: &State, true_bytes: &[u8], false_bytes: &[u8]) -> (Checkpoint, Vec<u8>) {
+    let mut bytes = state.snapshot();
+    let places: Vec<_> = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(true_bytes)).collect();
+    places.into_iter().for_each(|at| bytes[at..][..false_bytes.len()].copy_from_slice(false_bytes));
+    assert!(bytes != state.snapshot());
+    let block = bulletin::block_at(site.federation.cluster.clone(), state.position().0).await.unwrap();
+    Snapshot { state: Arc::new(state.restore(&bytes).unwrap()), hash: block.hash }.encode()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_it() {
+    let (site, forger) = (Site::new(), Member::new("founder"));
+    let _replica = site.corrupt_replica("b1");
+    let state = site.make_key(&site.founder).await;
+    let group_key = state.active().unwrap().group_key;
+    let starts = async |(checkpoint, bytes): (Checkpoint, Vec<u8>)| {
+        let url = source(vec![(checkpoint, bytes)], vec![]).await;
+        let start =
+            async |trust| site.recover(Options::default(), &[&url], trust).await.unwrap().state().position();
+        [start(Trust::Checkpoint(checkpoint)).await, start(Trust::Recent { checkpoint, group_key }).await]
+    };
+
+    // The forger puts itself in the founder's place, by its identity alone or by its whole card, and signs that.
+    let [true_card, false_card] = [&site.founder, &forger].map(|member| &member.committee.members[0]);
+    let encoded = |card| postcard::to_stdvec(card).unwrap();
+    for forged in [
+        alter(&site, &state, &true_card.identity.0, &false_card.identity.0).await,
+        alter(&site, &state, &encoded(true_card), &encoded(false_card)).await,
+    ] {
+        site.say(&forger.identity, Statement::Checkpoint(forged.0)).await;
+        assert_eq!(starts(forged).await, [Position(0); 2]);
+    }
+
+    let dealing = state.newest_ceremony().counted()[0].to_bytes();
+    let forged = alter(&site, &state, &dealing[dealing.len() - 32..], &[1; 32]).await;
+    assert_eq!(starts(forged).await, [Position(0); 2]);
+
+    // A true snapshot is no better until it is signed.
+    let block = bulletin::block_at(site.federation.cluster.clone(), state.position().0).await.unwrap();
+    let genuine = Snapshot { state: Arc::clone(&state), hash: block.hash }.encode();
+    assert_eq!(starts(genuine.clone()).await, [Position(0); 2]);
+    site.say(&site.founder.identity, Statement::Checkpoint(genuine.0)).await;
+    assert_eq!(starts(genuine).await, [state.position(); 2]);
 }
 
 #[test]
@@ -102,6 +151,10 @@ fn trust_is_written_as_documented() {
         ("trust = 'founders'".into(), Trust::Founders),
         (format!("trust.group_key = '{}'", "02".repeat(32)), Trust::GroupKey(Key([2; 32]))),
         (format!("trust.checkpoint = '5-6-{}'", "01".repeat(32)), Trust::Checkpoint(checkpoint)),
+        (
+            format!("trust.recent = {{ checkpoint = '{checkpoint}', group_key = '{}' }}", Key([2; 32])),
+            Trust::Recent { checkpoint, group_key: Key([2; 32]) },
+        ),
     ];
     for (line, trust) in cases {
         assert_eq!(

@@ -45,6 +45,7 @@ pub(crate) fn check(
         ),
         ("key_frozen", Critical, each_key(|key| key.margin < 0, "cannot sign: it lacks")),
         ("rotate_now", Critical, bad_shares(state)),
+        ("false_complaint", Critical, false_complaints(state)),
         (
             "reserve_low",
             Critical,
@@ -115,6 +116,17 @@ fn bad_shares(state: &State) -> Option<String> {
     sentences(
         without_share(state).iter().map(|name| format!("{name} was dealt a bad share of the active key.")),
     )
+}
+
+/// A complaint publishes its author's part of a dealing, so a false one gives away what an honest dealer kept secret.
+fn false_complaints(state: &State) -> Option<String> {
+    let unretired = state.unretired_epochs().filter_map(|record| state.ceremony(record.ceremony));
+    let authors = unretired.chain(state.running_ceremony()).flat_map(|ceremony| {
+        ceremony.false_complainers.iter().map(|member| (ceremony.name(*member), ceremony.epoch))
+    });
+    sentences(authors.map(|(name, epoch)| {
+        format!("{name} complained of a good share of epoch {epoch}, so its own share may be public.")
+    }))
 }
 
 fn aborted(state: &State) -> Option<String> {

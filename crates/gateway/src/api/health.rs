@@ -132,7 +132,7 @@ pub struct KeyMargin {
 pub struct Alarm {
     /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `key_frozen`, `rotate_now`, `reserve_low`,
     /// `payouts_behind`, `coins_orphaned`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
-    /// `members_absent` or `deposits_held`.
+    /// `members_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
     pub code: String,
     /// How urgent it is.
     pub severity: Severity,
