@@ -29,6 +29,12 @@ groups:
         annotations:
           summary: "No gateway reports on the federation, so most alerts are blind."
           runbook: docs/runbook.md#the-log-stands-still
+      - alert: CustodyStateDiffers
+        expr: max without (instance) (federation_alarm{code="state_differs"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A member's state differs from a gateway's. Stop any upgrade."
+          runbook: docs/runbook.md#a-state-differs
       - alert: CustodyKeyFrozen
         expr: min without (instance) (federation_key_margin) < 0
         for: 1m

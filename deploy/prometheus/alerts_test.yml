@@ -84,6 +84,15 @@ tests:
       - { expr: *firing, eval_time: 10m, exp_samples: [] }
       - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyReserveLow"}', value: 1 }] }
 
+  - name: CustodyStateDiffers
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_alarm{code="state_differs",job="custody-x",instance="a"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyStateDiffers"}', value: 1 }] }
+
   - name: CustodyCoinsOrphaned
     interval: 1m
     input_series:

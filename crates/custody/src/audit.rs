@@ -33,8 +33,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     report.failure.map_or(Ok(()), |failure| Err(failure.into()))
 }
 
-fn print(Report { ok, federation_id, position, epochs, counts, books, .. }: &Report) {
-    println!("Federation {federation_id}, up to position {position}");
+fn print(Report { ok, federation_id, rules, differing, position, epochs, counts, books, .. }: &Report) {
+    println!("Federation {federation_id}, under version {rules} of the rules, up to position {position}");
     for epoch in epochs {
         let state = format!("{:?}", epoch.state).to_lowercase();
         let quorum = format!("{}-of-{}", epoch.threshold, epoch.members.len());
@@ -53,9 +53,13 @@ fn print(Report { ok, federation_id, position, epochs, counts, books, .. }: &Rep
         books.reserve.to_sat()
     );
     println!("  covered: {}", operator::cover(books.missing, books.shortfall));
+    if !differing.is_empty() {
+        println!("  WARNING: these members attest another state: {}", differing.join(", "));
+    }
     if *ok {
         println!(
-            "Passed: every key follows from its transcript, no coin is planned twice, and the books balance."
+            "Passed: every key follows from its transcript, no coin is planned twice, the books balance, and the \
+             members' attestations do not dispute them."
         );
     }
 }

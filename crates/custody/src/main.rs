@@ -29,7 +29,7 @@ use clap::{Parser, Subcommand};
 
 /// A federation that holds a bridge's coins under a threshold key, and changes signers without stopping.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = version())]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -122,6 +122,11 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// Which federations a build can serve depends on its rules, and not on its release.
+fn version() -> &'static str {
+    format!("{} (rules {})", env!("CARGO_PKG_VERSION"), federation::RULES).leak()
 }
 
 #[cfg(test)]

@@ -6,12 +6,16 @@ use bitcoin::{Amount, Network};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{Committee, Digest, Params, committee::BadCommittee, params::OutOfRange};
+use crate::{
+    Committee, Digest, Params, Rules, committee::BadCommittee, params::OutOfRange, rules::OtherRules,
+};
 
 /// The contents of `genesis.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
+    /// The version of the rules that the log starts under.
+    pub rules: Rules,
     /// The ledger's network, which fixes the form of addresses.
     pub network: Network,
     /// The federation's parameters.
@@ -69,6 +73,8 @@ pub enum BadGenesis {
     #[error("{}", .0.message())]
     Syntax(#[from] toml::de::Error),
     #[error(transparent)]
+    Rules(#[from] OtherRules),
+    #[error(transparent)]
     Params(#[from] OutOfRange),
     #[error(transparent)]
     Committee(#[from] BadCommittee),
@@ -87,6 +93,12 @@ impl Charter {
 impl Genesis {
     /// Parses and checks a genesis file.
     pub fn parse(text: &str) -> Result<Self, BadGenesis> {
+        // Other rules may come with other fields, so their version is read alone first.
+        #[derive(Deserialize)]
+        struct Heading {
+            rules: Rules,
+        }
+        toml::from_str::<Heading>(text)?.rules.check()?;
         let charter: Charter = toml::from_str(text)?;
         charter.params.check()?;
         charter.committee.check()?;

@@ -15,6 +15,7 @@
 //! duties after every block, and serialise one in the background for a snapshot.
 
 pub mod accounts;
+pub mod attestation;
 pub mod books;
 pub mod ceremony;
 pub mod checkpoints;
@@ -31,6 +32,7 @@ pub mod governance;
 pub mod params;
 pub mod planner;
 pub mod request;
+pub mod rules;
 pub mod settlement;
 pub mod state;
 pub mod succession;
@@ -47,6 +49,7 @@ pub use event::Event;
 pub use genesis::Genesis;
 pub use params::Params;
 pub use request::{Request, RequestId};
+pub use rules::{RULES, Rules};
 pub use state::State;
 pub use threshold::MemberIndex;
 pub use transaction::{Planned, Purpose};

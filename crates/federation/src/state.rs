@@ -7,10 +7,10 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, Digest, Entry, Event, Genesis, Key, Params, Position, Statement, Timestamp, Uptime,
-    accounts::Accounts, books::signed, ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits,
-    entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, settlement::Settlement, vault::Vault,
-    withdrawals::Withdrawals,
+    Body, Digest, Entry, Event, Genesis, Key, Params, Position, Rules, Statement, Timestamp, Uptime,
+    accounts::Accounts, attestation::Attestations, books::signed, ceremony::Ceremony,
+    checkpoints::Checkpoints, deposits::HeldDeposits, entry::Kind, epochs::Epochs, governance::Motions,
+    planner::Planner, settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -19,6 +19,8 @@ const MAX_UPTIME_STEP_MS: u64 = 1_000;
 /// Everything that the federation agrees on, at one position of the log.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
+    /// First, so that any build can tell whose snapshot this is.
+    pub(crate) rules: Rules,
     pub(crate) id: Digest,
     pub(crate) network: Network,
     pub(crate) params: Arc<Params>,
@@ -36,6 +38,7 @@ pub struct State {
     pub(crate) vault: Vault,
     pub(crate) planner: Planner,
     pub(crate) checkpoints: Checkpoints,
+    pub(crate) attestations: Attestations,
     /// Our coins less all that we owe. It starts below zero, until the opening balances are covered.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     pub(crate) reserve: SignedAmount,
@@ -46,7 +49,7 @@ pub struct State {
 
 /// Bytes that are not a snapshot of this federation.
 #[derive(Debug, thiserror::Error)]
-#[error("the snapshot is damaged, or belongs to another federation")]
+#[error("the snapshot is damaged, or belongs to another federation or to other rules")]
 pub struct BadSnapshot;
 
 impl State {
@@ -54,6 +57,7 @@ impl State {
     pub fn new(genesis: &Genesis, opening: Accounts) -> Self {
         let charter = &genesis.charter;
         let mut state = Self {
+            rules: charter.rules,
             id: genesis.id,
             network: charter.network,
             params: Arc::new(charter.params.clone()),
@@ -71,6 +75,7 @@ impl State {
             vault: Vault::default(),
             planner: Planner::new(&charter.params),
             checkpoints: Checkpoints::default(),
+            attestations: Attestations::new(genesis.id),
             events: Vec::new(),
         };
         state.start_ceremony(Arc::new(charter.committee.clone()));
@@ -96,7 +101,9 @@ impl State {
         self.plan();
         self.measure_backlog();
         self.count_toward_snapshot(count);
-        std::mem::take(&mut self.events)
+        let events = std::mem::take(&mut self.events);
+        self.extend_fingerprint(&events);
+        events
     }
 
     fn hear(&mut self, author: &Key, statement: &Statement) {
@@ -130,6 +137,11 @@ impl State {
     /// The federation's id.
     pub fn id(&self) -> &Digest {
         &self.id
+    }
+
+    /// The version of the rules that the log runs under.
+    pub fn rules(&self) -> Rules {
+        self.rules
     }
 
     /// The ledger's network.
@@ -216,7 +228,9 @@ impl State {
         let Ok((mut state, [])) = postcard::take_from_bytes::<Self>(snapshot) else {
             return Err(BadSnapshot);
         };
-        let fits = state.id == self.id && state.accounts.share_opening_of(&self.accounts);
-        if fits && !state.ceremonies.is_empty() { Ok(state) } else { Err(BadSnapshot) }
+        let fits = (state.rules, state.id) == (self.rules, self.id)
+            && state.accounts.share_opening_of(&self.accounts);
+        let is_whole = !state.ceremonies.is_empty() && state.attestations.is_whole(state.position);
+        if fits && is_whole { Ok(state) } else { Err(BadSnapshot) }
     }
 }

@@ -28,6 +28,11 @@ pub enum Error {
          its snapshots are deleted, so that a restart rebuilds it"
     )]
     Diverged(Checkpoint),
+    #[error(
+        "at position {0}, this node's state differs from the one that a threshold of members attest: it runs a faulty \
+         build, or has bad memory. Its snapshots are deleted, so that a restart with a sound build rebuilds it"
+    )]
+    Outvoted(Position),
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("the follower has stopped")]

@@ -17,6 +17,7 @@ use tokio::{sync::mpsc, time::Instant};
 use crate::{
     Error, Federation, Update,
     anchor::{Anchor, AnchorFile, Guard},
+    dissent::Dissent,
     genesis::patiently,
     machine::Machine,
     snapshots::{self, Snapshot, Store, Taker},
@@ -90,12 +91,14 @@ impl Follower {
         let reader = Reader::new(federation.cluster.clone(), Some((position.0, hash)));
         let progress = Progress { reader: reader.progress(), caught_up: Arc::default() };
         let (output, updates) = mpsc::channel(QUEUED_UPDATES);
+        let dissent = Dissent::new(options.identity.as_ref().map(|key| key.public().into()), store.clone());
         let taker = store.map(|store| Taker::start(store, federation, options.identity, output.downgrade()));
         let machine = Machine {
             state: Arc::clone(&state),
             reader,
             anchor: file.map(|file| (Guard::new(anchor), file)),
             taker: taker.transpose()?,
+            dissent,
             output,
         };
         thread::Builder::new().name("follower".into()).spawn(|| machine.run())?;
@@ -154,6 +157,8 @@ async fn check_extends(federation: &Federation, anchor: Anchor, later: Anchor) -
 
 fn describe_metrics() {
     use metrics::{describe_counter, describe_gauge, describe_histogram};
+    describe_gauge!("follower_rules", "The version of the rules that this build applies.");
+    metrics::gauge!("follower_rules").set(federation::RULES.0);
     describe_gauge!("follower_position", "The last block of the log that was applied.");
     describe_gauge!("follower_start_position", "The position that this process started from.");
     describe_gauge!("follower_snapshot_position", "The position of the last snapshot taken.");

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bulletin::{Cluster, Reader, ReplicaInfo, Writer};
-use federation::{Genesis, Position, State, accounts::Accounts};
+use federation::{Genesis, Position, State, accounts::Accounts, genesis::BadGenesis};
 
 use crate::{Error, Recovery};
 
@@ -35,8 +35,10 @@ impl Federation {
     pub fn load(genesis: impl AsRef<Path>) -> Result<Self, Error> {
         let path = genesis.as_ref();
         let text = fs::read_to_string(path).map_err(|error| Error::file(path, error))?;
-        let genesis = Genesis::parse(&text)
-            .map_err(|error| Error::file(path, format!("not a genesis file: {error}")))?;
+        let genesis = Genesis::parse(&text).map_err(|error| match error {
+            BadGenesis::Rules(rules) => Error::file(path, rules),
+            error => Error::file(path, format!("not a genesis file: {error}")),
+        })?;
         let replicas = genesis.charter.replicas.iter().cloned().map(|replica| ReplicaInfo {
             name: replica.name,
             key: replica.key,

@@ -12,6 +12,7 @@
 pub mod anchor;
 pub mod audit;
 mod config;
+mod dissent;
 mod epoch_view;
 mod error;
 mod export;

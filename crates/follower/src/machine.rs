@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use crate::{
     Error, Update,
     anchor::{AnchorFile, Guard, Step},
+    dissent::Dissent,
     open::Run,
     snapshots::Taker,
 };
@@ -19,6 +20,7 @@ pub(crate) struct Machine {
     pub reader: Reader,
     pub anchor: Option<(Guard, AnchorFile)>,
     pub taker: Option<Taker>,
+    pub dissent: Dissent,
     pub output: mpsc::Sender<Result<Update, Error>>,
 }
 
@@ -40,6 +42,7 @@ impl Machine {
             blocks.map(|((block, entries), now)| self.apply(&block, &entries, now)).collect();
         self.anchor(&mut updates)?;
         for update in updates {
+            self.dissent.observe(&update.state)?;
             self.taker.iter().for_each(|taker| taker.observe(&update));
             self.output.blocking_send(Ok(update)).map_err(|_| Error::Stopped)?;
         }

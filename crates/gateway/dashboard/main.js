@@ -41,7 +41,7 @@ async function poll() {
 }
 
 function draw(data) {
-  show("federation", `${short(data.status.federation_id)} · ${data.status.network}`);
+  show("federation", `${short(data.status.federation_id)} · ${data.status.network} · rules ${data.status.rules}`);
   drawAlarms(data);
   drawFigures(data);
   drawRotation(data);

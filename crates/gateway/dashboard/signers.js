@@ -26,11 +26,12 @@ function keyMargin({ epoch, members, threshold, able, margin }) {
   );
 }
 
-function signer({ name, epochs, proven, present, tip, last_report_age_ms, switch_off, switch_off_reason }, medianTip) {
+function signer({ name, epochs, proven, present, state_differs, tip, last_report_age_ms, switch_off, switch_off_reason }, medianTip) {
   const behind = tip === null ? 0 : medianTip - tip;
   const [tone, health] =
     (switch_off === "for_good" && ["idle", "retired"]) ||
     (tip === null && ["warn", "no report yet"]) ||
+    (state_differs && ["bad", "state differs"]) ||
     (!present && ["bad", "absent"]) ||
     (behind > TIP_SLACK_BLOCKS && ["warn", `${number(behind)} behind`]) ||
     (proven.length < epochs.length && ["warn", "unproven"]) || ["good", "healthy"];

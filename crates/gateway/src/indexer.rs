@@ -33,7 +33,7 @@ impl Indexer {
                 tokio::select! {
                     update = follower.next() => {
                         // The events of a state that went wrong are in the index.
-                        if let Err(follower::Error::Diverged(_)) = update {
+                        if let Err(follower::Error::Diverged(_) | follower::Error::Outvoted(_)) = update {
                             self.index.discard()?;
                         }
                         self.take(&update?)?;

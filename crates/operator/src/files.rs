@@ -6,7 +6,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use federation::{Digest, Genesis};
+use federation::{Digest, Genesis, genesis::BadGenesis};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Who may read a file.
@@ -27,8 +27,10 @@ pub fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
 
 /// Reads a genesis file without its opening balances, which a cold machine need not have.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
-    Genesis::parse(&read_text(path)?)
-        .map_err(|error| anyhow!("{} is not a genesis file: {error}", path.display()))
+    Genesis::parse(&read_text(path)?).map_err(|error| match error {
+        BadGenesis::Rules(rules) => anyhow!("{}: {rules}", path.display()),
+        error => anyhow!("{} is not a genesis file: {error}", path.display()),
+    })
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {

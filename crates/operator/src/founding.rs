@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::Network;
 use federation::genesis::{BalancesFile, Charter, Replica};
-use federation::{Amount, Committee, Digest, Genesis, Key, Params};
+use federation::{Amount, Committee, Digest, Genesis, Key, Params, Rules};
 use serde::Serialize;
 
 use crate::card::{self, Summary};
@@ -54,6 +54,7 @@ impl Founding {
         let balances = self.balances.as_deref().map(encode).transpose()?;
 
         let text = Charter {
+            rules: federation::RULES,
             network: self.network,
             params: self.params()?,
             balances: balances.as_ref().map(|(described, _)| described.clone()),
@@ -112,6 +113,7 @@ fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
 #[derive(Serialize)]
 pub struct Overview {
     federation_id: Digest,
+    rules: Rules,
     network: Network,
     threshold: u16,
     min_ready: u16,
@@ -124,10 +126,20 @@ pub struct Overview {
 impl Overview {
     /// The overview of a genesis file.
     pub fn of(genesis: &Genesis) -> Self {
-        let Charter { network, params, balances, replicas, committee } = genesis.charter.clone();
+        let Charter { rules, network, params, balances, replicas, committee } = genesis.charter.clone();
         let (members, Committee { threshold, min_ready, .. }) =
             (committee.members.iter().map(Summary::of).collect(), committee);
-        Self { federation_id: genesis.id, network, threshold, min_ready, members, replicas, balances, params }
+        Self {
+            federation_id: genesis.id,
+            rules,
+            network,
+            threshold,
+            min_ready,
+            members,
+            replicas,
+            balances,
+            params,
+        }
     }
 }
 
@@ -146,7 +158,7 @@ impl fmt::Display for Overview {
                 hex::encode(key)
             )?;
         }
-        writeln!(f, "Parameters, on {}", self.network)?;
+        writeln!(f, "Parameters, on {} and under version {} of the rules", self.network, self.rules)?;
         for (name, value) in toml::Table::try_from(&self.params).map_err(|_| fmt::Error)? {
             writeln!(f, "  {name}\t{value}")?;
         }

@@ -37,7 +37,7 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { status, reserves, .. } = self;
         let stale = if status.caught_up { "" } else { "; STALE: the gateway is not caught up" };
-        writeln!(f, "Federation\t{}", status.federation_id)?;
+        writeln!(f, "Federation\t{}, rules {}", status.federation_id, status.rules)?;
         writeln!(f, "Log\tposition {} at {}{stale}", status.position, date(status.time))?;
         writeln!(
             f,
@@ -80,6 +80,7 @@ fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
     let tip = member.tip.map_or("-".into(), |tip| tip.to_string());
     let heard = member.last_report_age_ms.map_or("never".into(), |ms| format!("{} ago", span(ms)));
     let problem = match (member.present, member.proven == member.epochs) {
+        _ if member.state_differs => "STATE DIFFERS",
         (false, _) => "absent",
         (true, false) => "no proven share",
         (true, true) => "-",

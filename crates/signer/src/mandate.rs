@@ -24,8 +24,12 @@ pub struct Mandate {
 }
 
 impl Mandate {
-    /// The mandate for a transaction that is in flight, or a key that is being proven, in this state.
+    /// The mandate for a transaction that is in flight, or a key that is being proven, in this state. A state that
+    /// too many members dispute gives none.
     pub fn find(state: &State, subject: Subject) -> Result<Self, Refusal> {
+        if state.is_disputed() {
+            return Err(Refusal::NoMandate);
+        }
         let (ceremony, planned) = match subject {
             Subject::Proof(id) if id.0 >= state.watched_keys().len() as u64 => return Err(Refusal::Behind),
             Subject::Proof(id) => {

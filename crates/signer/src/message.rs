@@ -57,7 +57,7 @@ pub enum Reply {
 /// Why a signer does not sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    /// Its state has no such transaction in flight, or no such key being proven.
+    /// Its state has no such transaction in flight, or no such key being proven, or is disputed.
     NoMandate,
     /// Its log did not get that far in time.
     Behind,

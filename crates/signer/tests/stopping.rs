@@ -25,6 +25,7 @@ fn a_signer_that_has_stopped_keeps_its_folder_until_its_process_ends() {
         client_address: "c:1".into(),
     };
     let charter = Charter {
+        rules: federation::RULES,
         network: bitcoin::Network::Regtest,
         params: Params::default(),
         balances: None,

@@ -25,6 +25,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let replica =
         Replica { name: "b1".into(), key: [1; 32], peer_address: "p:1".into(), client_address: "c:1".into() };
     let charter = Charter {
+        rules: federation::RULES,
         network: bitcoin::Network::Regtest,
         params: params(),
         balances: Some(balances),

@@ -43,6 +43,7 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
 
     founders.assert_pays().await;
     founders.alice().step("evidence").await;
+    assert!(founders.alice().step("try-release").await.contains(&format!("(rules {})", federation::RULES)));
 }
 
 async fn withdraw_twice_and_be_paid_once(founders: &Founders) {

@@ -6,7 +6,10 @@ use bitcoin::BlockHash;
 use serde::{Deserialize, Serialize};
 
 use super::Summary;
-use crate::{Committee, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, units::median};
+use crate::{
+    Committee, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
+    units::median,
+};
 
 /// The most blocks that one report votes on.
 pub const MAX_REPORT_BLOCKS: usize = 32;
@@ -42,6 +45,8 @@ pub struct Report {
     pub blocks: Vec<Summary>,
     /// The hash of the last agreed block, if the member's node has another block at that height, as deep.
     pub lost: Option<BlockHash>,
+    /// What its state was at `position`.
+    pub attestation: Attestation,
 }
 
 /// A member's latest report.
@@ -59,9 +64,10 @@ impl State {
         self.settlement.reports.get(identity)
     }
 
-    /// Whether the member with this identity has reported recently.
+    /// Whether the member with this identity has reported recently, and has the same state as we do.
     pub fn is_present(&self, identity: &Key) -> bool {
-        self.heard(identity).is_some_and(|heard| self.uptime.since(heard.at) <= self.params.presence_ms)
+        let is_recent = |heard: &Heard| self.uptime.since(heard.at) <= self.params.presence_ms;
+        self.heard(identity).is_some_and(is_recent) && !self.differs(identity)
     }
 
     pub(crate) fn is_stale_report(&self, author: &Key, report: &Report) -> bool {
@@ -74,6 +80,7 @@ impl State {
             self.settlement
                 .reports
                 .insert(*author, Heard { at: self.uptime, report: Arc::new(report.clone()) });
+            self.take_attestation(author, report.position, report.attestation);
             self.settlement.has_news = true;
         }
     }

@@ -6,8 +6,9 @@ use bitcoin::{
     secp256k1::{PublicKey, schnorr::Signature},
 };
 use federation::{
-    CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId, Statement,
-    Timestamp,
+    CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId, Rules,
+    Statement, Timestamp,
+    attestation::Attestation,
     governance::{Action, Motion},
     settlement::{Chunk, Memo, Observation, Output, Report, Summary},
 };
@@ -31,6 +32,7 @@ fn statements_are_encoded_as_documented() {
         watched_keys: 1,
         blocks,
         lost: None,
+        attestation: Attestation { rules: Rules(3), fingerprint: Digest([0xbb; 32]) },
     };
     let proof = Signature::from_slice(&[0xee; 64]).unwrap();
     let (aa, bb, cc, dd, ee) = (run("aa", 32), run("bb", 32), run("cc", 32), run("dd", 32), run("ee", 64));
@@ -43,7 +45,7 @@ fn statements_are_encoded_as_documented() {
             Statement::ShareProof { ceremony: CeremonyId(1), observation, proof },
             format!("04 01 8001 02 40{ee}"),
         ),
-        (Statement::Report(report), format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00")),
+        (Statement::Report(report), format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 {bb}")),
         (
             Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),
             format!("07 09 01 20{aa} ac02 e807 01 01 01{bb} 00"),

@@ -195,6 +195,7 @@ impl World {
             watched_keys: state.watched_keys().len() as u64,
             blocks: heights.map(|height| self.scan(Height(height), usize::MAX).0).collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
+            attestation: state.attestation(),
         }
     }
 

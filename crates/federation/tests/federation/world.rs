@@ -48,6 +48,10 @@ pub struct World {
     /// Entries for the next block of the log.
     pub outbox: Vec<Vec<u8>>,
     pub events: Vec<Event>,
+    /// All that a replay needs: the genesis file, the opening balances, and each block's time and entries.
+    pub genesis: String,
+    pub balances: Vec<u8>,
+    pub log: Vec<(Timestamp, Vec<Vec<u8>>)>,
     /// Block 1 is first.
     pub chain: Vec<Block>,
     /// Transactions with the fee rate that they pay, and the epoch that must sign them.
@@ -77,6 +81,7 @@ impl World {
         };
         let committee = Committee::new(members[..4].iter().map(|m| m.card.clone()).collect(), None, None);
         let charter = Charter {
+            rules: federation::RULES,
             network: Network::Regtest,
             params,
             balances: Some(balances),
@@ -92,6 +97,9 @@ impl World {
             depositor,
             outbox: Vec::new(),
             events: Vec::new(),
+            genesis: charter.to_toml(),
+            balances: file,
+            log: Vec::new(),
             chain: Vec::new(),
             mempool: Vec::new(),
             market: FeeRate(1),
@@ -136,6 +144,7 @@ impl World {
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
         let events = self.state.apply(self.now, &entries);
+        self.log.push((self.now, outbox));
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.apply(self.now, &entries).len(), events.len());
         }

@@ -75,14 +75,27 @@ impl Auditor {
         self.check(&events).map_err(|reason| Failure::at(position, reason))
     }
 
-    /// Adds up every account and coin afresh, which is too slow to do at each block.
+    /// Adds up every account and coin afresh, which is too slow to do at each block. A dispute that has passed does no
+    /// harm, but one that stands at the end leaves the result unconfirmed.
     pub fn finish(&self) -> Result<(), Failure> {
         let sound = self.state.recount() && self.state.books().is_balanced();
-        require(sound, || "the books differ from a recount of accounts and coins".into())
+        require(!self.state.is_disputed(), || self.dispute())
+            .and(require(sound, || "the books differ from a recount of accounts and coins".into()))
             .map_err(|reason| Failure::at(self.state.position().0, reason))
     }
 
+    fn dispute(&self) -> String {
+        let names: Vec<_> = self.state.dissenters().map(|card| card.name.as_str()).collect();
+        format!(
+            "{} attest another state than this replay gives, so their build or this one does not follow version {} of \
+             the rules; do not rely on these books",
+            names.join(", "),
+            self.state.rules()
+        )
+    }
+
     fn check(&mut self, events: &[Event]) -> Check {
+        require(!self.state.is_outvoted(), || self.dispute())?;
         for event in events {
             match event {
                 Event::Activated { epoch, group_key, .. } => self.check_key(*epoch, group_key)?,

@@ -10,7 +10,7 @@ mod spending;
 use std::path::Path;
 
 use bulletin::{Block, Reader, export};
-use federation::{Digest, Position, books::Books};
+use federation::{Digest, Position, Rules, books::Books};
 use serde::Serialize;
 
 pub use self::{
@@ -28,6 +28,10 @@ pub struct Report {
     pub failure: Option<Failure>,
     /// The federation's id.
     pub federation_id: Digest,
+    /// The version of the rules that the log was replayed under.
+    pub rules: Rules,
+    /// The members of the active committee that last attested another state than the replay gives.
+    pub differing: Vec<String>,
     /// The last block that was applied.
     pub position: Position,
     /// Every activated epoch, as the gateway shows it.
@@ -82,6 +86,8 @@ fn replay(
         ok: failure.is_none(),
         failure,
         federation_id: *state.id(),
+        rules: state.rules(),
+        differing: state.dissenters().map(|card| card.name.clone()).collect(),
         position: state.position(),
         epochs: EpochView::all(state),
         counts: auditor.counts(),

@@ -5,6 +5,7 @@
 mod admission;
 mod anchor;
 mod audit;
+mod dissent;
 mod member;
 mod restart;
 mod site;

@@ -64,6 +64,7 @@ impl Site {
         let opening = vec![(depositor.public().into(), Amount::ONE_BTC)];
         let (balances, bytes) = BalancesFile::encode("balances", opening).unwrap();
         let charter = Charter {
+            rules: federation::RULES,
             network: Network::Regtest,
             params: Params {
                 snapshot_interval: SNAPSHOT_INTERVAL,

@@ -1,6 +1,6 @@
 //! What an operator should look at. Each alarm is a fact about the present state, so it clears by itself.
 
-use federation::{State, books::Books, ceremony::Phase, withdrawals::Deferral};
+use federation::{Card, State, books::Books, ceremony::Phase, withdrawals::Deferral};
 
 use super::{members, names};
 use crate::api::{
@@ -43,6 +43,7 @@ pub(crate) fn check(
             Critical,
             when(!books.is_balanced(), "The coins do not equal the liabilities and the reserve."),
         ),
+        ("state_differs", Critical, differing(state)),
         ("key_frozen", Critical, each_key(|key| key.margin < 0, "cannot sign: it lacks")),
         ("rotate_now", Critical, bad_shares(state)),
         ("false_complaint", Critical, false_complaints(state)),
@@ -127,6 +128,19 @@ fn false_complaints(state: &State) -> Option<String> {
     sentences(authors.map(|(name, epoch)| {
         format!("{name} complained of a good share of epoch {epoch}, so its own share may be public.")
     }))
+}
+
+fn differing(state: &State) -> Option<String> {
+    let differs = |card: &&Card| state.differs(&card.identity) && state.is_serving(&card.identity);
+    let names: Vec<_> = members::cards(state).filter(differs).map(|card| card.name.as_str()).collect();
+    let doubt = if state.is_disputed() {
+        " They are too many to be lying, so this gateway may be wrong."
+    } else {
+        ""
+    };
+    (!names.is_empty()).then(|| {
+        format!("These members attest another state than this gateway has: {}.{doubt}", names.join(", "))
+    })
 }
 
 fn aborted(state: &State) -> Option<String> {

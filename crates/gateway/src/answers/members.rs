@@ -22,7 +22,7 @@ pub(crate) fn find(state: &State, name_or_identity: &str) -> Option<Member> {
 }
 
 /// Each signer's newest card, from the newest ceremony back.
-fn cards(state: &State) -> impl Iterator<Item = &Card> {
+pub(super) fn cards(state: &State) -> impl Iterator<Item = &Card> {
     let mut seen = BTreeSet::new();
     let all = state.ceremonies().rev().flat_map(|ceremony| &ceremony.committee.members);
     all.filter(move |card| seen.insert(card.identity))
@@ -67,6 +67,8 @@ fn member(state: &State, card: &Card, keys: &[KeyMargin]) -> Member {
             .running_ceremony()
             .is_some_and(|running| running.committee.member(identity).is_some()),
         present: state.is_present(identity),
+        state_differs: state.differs(identity),
+        rules: heard.map(|heard| heard.report.attestation.rules),
         last_report_age_ms: heard.map(|heard| state.uptime().since(heard.at)),
         tip: heard.map(|heard| heard.report.observation.tip),
         log_position: heard.map(|heard| heard.report.position),

@@ -7,6 +7,7 @@ pub(crate) fn status(view: &View, caught_up: bool) -> Status {
     let state = &view.state;
     Status {
         federation_id: *state.id(),
+        rules: state.rules(),
         position: state.position(),
         time: state.now(),
         caught_up,

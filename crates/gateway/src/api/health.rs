@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, Network};
 use federation::{
-    CeremonyId, Digest, Epoch, FeeRate, Height, Key, Params, Position, Sequence, Timestamp,
+    CeremonyId, Digest, Epoch, FeeRate, Height, Key, Params, Position, Rules, Sequence, Timestamp,
     epochs::EpochState, withdrawals::Deferral,
 };
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ use super::{Rotation, Sweep};
 pub struct Status {
     /// The hash of the genesis file.
     pub federation_id: Digest,
+    /// The version of the rules that the log runs under.
+    pub rules: Rules,
     /// The log position that this answer reflects.
     pub position: Position,
     /// The time of that position.
@@ -82,8 +84,12 @@ pub struct Member {
     pub proven: Vec<Epoch>,
     /// Whether it is in the running ceremony.
     pub in_ceremony: bool,
-    /// Whether it has reported within `presence_ms`.
+    /// Whether it has reported within `presence_ms`, and its state does not differ.
     pub present: bool,
+    /// Whether it last attested another state than this gateway has.
+    pub state_differs: bool,
+    /// The version of the rules that it last reported.
+    pub rules: Option<Rules>,
     /// How long ago it last reported.
     pub last_report_age_ms: Option<u64>,
     /// The height of its ledger node then.
@@ -130,7 +136,7 @@ pub struct KeyMargin {
 /// Something that an operator should look at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
-    /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `key_frozen`, `rotate_now`, `reserve_low`,
+    /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `rotate_now`, `reserve_low`,
     /// `payouts_behind`, `coins_orphaned`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
     /// `members_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
     pub code: String,

@@ -40,6 +40,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     let Money { coins, balances, depositors } = Money::of(options)?;
     let (balances, balances_bytes) = BalancesFile::encode(BALANCES, balances)?;
     let charter = Charter {
+        rules: federation::RULES,
         network: bitcoin::Network::Regtest,
         params,
         balances: Some(balances),

@@ -57,7 +57,7 @@ impl Watcher {
         let on_its_way =
             |posted: &&Report| quiet < REPOST_AFTER && heard.is_none_or(|h| h.position < posted.position);
         let gap = match posted.filter(on_its_way).or(heard) {
-            Some(last) if !has_news(&report, last) && report.relayed == last.relayed => {
+            Some(last) if !has_news(&report, last) && !has_lazy_news(&report, last) => {
                 Duration::from_millis(state.params().presence_ms / 3)
             }
             Some(last) if !has_news(&report, last) => LAZY_REPORT_GAP,
@@ -83,6 +83,7 @@ impl Watcher {
             watched_keys: state.watched_keys().len() as u64,
             blocks: self.chain.deep_blocks(state).cloned().collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
+            attestation: state.attestation(),
         })
     }
 
@@ -111,4 +112,9 @@ impl Watcher {
 fn has_news(report: &Report, last: &Report) -> bool {
     (report.observation, report.watched_keys, report.lost) != (last.observation, last.watched_keys, last.lost)
         || report.blocks.iter().any(|block| !last.blocks.contains(block))
+}
+
+/// Whether it shows progress that can wait a moment. A new fingerprint is such, so that a difference shows in seconds.
+fn has_lazy_news(report: &Report, last: &Report) -> bool {
+    (report.relayed, report.attestation) != (last.relayed, last.attestation)
 }

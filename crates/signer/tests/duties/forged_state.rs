@@ -12,11 +12,12 @@ const VICTIM: usize = 2;
 /// The true state, but for one bit of each share that was dealt to the victim. Making it takes no secret.
 fn with_altered_shares(state: &State) -> State {
     let (ceremony, mut snapshot) = (state.newest_ceremony(), state.snapshot());
-    for dealing in ceremony.counted() {
+    for (dealer, dealing) in ceremony.counted().into_iter().enumerate() {
         let shares_at = 64 * (ceremony.committee.threshold() + 1);
         let share = &dealing.to_bytes()[shares_at + 32 * VICTIM..][..32];
         let at = snapshot.windows(32).position(|window| window == share).unwrap();
-        snapshot[at + 31] ^= 1;
+        // A different bit of each, so that the errors cannot cancel in the sum.
+        snapshot[at + 31] ^= 1 << dealer;
     }
     state.restore(&snapshot).unwrap()
 }

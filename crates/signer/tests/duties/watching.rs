@@ -1,6 +1,7 @@
 //! What members tell the log of their ledger nodes.
 
-use federation::{Statement, settlement::Report};
+use federation::{Digest, Statement, settlement::Report};
+use signer::{Mandate, Subject};
 
 use crate::world::{World, ms};
 
@@ -54,8 +55,12 @@ fn a_liar_and_a_node_on_one_stale_block_do_not_halt() {
     world.net.kill(2);
     world.run_for(ms(500));
     let last = &world.state.heard(&world.net.nodes[2].card.identity).unwrap().report;
-    let lie =
-        Report { position: world.state.position(), lost: world.state.agreed_hash(), ..(**last).clone() };
+    let lie = Report {
+        position: world.state.position(),
+        lost: world.state.agreed_hash(),
+        attestation: world.state.attestation(),
+        ..(**last).clone()
+    };
     world.post(2, &Statement::Report(lie));
     world.run_for(ms(6_000));
     assert!(!world.state.is_halted());
@@ -66,4 +71,45 @@ fn a_stand_by_posts_the_chunks_that_the_lead_cannot() {
     let mut world = World::unfounded(4, 4, 2_500);
     world.net.nodes[0].stuck_at = Some(0);
     world.found(2_500);
+}
+
+#[test]
+fn a_liar_cannot_stop_signing_with_a_false_attestation_but_a_dispute_does_while_it_lasts() {
+    let attest_falsely = |world: &mut World, node: usize| {
+        let identity = world.net.nodes[node].card.identity;
+        world.net.kill(node);
+        world.run_for(ms(100));
+        let last = &world.state.heard(&identity).unwrap().report;
+        let mut lie = Report { position: world.state.position(), ..(**last).clone() };
+        lie.attestation.fingerprint = Digest([7; 32]);
+        world.post(node, &Statement::Report(lie));
+        world.run_until("its name", |world| world.state.differs(&identity));
+    };
+    let mut world = World::funded(4, 4, 100);
+    attest_falsely(&mut world, 3);
+    world.waits_over(ms(500));
+
+    attest_falsely(&mut world, 2);
+    let first = world.planned.len();
+    world.withdraw(1_000);
+    world.run_until("a payout", |world| world.planned.len() > first);
+    let payout = &world.planned[first].1;
+    assert!(Mandate::find(&world.state, Subject::Transaction(payout.number, payout.txid)).is_err());
+    world.net.restart(2);
+    world.waits_from(first);
+}
+
+#[test]
+fn a_decision_is_attested_within_seconds_though_the_ledger_is_quiet() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    world.run_for(ms(2_000));
+    world.withdraw(1);
+    world.run_for(ms(1_500));
+    for node in &world.net.nodes {
+        assert_eq!(
+            world.state.heard(&node.card.identity).unwrap().report.attestation,
+            world.state.attestation()
+        );
+    }
 }

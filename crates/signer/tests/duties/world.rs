@@ -63,6 +63,7 @@ impl World {
             client_address: "c:1".into(),
         };
         let charter = Charter {
+            rules: federation::RULES,
             network: bitcoin::Network::Regtest,
             params: Params { confirmation_depth: 2, grace_blocks: 2, pool_coins: 400, ..Params::default() },
             balances: Some(balances),

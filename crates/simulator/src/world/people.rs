@@ -84,6 +84,7 @@ impl People {
             client_address: "b1:2".into(),
         };
         let charter = Charter {
+            rules: federation::RULES,
             network: Network::Regtest,
             params: scenario.params.clone(),
             balances: Some(balances),

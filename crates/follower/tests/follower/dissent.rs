@@ -1,0 +1,69 @@
+//! Nodes and audits whose state is not the one that the members attest.
+
+use federation::{
+    Digest, FeeRate, Height, PlanNumber, Position, State, Statement,
+    settlement::{Observation, Report},
+};
+use follower::{Error, Federation, Options, audit};
+
+use crate::site::{Site, eventually, until};
+
+fn report(state: &State) -> Report {
+    Report {
+        position: state.position(),
+        observation: Observation { tip: Height(0), fee_rate: FeeRate(1) },
+        relayed: PlanNumber(0),
+        watched_keys: 1,
+        blocks: Vec::new(),
+        lost: None,
+        attestation: state.attestation(),
+    }
+}
+
+/// The committee is of one, so its word is a threshold's.
+async fn attest_another_state(site: &Site) -> Position {
+    let mut report = report(&site.federation.current_state().await.unwrap());
+    report.attestation.fingerprint = Digest([7; 32]);
+    site.say(&site.founder.identity, Statement::Report(report)).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_outvoted_node_stops_and_an_outvoted_audit_fails() {
+    let site = Site::new();
+    let _replica = site.corrupt_replica("b1");
+    let founded = site.make_key(&site.founder).await;
+    let mut follower = site.follow(site.node("n")).await;
+    site.fill().await;
+    eventually(|| !site.snapshots("n").is_empty()).await;
+    let stale = site.snapshots("n")[0];
+    site.say(&site.founder.identity, Statement::Report(report(&founded))).await;
+    assert!(audit::live(&site.federation).await.unwrap().ok);
+
+    let told = attest_another_state(&site).await;
+    assert!(matches!(until(&mut follower, |_| false).await, Err(Error::Outvoted(at)) if at == told));
+    assert!(!site.snapshots("n").contains(&stale));
+    let audit = audit::live(&site.federation).await.unwrap();
+    assert_eq!((audit.failure.unwrap().position, audit.differing), (told, vec!["founder".to_owned()]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_outvoted_member_keeps_following_so_that_it_can_report() {
+    let site = Site::new();
+    let _replica = site.corrupt_replica("b1");
+    site.make_key(&site.founder).await;
+    let identity = Some(site.founder.identity.clone());
+    let mut member = site.follow(Options { identity, ..site.node("n") }).await;
+    let told = attest_another_state(&site).await;
+    let later = until(&mut member, |update| update.state.position() > told).await.unwrap();
+    assert!(later.state.is_disputed());
+}
+
+#[tokio::test]
+async fn a_genesis_file_of_other_rules_says_which_release_it_needs() {
+    let site = Site::new();
+    let text = std::fs::read_to_string(site.path("genesis.toml")).unwrap();
+    let other = text.replace(&format!("rules = {}", federation::RULES), "rules = 999");
+    std::fs::write(site.path("other.toml"), other).unwrap();
+    let error = Federation::load(site.path("other.toml")).unwrap_err().to_string();
+    assert!(error.contains("says \"rules 999\""), "{error}");
+}
