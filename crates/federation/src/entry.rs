@@ -1,8 +1,8 @@
 //! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`. A request's body starts with
 //! 64 bytes of [`Hints`], which follow from the author and the signature.
 //!
-//! The bulletin is trusted for order and rough time only, so every node checks every signature itself. An
-//! [`Entry`] can only be had from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
+//! The bulletin is trusted for order and rough time only, so every node checks every signature itself. A
+//! node gets an [`Entry`] only from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
 
 use bitcoin::secp256k1::schnorr::Signature;
 use serde::{Deserialize, Serialize};
@@ -131,6 +131,13 @@ impl Entry {
         let (entry, claim) = Self::decode(bytes, federation)?;
         let is_signed = entry.author.signed(&Digest(claim.message), &entry.signature);
         if is_signed { Ok(entry) } else { Err(BadEntry::Signature) }
+    }
+
+    /// An entry that nobody signed, for models whose millions of entries all come from ideal authors. No node may
+    /// use this, and `clippy.toml` sees to that.
+    #[doc(hidden)]
+    pub fn presumed_signed(author: Key, body: Body) -> Self {
+        Self { author, signature: Signature::from_slice(&[1; 64]).expect("a signature has 64 bytes"), body }
     }
 
     /// What [`Self::open`] makes of each. Many signatures are checked at once, and singly only if one is bad.

@@ -88,7 +88,32 @@ pub struct OutOfRange {
     max: u64,
 }
 
+/// A `NAME=VALUE` that is no parameter's.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadSetting {
+    #[error("there is no parameter `{0}`")]
+    Name(String),
+    #[error("`{0}` must be a whole number, not {1:?}")]
+    Value(String, String),
+}
+
 impl Params {
+    /// What `genesis assemble` chooses: these settings, and defaults for the rest.
+    pub fn recommended(settings: &[(String, String)]) -> Result<Self, BadSetting> {
+        Self::default().with(settings)
+    }
+
+    fn with(&self, settings: &[(String, String)]) -> Result<Self, BadSetting> {
+        let mut table = toml::Table::try_from(self).expect("the parameters are plain numbers");
+        for (name, text) in settings {
+            let known = table.get_mut(name).ok_or_else(|| BadSetting::Name(name.clone()))?;
+            let number = text.parse::<i64>().ok().filter(|number| *number >= 0);
+            *known = number.ok_or_else(|| BadSetting::Value(name.clone(), text.clone()))?.into();
+        }
+        Ok(table.try_into().expect("every parameter is a whole number"))
+    }
+
     /// Checks every range.
     pub fn check(&self) -> Result<(), OutOfRange> {
         const DAY_MS: u64 = 86_400_000;

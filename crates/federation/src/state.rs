@@ -218,6 +218,11 @@ impl State {
         self.is_paying() || self.planner.is_review_due() || has_deadline
     }
 
+    /// Whether the next block has more than payouts to plan.
+    pub fn is_review_due(&self) -> bool {
+        self.planner.is_review_due()
+    }
+
     /// The state as bytes: the same on every node at this position.
     pub fn snapshot(&self) -> Vec<u8> {
         crate::encode(self)

@@ -80,13 +80,7 @@ impl Founding {
                 unset.join(", ")
             );
         }
-        let mut table = toml::Table::try_from(Params::default())?;
-        for (name, text) in &self.settings {
-            let known = table.get_mut(name).with_context(|| format!("there is no parameter `{name}`"))?;
-            let number = text.parse::<i64>().ok().filter(|number| *number >= 0);
-            *known = number.with_context(|| format!("`{name}` must be a whole number, not {text:?}"))?.into();
-        }
-        Ok(table.try_into()?)
+        Ok(Params::recommended(&self.settings)?)
     }
 }
 

@@ -4,6 +4,7 @@ mod handover;
 mod ledger;
 mod recovery;
 mod signing;
+mod vault;
 
 /// The benchmarks.
 #[derive(clap::Subcommand)]
@@ -14,6 +15,8 @@ pub enum Command {
     Signing(signing::Args),
     /// Measure how fast the stand-in ledger takes a sweep, and how long payouts wait meanwhile.
     Ledger(ledger::Args),
+    /// Measure how the vault pays on slow and hostile ledgers, in virtual time.
+    Vault(vault::Args),
     /// Measure how soon a killed signer, and a wiped one, sign again after a long log.
     Recovery(Box<recovery::Args>),
 }
@@ -23,6 +26,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Handover(args) => handover::run(*args),
         Command::Signing(args) => signing::run(args),
         Command::Recovery(args) => recovery::run(*args),
+        Command::Vault(args) => vault::run(args),
         Command::Ledger(args) => ledger::run(args),
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use bitcoin::{BlockHash, OutPoint, Txid};
+use bitcoin::{BlockHash, OutPoint, Script, Txid};
 
 use super::{Block, Coin, Tx, faucet};
 
@@ -119,6 +119,21 @@ impl Blockchain {
     pub(super) fn has_coin_of(&self, tx: &Tx) -> bool {
         self.mined.contains_key(&tx.txid)
             && (0..tx.output.len() as u32).any(|vout| self.coin(OutPoint::new(tx.txid, vout)).is_some())
+    }
+
+    pub(super) fn prune(&mut self, height: u32, matters: impl Fn(&Script) -> bool) {
+        let Some(block) = self.at(height).cloned() else { return };
+        let bare = Block::new(block.header, height, Vec::new(), Vec::new());
+        self.nodes[self.by_hash[&block.hash()]].block = bare.clone();
+        self.best[height as usize] = bare;
+        for txid in block.transactions.iter().flat_map(|tx| tx.parents.iter().chain([&tx.txid])) {
+            let is_needed = |Mined { tx, is_spent, .. }: &Mined| {
+                tx.output.iter().zip(is_spent).any(|(output, spent)| !spent && matters(&output.script_pubkey))
+            };
+            if !self.mined.get(txid).is_some_and(is_needed) {
+                self.mined.remove(txid);
+            }
+        }
     }
 
     /// Returns the blocks that left the best branch, lowest first.

@@ -41,7 +41,7 @@ mod wallet;
 
 use std::sync::Arc;
 
-use bitcoin::{BlockHash, ScriptBuf};
+use bitcoin::{BlockHash, Script, ScriptBuf};
 
 pub use admission::Guards;
 pub use block::Block;
@@ -145,6 +145,12 @@ impl Ledger {
             _ if self.chain.tip().hash() == old_tip => {}
             _ => self.readmit(&disconnected, now_us),
         }
+    }
+
+    /// Frees the memory of the block at `height`, and of the transactions that it leaves with no coin whose script
+    /// `matters`. The caller must not reorganise the chain afterwards, nor spend the other coins.
+    pub fn prune(&mut self, height: u32, matters: impl Fn(&Script) -> bool) {
+        self.chain.prune(height, matters);
     }
 
     /// Applies a change from before a restart. What it disconnects is forgotten, as the old mempool is.

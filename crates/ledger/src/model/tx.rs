@@ -52,6 +52,13 @@ impl Tx {
         })
     }
 
+    /// A transaction whose signatures are taken to be good, for models with ideal signers.
+    pub fn presumed_signed(inner: Transaction) -> Arc<Self> {
+        let tx = Self::new(inner);
+        tx.signatures.get_or_init(|| Ok(()));
+        tx
+    }
+
     /// Reads the consensus encoding.
     pub fn decode(bytes: &[u8]) -> Result<Arc<Self>, encode::Error> {
         deserialize(bytes).map(Self::new)

@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::usage::Used;
 use crate::{
     History,
+    bench::{handover_overhead_vbytes, percentile},
     devnet::Carried,
     history::{
         ENDLESS, Wait,
@@ -38,6 +39,8 @@ pub struct Figures {
     pub sweep_s: f64,
     pub handover_s: f64,
     pub coins_swept: u64,
+    pub handover_overhead_vbytes: u64,
+    pub handover_fees: u64,
     pub signer_cpu_s: f64,
     pub peak_signer_rss_mib: f64,
     pub signers_unmeasured: usize,
@@ -61,6 +64,8 @@ impl Figures {
             sweep_s,
             handover_s,
             coins_swept,
+            handover_overhead_vbytes,
+            handover_fees,
             signer_cpu_s,
             peak_signer_rss_mib,
             signers_unmeasured
@@ -128,7 +133,15 @@ impl<'a> Run<'a> {
         };
         let Some(span) = span else { return figures };
         let sweeps = self.planned().filter(|(_, it)| it.purpose == Purpose::Sweep && it.signer == span.old);
+        // Until the run ends, so that a split that is put off past retirement counts too.
+        let since = self.planned().filter(|(time_us, _)| *time_us >= span.approved_us);
+        let costs: Vec<(u64, u64)> = since
+            .filter(|(_, it)| it.destination.0 <= span.old.0 + 1)
+            .filter_map(|(_, it)| Some((handover_overhead_vbytes(it)?, it.fee.to_sat())))
+            .collect();
         Figures {
+            handover_overhead_vbytes: costs.iter().map(|(vbytes, _)| vbytes).sum(),
+            handover_fees: costs.iter().map(|(_, fee)| fee).sum(),
             keygen_s: seconds(span.approved_us, span.activated_us),
             sweep_s: self.sweep_s(span),
             handover_s: seconds(span.approved_us, span.retired_us),
@@ -200,13 +213,6 @@ fn worst_window_p99(waits: &[Wait], times: &RangeInclusive<u64>) -> f64 {
     let starts = (*times.start()..=last_start).step_by(SECOND_US as usize);
     let windows = starts.map(|start| during(waits, &(start..=start + WINDOW_US - 1)));
     windows.map(|window| percentile(window.iter().map(|wait| wait.wait_ms), 99)).fold(0.0, f64::max)
-}
-
-/// By nearest rank, so it is always one of the values. It is 0 of none.
-pub(super) fn percentile(values: impl Iterator<Item = f64>, percent: usize) -> f64 {
-    let mut values: Vec<f64> = values.collect();
-    let Some(rank) = (values.len() * percent).div_ceil(100).checked_sub(1) else { return 0.0 };
-    *values.select_nth_unstable_by(rank, f64::total_cmp).1
 }
 
 fn seconds(from_us: u64, to_us: u64) -> f64 {

@@ -192,7 +192,7 @@ pub async fn run(
         replicas,
         replica_received_per_log_byte: most_received
             .map(|bytes| figures::rounded(bytes as f64 / log.log_bytes as f64)),
-        send_lag_p99_ms: figures::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
+        send_lag_p99_ms: super::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
         retries: count_retries(&history),
         on_503,
         surge: plan.surge.map(|_| Surge::of(&run.waits, middle_us)),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::figures::percentile;
+use crate::bench::percentile;
 use crate::history::{ENDLESS, Wait};
 
 /// The figures of a surge. `docs/testing.md` defines them.

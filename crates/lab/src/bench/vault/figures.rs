@@ -1,0 +1,146 @@
+//! What a scenario is judged by. `docs/testing.md` defines the figures.
+
+use std::collections::HashSet;
+
+use bitcoin::OutPoint;
+use federation::{Height, Planned, Purpose};
+use serde::Serialize;
+
+use super::{clients::Clients, miner::Miner};
+use crate::{bench::percentile, history::ENDLESS};
+
+/// A payout is late if it is not mined within this many blocks of its planning, or of the last rise in fees.
+const PROMPT_BLOCKS: u64 = 3;
+
+/// The figures of one scenario. Over several plays, counts add up and the rest are the worst.
+#[derive(Clone, Debug, Default, Serialize)]
+#[allow(missing_docs, reason = "the document says it")]
+pub struct Figures {
+    pub name: String,
+    pub correct: bool,
+    /// What went wrong, with the seed.
+    pub violations: Vec<String>,
+    pub sent: u64,
+    pub refused: u64,
+    pub late: u64,
+    pub batch_interval_ms: u64,
+    pub wait_p99_ms: f64,
+    pub wait_max_ms: f64,
+    pub overhead_vbytes_per_withdrawal: f64,
+    pub fees_over_market: f64,
+    pub handover_blocks: u64,
+    pub sweep_p99_blocks: u64,
+    pub handover_vbytes: u64,
+    pub handover_overhead_vbytes: u64,
+    pub handover_fees: u64,
+    pub coins_at_start: u64,
+    pub coins_at_handover: u64,
+    pub coins_at_most: u64,
+    pub coins_at_end: u64,
+}
+
+impl Figures {
+    pub(super) fn and(mut self, other: Self) -> Self {
+        macro_rules! combine {
+            ($how:expr => $($field:ident),*) => { $(self.$field = $how(self.$field, other.$field);)* };
+        }
+        combine!(u64::saturating_add => sent, refused, late);
+        combine!(f64::max => wait_p99_ms, wait_max_ms, overhead_vbytes_per_withdrawal, fees_over_market);
+        combine!(u64::max => handover_blocks, sweep_p99_blocks, handover_vbytes, handover_overhead_vbytes);
+        combine!(u64::max => handover_fees, coins_at_start, coins_at_most, coins_at_end);
+        // Fewer coins would make the handover easier.
+        combine!(u64::min => coins_at_handover);
+        self.correct &= other.correct;
+        self.violations.extend(other.violations);
+        self
+    }
+}
+
+/// Adds the figures up, as the ledger mines the federation's transactions.
+#[derive(Default)]
+pub(super) struct Meter {
+    figures: Figures,
+    overhead_vbytes: u64,
+    fees: u64,
+    /// What all but the children would have cost at the rate of the block that mined them.
+    market_fees: u64,
+    /// The tip at activation, while the old epoch has not retired.
+    handover: Option<Height>,
+    /// The coins that the ledger showed at activation, and that are not spent yet.
+    unswept: HashSet<OutPoint>,
+}
+
+impl Meter {
+    pub(super) fn new(miner: &Miner) -> Self {
+        let coins_at_start = miner.coins.len() as u64;
+        Self { figures: Figures { coins_at_start, ..Figures::default() }, ..Self::default() }
+    }
+
+    pub(super) fn activated(&mut self, miner: &Miner) {
+        self.handover = Some(miner.tip());
+        self.unswept = miner.coins.keys().copied().collect();
+        self.figures.coins_at_handover = miner.coins.len() as u64;
+    }
+
+    pub(super) fn retired(&mut self, miner: &Miner) {
+        self.figures.handover_blocks = self.handover.take().map_or(0, |start| miner.tip().since(start));
+    }
+
+    /// A child's fee counts once it is signed, as anyone may yet get it mined.
+    pub(super) fn planned(&mut self, planned: &Planned) {
+        self.fees += planned.fee.to_sat();
+        if planned.purpose != Purpose::Sweep {
+            let payments: usize =
+                planned.unsigned().output[..planned.payments.len()].iter().map(|it| it.size()).sum();
+            self.overhead_vbytes += planned.vbytes - payments as u64;
+        }
+        if let Some(overhead) =
+            crate::bench::handover_overhead_vbytes(planned).filter(|_| self.handover.is_some())
+        {
+            self.figures.handover_vbytes += planned.vbytes;
+            self.figures.handover_overhead_vbytes += overhead;
+            self.figures.handover_fees += planned.fee.to_sat();
+        }
+    }
+
+    /// After a block, and before the market moves.
+    pub(super) fn mined(&mut self, ours: &[impl AsRef<Planned>], miner: &Miner) {
+        if let Some(start) =
+            self.handover.filter(|_| self.unswept.len() as u64 * 100 > self.figures.coins_at_handover)
+        {
+            self.figures.sweep_p99_blocks = miner.tip().since(start);
+        }
+        for planned in ours.iter().map(AsRef::as_ref) {
+            if !matches!(planned.purpose, Purpose::Child { .. }) {
+                self.market_fees += miner.rate.fee(planned.vbytes);
+            }
+            if miner.tip().since(planned.planned_tip.max(miner.last_rise)) > PROMPT_BLOCKS {
+                self.figures.late += planned.payments.len() as u64;
+            }
+            for coin in &planned.inputs {
+                self.unswept.remove(&coin.outpoint);
+            }
+        }
+        self.figures.coins_at_most = self.figures.coins_at_most.max(miner.coins.len() as u64);
+    }
+
+    /// Counts the coins, when depositors have stopped coming.
+    pub(super) fn ended(&mut self, miner: &Miner) {
+        self.figures.coins_at_end = miner.coins.len() as u64;
+    }
+
+    pub(super) fn figures(self, clients: &Clients) -> Figures {
+        let unpaid = (clients.waits_ms.len() as u64..clients.sent).map(|_| ENDLESS);
+        let waits = clients.waits_ms.iter().map(|wait_ms| *wait_ms as f64).chain(unpaid);
+        let ratio = |part: u64, whole: u64| (100.0 * part as f64 / whole.max(1) as f64).round() / 100.0;
+        Figures {
+            sent: clients.sent,
+            refused: clients.refused,
+            wait_p99_ms: percentile(waits.clone(), 99),
+            wait_max_ms: waits.fold(0.0, f64::max),
+            overhead_vbytes_per_withdrawal: ratio(self.overhead_vbytes, clients.accepted),
+            fees_over_market: ratio(self.fees, self.market_fees),
+            ..self.figures
+        }
+    }
+}

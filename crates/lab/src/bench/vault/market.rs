@@ -1,0 +1,40 @@
+//! What other people bid for block space, block by block.
+
+use ledger::model::{FeeMarket, Rate};
+
+/// Blocks in a day on Bitcoin.
+const DAY_BLOCKS: u64 = 144;
+
+/// How the fee market moves.
+#[derive(Clone, Copy, Debug)]
+pub enum Market {
+    /// Others take this share of each block at 5 sat/vB, and outbid whatever pays less.
+    Flat {
+        /// From 0 to 1.
+        share: f64,
+    },
+    /// Full blocks at 10 sat/vB. Around the handover that rises tenfold in four steps, and later falls back.
+    Spike,
+    /// Half-full blocks, whose price goes from 2 sat/vB at night to 20 by day.
+    Daily,
+}
+
+impl Market {
+    /// The bids after this many blocks of the scenario.
+    pub(super) fn at(self, block: u64) -> FeeMarket {
+        let (sat_per_vbyte, share) = match self {
+            Self::Flat { share } => (if share > 0.0 { 5 } else { 1 }, share),
+            Self::Spike => {
+                let steps = [(56, 10), (52, 25), (48, 50), (30, 100), (26, 60), (25, 35), (20, 20)];
+                (steps.into_iter().find(|(from, _)| block >= *from).map_or(10, |(_, rate)| rate), 1.0)
+            }
+            Self::Daily => (2 + (block % DAY_BLOCKS).min(DAY_BLOCKS - block % DAY_BLOCKS) / 4, 0.5),
+        };
+        FeeMarket { rate: Rate(sat_per_vbyte * 1_000), share }
+    }
+
+    /// Whether a rise pushes whatever pays less out of the mempool.
+    pub(super) fn evicts(self) -> bool {
+        matches!(self, Self::Spike)
+    }
+}

@@ -1,0 +1,61 @@
+//! The vault on slow and hostile ledgers: the real state machine and the stand-in ledger's model, in virtual time.
+//!
+//! Everything else is ideal. The log orders an entry at once, the `committee` signs at once, and the `relayer`
+//! submits at once. So what the `clients` wait for is the planner alone, and a day takes seconds. Each
+//! [`Scenario`] is played by `play` once for each seed and each start of its run, and the worst figures count.
+
+mod clients;
+mod committee;
+mod figures;
+mod market;
+mod miner;
+mod play;
+mod relayer;
+mod scenarios;
+
+use anyhow::{Result, ensure};
+pub use figures::Figures;
+pub use market::Market;
+use rayon::prelude::*;
+pub use scenarios::{Coins, Run, Scenario};
+use serde::Serialize;
+
+/// What to measure.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Plan {
+    /// Play only the scenarios whose names start with this: slow-blocks, full-blocks, run (run-equal-1s to
+    /// run-heavy-10m), fee-market or quarter.
+    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
+    pub scenario: String,
+    /// The first seed. The same seed gives the same figures.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How many seeds to play each scenario with.
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..=1_000))]
+    pub seeds: u64,
+    /// In how many blocks a run asks for its third of the vault.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=100))]
+    pub run_blocks: u64,
+}
+
+/// The benchmark's result.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// One for each scenario.
+    pub items: Vec<Figures>,
+}
+
+/// Plays the chosen scenarios. `settings` override the parameters that `genesis assemble` would choose.
+pub fn run(plan: &Plan, settings: &[(String, String)], say: impl Fn(String) + Sync) -> Result<Report> {
+    let mut scenarios = scenarios::all(plan.run_blocks);
+    scenarios.retain(|scenario| scenario.name.starts_with(&plan.scenario));
+    ensure!(!scenarios.is_empty(), "no scenario's name starts with `{}`; --help lists them", plan.scenario);
+    let measure = |scenario: &Scenario| {
+        let seeds = (0..plan.seeds).map(|index| plan.seed.wrapping_add(index));
+        let plays: Vec<_> = seeds.flat_map(|seed| scenario.variants().map(move |it| (it, seed))).collect();
+        let figures: Result<Vec<_>> = plays.par_iter().map(|(it, seed)| it.play(settings, *seed)).collect();
+        say(format!("{}: played {} times", scenario.name, plays.len()));
+        Ok(figures?.into_iter().reduce(Figures::and).expect("there is at least one seed"))
+    };
+    Ok(Report { items: scenarios.par_iter().map(measure).collect::<Result<_>>()? })
+}

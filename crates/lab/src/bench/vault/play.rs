@@ -1,0 +1,284 @@
+//! Plays one scenario with one seed: founds and funds a federation, opens the doors, hands over, and checks the end.
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Amount, Network, ScriptBuf};
+use federation::{
+    Entry, Epoch, Event, Genesis, Params, PlanNumber, State, Statement, Timestamp,
+    accounts::Accounts,
+    genesis::{BalancesFile, Charter, Replica},
+    settlement::Memo,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+
+use super::{
+    Coins, Figures, Scenario,
+    clients::{ACCOUNT, Clients},
+    committee::{Member, report},
+    figures::Meter,
+    miner::Miner,
+    relayer::Relayer,
+    scenarios::{shares, spread},
+};
+
+const START: Timestamp = Timestamp(1_800_000_000_000);
+const NEVER: Timestamp = Timestamp(u64::MAX);
+const MEAN_COIN_SATS: u64 = 20_000_000;
+/// The least and the most time between two blocks of the log. Longer gaps would stop its uptime.
+const LOG_PACE_MS: (u64, u64) = (25, 1_000);
+/// Whatever has not happened after this many blocks of the ledger never will.
+const PATIENCE_BLOCKS: u64 = 1_000;
+
+impl Scenario {
+    /// Plays it. `settings` override the parameters that `genesis assemble` would choose for its ledger.
+    pub fn play(&self, settings: &[(String, String)], seed: u64) -> Result<Figures> {
+        let ledger = [("block_interval_ms", self.block_interval_ms), ("block_vbytes", self.block_vbytes)];
+        let ledger = ledger.map(|(name, value)| (name.to_owned(), value.to_string()));
+        let mut world = World::new(self, Params::recommended(&[&ledger, settings].concat())?, seed)?;
+        let run = self.run.map_or(String::new(), |run| format!(", run from block {}", run.start));
+        let violation = world.play().err().map(|error| format!("seed {seed}{run}: {error:#}"));
+        Ok(Figures {
+            name: self.name.clone(),
+            correct: violation.is_none(),
+            violations: violation.into_iter().collect(),
+            batch_interval_ms: world.state.params().batch_interval_ms,
+            ..world.meter.figures(&world.clients)
+        })
+    }
+}
+
+struct World<'a> {
+    scenario: &'a Scenario,
+    /// Draws the ledger's side. The clients have their own, so that no answer changes what the ledger does.
+    rng: ChaCha8Rng,
+    state: State,
+    /// The old committee and the new one.
+    members: [Member; 2],
+    /// What they have posted for the log's next block.
+    posted: Vec<Entry>,
+    /// When they report next, and how far they had relayed at the last time.
+    next_report: (Timestamp, PlanNumber),
+    miner: Miner,
+    next_block: Timestamp,
+    /// Since the doors opened.
+    blocks: u64,
+    relayer: Relayer,
+    clients: Clients,
+    /// When the next deposit comes, in milliseconds. Infinite while the doors are closed.
+    next_deposit_ms: f64,
+    /// The opening balance and every deposit.
+    paid_in: Amount,
+    meter: Meter,
+}
+
+impl<'a> World<'a> {
+    fn new(scenario: &'a Scenario, params: Params, seed: u64) -> Result<Self> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let members = ["old", "new"].map(|name| Member::new(name, &mut rng));
+        let opening = Amount::from_sat(MEAN_COIN_SATS * scenario.coin_count as u64 / 10 * 9);
+        let (balances, file) = BalancesFile::encode("balances", vec![(ACCOUNT, opening)])?;
+        let accounts = Accounts::opening(&balances, &file[..])?;
+        let (peer_address, client_address) = ("localhost:2".into(), "localhost:3".into());
+        let replicas = vec![Replica { name: "b1".into(), key: [1; 32], peer_address, client_address }];
+        let miner = Miner::new(params.block_vbytes);
+        let committee = members[0].committee();
+        let charter = Charter {
+            rules: federation::RULES,
+            network: Network::Regtest,
+            params,
+            balances: Some(balances),
+            replicas,
+            committee,
+        };
+        let mut state = State::new(&Genesis::parse(&charter.to_toml())?, accounts);
+        state.apply(START, []);
+        Ok(Self {
+            scenario,
+            clients: Clients::new(scenario, ChaCha8Rng::seed_from_u64(rng.r#gen())),
+            rng,
+            state,
+            members,
+            posted: Vec::new(),
+            next_report: (START, PlanNumber(0)),
+            miner,
+            next_block: NEVER,
+            blocks: 0,
+            relayer: Relayer::default(),
+            next_deposit_ms: f64::INFINITY,
+            paid_in: opening,
+            meter: Meter::default(),
+        })
+    }
+
+    fn play(&mut self) -> Result<()> {
+        let Scenario { block_interval_ms, handover_at, blocks, coin_count, .. } = *self.scenario;
+        self.hold_ceremony(0)?;
+        self.fund()?;
+
+        let start = self.state.now();
+        let handover = start + handover_at * block_interval_ms;
+        (self.meter, self.blocks) = (Meter::new(&self.miner), 0);
+        self.clients.start(start);
+        if self.scenario.deposit_rate > 0.0 {
+            self.next_deposit_ms = start.0 as f64;
+        }
+        if let Some(run) = self.scenario.run {
+            let block = handover.0.saturating_add_signed(run.start * block_interval_ms as i64);
+            let from = Timestamp(block + self.rng.gen_range(0..block_interval_ms));
+            self.clients.plan_run(
+                MEAN_COIN_SATS * coin_count as u64 / 3,
+                from,
+                run.blocks * block_interval_ms,
+            );
+        }
+        self.run_to(handover)?;
+        self.posted.push(self.members[0].hand_over_to(&self.members[1], &self.state)?);
+        self.step()?;
+        self.hold_ceremony(1)?;
+        self.meter.activated(&self.miner);
+        self.run_until("the old epoch to retire", |it| it.state.unretired_epochs().count() == 1)?;
+        self.meter.retired(&self.miner);
+        self.run_to(start + blocks * block_interval_ms)?;
+
+        self.meter.ended(&self.miner);
+        self.clients.stop();
+        self.next_deposit_ms = f64::INFINITY;
+        self.run_until("every request to be paid or refused", |it| it.clients.is_done())?;
+        self.come_to_rest()?;
+        self.check_the_books()
+    }
+
+    fn hold_ceremony(&mut self, epoch: usize) -> Result<()> {
+        for _ in 0..PATIENCE_BLOCKS {
+            let Some(ceremony) = self.state.running_ceremony() else { break };
+            self.posted.extend(self.members[epoch].play(ceremony, &self.miner.ledger, &mut self.rng)?);
+            self.step()?;
+        }
+        let record = self.state.epoch(Epoch(epoch as u64)).context("the ceremony made no key")?;
+        self.miner.scripts.insert(record.group_key.script());
+        Ok(())
+    }
+
+    fn address(&self) -> Result<ScriptBuf> {
+        Ok(self.state.active().context("no key is active")?.group_key.script())
+    }
+
+    fn fund(&mut self) -> Result<()> {
+        let (count, now) = (self.scenario.coin_count, self.state.now());
+        let sigma = match self.scenario.coins {
+            Coins::Equal => 0.0,
+            Coins::HeavyTailed => 2.0,
+        };
+        let coins = shares(&mut self.rng, MEAN_COIN_SATS * count as u64, count, sigma, 1_000);
+        self.miner.move_market(self.scenario.market, 0);
+        self.miner.deposit(&self.address()?, &coins, Memo::Reserve, now)?;
+        self.next_block = now;
+        self.come_to_rest()
+    }
+
+    /// Runs until all that anyone has sent is settled and free to spend, and nothing more is planned.
+    fn come_to_rest(&mut self) -> Result<()> {
+        self.run_until("the vault to come to rest", |it| {
+            let free: u64 = it.state.vault().pools().map(|(_, pool)| pool.count()).sum();
+            let is_quiet = it.miner.ledger.mempool().count() == 0 && !it.state.is_urgent();
+            is_quiet && it.state.vault().flights().next().is_none() && it.miner.coins.len() as u64 == free
+        })
+    }
+
+    fn check_the_books(&self) -> Result<()> {
+        let (books, fee) = (self.state.books(), self.state.params().withdrawal_fee);
+        ensure!(books.is_balanced() && self.state.recount(), "the books do not balance: {books:?}");
+        let owed = self.paid_in - self.clients.withdrawn - fee * self.clients.accepted;
+        ensure!(books.liabilities() == owed, "the books owe {}, and not {owed}", books.liabilities());
+        let held: Amount = self.miner.coins.values().copied().sum();
+        ensure!(books.assets() == held, "the books have {}, and the ledger {held}", books.assets());
+        Ok(())
+    }
+
+    fn run_to(&mut self, time: Timestamp) -> Result<()> {
+        while self.state.now() < time {
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    fn run_until(&mut self, what: &str, is_reached: impl Fn(&Self) -> bool) -> Result<()> {
+        let last = self.miner.tip() + PATIENCE_BLOCKS;
+        while !is_reached(self) {
+            ensure!(self.miner.tip() < last, "waited {PATIENCE_BLOCKS} blocks for {what}");
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    /// One block of the log, as soon as there is something for it.
+    fn step(&mut self) -> Result<()> {
+        let last = self.state.now();
+        let at_once = (!self.posted.is_empty() || self.state.is_review_due()).then_some(last);
+        let due = [at_once, self.clients.next_send(), self.state.batch_deadline(), Some(self.next_block)];
+        let now = due
+            .into_iter()
+            .flatten()
+            .min()
+            .unwrap_or(NEVER)
+            .clamp(last + LOG_PACE_MS.0, last + LOG_PACE_MS.1);
+
+        let mut entries = std::mem::take(&mut self.posted);
+        while self.next_block <= now {
+            self.mine(now)?;
+        }
+        let relayed = self.relayer.relayed(&self.state);
+        if self.next_report.0 <= now || self.next_report.1 != relayed {
+            let (report, chunks) = report(&self.state, &self.miner.ledger, relayed);
+            let (members, state) = (&self.members, &self.state);
+            let post = |statement| members.iter().filter_map(move |it| it.post(&statement, state));
+            entries.extend(post(Statement::Report(report)));
+            self.posted.extend(chunks.into_iter().filter_map(|chunk| post(Statement::Chunk(chunk)).next()));
+            self.next_report = (now + self.state.params().presence_ms / 3, relayed);
+        }
+        self.clients.send(now, &self.state, &mut entries);
+
+        let events = self.state.apply(now, &entries);
+        self.clients.hear(&events, now)?;
+        for event in &events {
+            match event {
+                Event::Planned { transaction } => {
+                    self.meter.planned(transaction);
+                    self.relayer.sign(transaction);
+                }
+                Event::BlockSettled { height, .. } => self.miner.prune_up_to(*height),
+                // It is no longer ours.
+                Event::CoinLeft { coin, .. } => drop(self.miner.coins.remove(&coin.outpoint)),
+                _ => {}
+            }
+        }
+        for payout in self.relayer.relay(&mut self.miner.ledger, &self.state, now) {
+            self.clients.receive(&payout, now)?;
+        }
+        Ok(())
+    }
+
+    /// One block of the ledger, with the deposits that have come since the last.
+    fn mine(&mut self, now: Timestamp) -> Result<()> {
+        let Scenario { deposit_rate, median_deposit, block_interval_ms, random_blocks, .. } = *self.scenario;
+        let mut deposits = Vec::new();
+        while self.next_deposit_ms < self.next_block.0 as f64 {
+            self.next_deposit_ms += 1_000.0 / deposit_rate * self.rng.sample::<f64, _>(Exp1);
+            let sats = (median_deposit * spread(&mut self.rng, 1.8)) as u64;
+            deposits.push(self.state.params().min_deposit.to_sat() + sats);
+        }
+        self.paid_in += Amount::from_sat(deposits.iter().sum());
+        self.miner.deposit(&self.address()?, &deposits, Memo::Account(ACCOUNT), now)?;
+
+        self.miner.mine(now);
+        self.meter.mined(&self.relayer.take_mined(&self.miner.ledger), &self.miner);
+        self.blocks += 1;
+        let is_open = self.clients.sent > 0;
+        self.miner.move_market(self.scenario.market, if is_open { self.blocks } else { 0 });
+        let gap = if random_blocks { self.rng.sample(Exp1) } else { 1.0 };
+        self.next_block = self.next_block + (gap * block_interval_ms as f64) as u64;
+        self.next_report.0 = now;
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! The scenarios. Each starts with a funded vault at rest, and has one handover.
+
+use rand::Rng;
+use rand_distr::StandardNormal;
+
+use super::market::Market;
+
+const SECOND_MS: u64 = 1_000;
+const TEN_MINUTES_MS: u64 = 600_000;
+/// The largest that the genesis file allows, and eight times what 50 withdrawals a second need.
+const UNLIMITED_VBYTES: u64 = 8_000_000;
+/// A run starts in each of these blocks in turn, counted from activation: from before it to the final pass.
+const RUN_STARTS: [i64; 8] = [-6, -1, 0, 2, 5, 7, 10, 14];
+
+/// A ledger, a vault, and what depositors do.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// What `--scenario` calls it.
+    pub name: String,
+    /// The mean time between the ledger's blocks.
+    pub block_interval_ms: u64,
+    /// Whether blocks come at random, as Bitcoin's do, or evenly.
+    pub random_blocks: bool,
+    /// Their size.
+    pub block_vbytes: u64,
+    /// Other people's traffic.
+    pub market: Market,
+    /// How many coins the vault starts with. They are worth 0.2 BTC on average, as a devnet's are.
+    pub coin_count: usize,
+    /// How their values are spread.
+    pub coins: Coins,
+    /// Withdrawals a second, at random times.
+    pub withdrawal_rate: f64,
+    /// Their median, in satoshis. The mean is five times that.
+    pub median_withdrawal: f64,
+    /// Deposits a second.
+    pub deposit_rate: f64,
+    /// Their median, in satoshis above `min_deposit`.
+    pub median_deposit: f64,
+    /// For how many block intervals depositors come. They keep coming until the handover has ended.
+    pub blocks: u64,
+    /// After how many block intervals the new key activates.
+    pub handover_at: u64,
+    /// A run on the bridge, on top of the usual withdrawals.
+    pub run: Option<Run>,
+}
+
+/// How a vault's value is spread over its coins.
+#[derive(Clone, Copy, Debug)]
+pub enum Coins {
+    /// Evenly.
+    Equal,
+    /// As on a devnet: the largest 2% of the coins hold half.
+    HeavyTailed,
+}
+
+/// A third of the vault's value is asked for.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    /// It starts at some time in this block interval, counted from activation.
+    pub start: i64,
+    /// How many block intervals it takes.
+    pub blocks: u64,
+}
+
+impl Scenario {
+    /// Ledgerline's vault and 50 withdrawals a second, on a quiet ledger with this pace.
+    pub fn ledgerline(name: &str, block_interval_ms: u64) -> Self {
+        Self {
+            name: name.into(),
+            block_interval_ms,
+            random_blocks: false,
+            block_vbytes: 1_000_000,
+            market: Market::Flat { share: 0.0 },
+            coin_count: 40_000,
+            coins: Coins::HeavyTailed,
+            withdrawal_rate: 50.0,
+            median_withdrawal: 50_000.0,
+            deposit_rate: 0.0,
+            median_deposit: 1_000_000.0,
+            blocks: 40,
+            handover_at: 12,
+            run: None,
+        }
+    }
+
+    /// The scenario itself, or a copy for each start of its run.
+    pub(super) fn variants(&self) -> impl Iterator<Item = Self> {
+        let runs = match self.run {
+            Some(run) => RUN_STARTS.map(|start| Some(Run { start, ..run })).to_vec(),
+            None => vec![None],
+        };
+        runs.into_iter().map(|run| Self { run, ..self.clone() })
+    }
+}
+
+pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {
+    let bitcoin = |name| Scenario { random_blocks: true, ..Scenario::ledgerline(name, TEN_MINUTES_MS) };
+    let fourteen_hours = |name| Scenario { blocks: 84, handover_at: 24, ..bitcoin(name) };
+    let mut all = vec![
+        Scenario { block_vbytes: UNLIMITED_VBYTES, deposit_rate: 2.0, ..fourteen_hours("slow-blocks") },
+        Scenario {
+            market: Market::Flat { share: 0.5 },
+            withdrawal_rate: 10.0,
+            ..fourteen_hours("full-blocks")
+        },
+    ];
+    for (spread, coins) in [("equal", Coins::Equal), ("heavy", Coins::HeavyTailed)] {
+        // Ten-minute blocks have no room for 50 withdrawals a second.
+        let paces = [("1s", SECOND_MS, 50.0), ("20s", 20 * SECOND_MS, 50.0), ("10m", TEN_MINUTES_MS, 10.0)];
+        all.extend(paces.map(|(pace, interval_ms, withdrawal_rate)| Scenario {
+            coins,
+            withdrawal_rate,
+            run: Some(Run { start: 0, blocks: run_blocks }),
+            ..Scenario::ledgerline(&format!("run-{spread}-{pace}"), interval_ms)
+        }));
+    }
+    all.push(Scenario { market: Market::Spike, withdrawal_rate: 10.0, ..fourteen_hours("fee-market") });
+    // Fewer and larger withdrawals take out about as much as the deposits bring.
+    all.push(Scenario {
+        withdrawal_rate: 0.05,
+        median_withdrawal: 4_000_000.0,
+        deposit_rate: 2.0,
+        median_deposit: 100_000.0,
+        market: Market::Daily,
+        blocks: 90 * 144,
+        handover_at: 45 * 144,
+        ..bitcoin("quarter")
+    });
+    all
+}
+
+/// A log-normal factor with a median of 1. Its tail is cut at four standard deviations.
+pub(super) fn spread(rng: &mut impl Rng, sigma: f64) -> f64 {
+    (sigma * rng.sample::<f64, _>(StandardNormal).min(4.0)).exp()
+}
+
+/// Cuts `whole` into `count` log-normal shares of at least `least` each.
+pub(super) fn shares(rng: &mut impl Rng, whole: u64, count: usize, sigma: f64, least: u64) -> Vec<u64> {
+    let weights: Vec<f64> = (0..count).map(|_| spread(rng, sigma)).collect();
+    let unit = (whole - least * count as u64) as f64 / weights.iter().sum::<f64>();
+    weights.iter().map(|weight| least + (weight * unit) as u64).collect()
+}
