@@ -32,6 +32,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Nonces belong to a link](signer-links.md)
 - [One lead for all payouts, and timeouts that nobody sets](coordinating-payouts.md)
 - [Each key's own committee coordinates its transactions](who-coordinates-a-key.md)
+- [Who submits a late payout](who-submits-a-late-payout.md)
 - [When to take over another member's sweep](taking-over-sweeps.md)
 - [Sweeping among liars: small stakes, one team, and heirs that do not stampede](sweeping-among-liars.md)
 - [A starved sweep: what a small host spends its time on](a-starved-sweep.md)

@@ -233,7 +233,7 @@ impl Duties {
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
         let turns = Turns::new(step, &self.coordinator.peers, &self.live);
         self.rank = turns.rank();
-        self.relayer.reconcile(step, turns.is_on_call());
+        self.relayer.reconcile(step, &turns);
         self.relayer.share(step, |lane| self.coordinator.peers.links_to_others(lane));
         // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
         let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
@@ -279,7 +279,7 @@ impl Duties {
             Done::Verified { link, number, signatures, ledger_ms } => {
                 self.signing.verified(link);
                 if let Some(signatures) = signatures {
-                    self.relayer.received(number, signatures, ledger_ms);
+                    self.relayer.received(step.now, number, signatures, ledger_ms);
                 }
             }
         }

@@ -24,6 +24,11 @@ impl Step<'_> {
         self.now.saturating_sub(earlier)
     }
 
+    /// What makes our pauses between tries differ from other members'.
+    pub fn seed(&self) -> u64 {
+        self.me.0.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
+    }
+
     /// The time that long ago.
     pub fn ago(&self, span: Duration) -> Time {
         self.now.saturating_sub(span)

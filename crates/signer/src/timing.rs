@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use service::Backoff;
+
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -47,6 +49,13 @@ pub(crate) const SWEEP_LULL: Duration = secs(1);
 pub(crate) const SWEEP_WAVE: Duration = secs(2);
 /// The same while we have work of our own, as the others then may. Liars can keep us busy, so it is not for ever.
 pub(crate) const SWEEP_WAVE_WHILE_BUSY: Duration = secs(120);
+
+// Submitting a transaction again.
+
+/// By its maker and the members on call. A refusal may end with any block, and later payouts may be waiting.
+pub(crate) const RESUBMIT: Backoff = Backoff { first: ms(100), longest: secs(2) };
+/// By all other holders, who are many, and are needed only if those few lie.
+pub(crate) const RESUBMIT_STANDING_BY: Backoff = Backoff { first: secs(2), longest: secs(30) };
 
 // How long a peer may go unheard before it is pinged.
 

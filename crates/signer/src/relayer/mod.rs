@@ -1,7 +1,8 @@
 //! Gets signed transactions to the ledger, and keeps them there until they settle. It keeps P4's order.
 //!
-//! Whoever signed a transaction submits it at once, and so do the first stand-bys for a payout. Every other holder
-//! submits only what it finds missing from its own ledger node.
+//! Whoever signed a transaction submits it at once, and so do the members on call for a payout. Every other holder
+//! stands by: it submits once it has found the transaction missing from its own ledger node, once for each wave of
+//! stand-bys before it. A slow ledger answers slowly, so it also brings on fewer submissions.
 
 mod tracker;
 
@@ -12,14 +13,21 @@ use std::{
 
 use bitcoin::{Transaction, secp256k1::schnorr::Signature};
 use federation::{PlanNumber, Planned, Purpose, State};
+use threshold::MAX_MEMBERS;
 pub(crate) use tracker::{Standing, Tracked, Tracker};
 
-use crate::{Action, Call, Lane, LinkId, Time, ledger::Question, mandate::lane_of, step::Step};
+use crate::{
+    Action, Call, Lane, LinkId, Time,
+    coordinator::Turns,
+    ledger::Question,
+    mandate::lane_of,
+    step::Step,
+    time::wave,
+    timing::{RESUBMIT, RESUBMIT_STANDING_BY},
+};
 
 /// The most submissions under way at once, besides the next payout's.
 const MAX_UNORDERED: usize = 4;
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-const LAST_RETRY: Duration = Duration::from_secs(2);
 /// Payouts are submitted one by one, so a relayer this much further from the ledger than we are needs our help.
 const FAR_MS: u32 = 25;
 
@@ -41,8 +49,11 @@ struct Signed {
     eager: bool,
     /// Whether we made it, and the others have yet to be given it.
     unshared: bool,
-    failures: u32,
-    retry_at: Time,
+    /// How often we have submitted it, and when the last verdict came. Success does not reset this, since a mempool
+    /// that has evicted it once may do so every time.
+    tries: u32,
+    tried_at: Time,
+    was_refused: bool,
     /// Whether the ledger's policy turned it down when it last came alone, as it does a fee that is too low.
     needs_child: bool,
 }
@@ -53,8 +64,9 @@ impl Signed {
             signatures,
             eager: false,
             unshared: false,
-            failures: 0,
-            retry_at: Time::ZERO,
+            tries: 0,
+            tried_at: Time::ZERO,
+            was_refused: false,
             needs_child: false,
         }
     }
@@ -92,18 +104,29 @@ impl Relayer {
     }
 
     /// Takes signatures that a peer has shared, once they are verified.
-    pub fn received(&mut self, number: PlanNumber, signatures: Vec<Signature>, sender_ledger_ms: u32) {
+    pub fn received(
+        &mut self,
+        now: Time,
+        number: PlanNumber,
+        signatures: Vec<Signature>,
+        sender_ledger_ms: u32,
+    ) {
         let eager = sender_ledger_ms > self.ledger_ms().saturating_mul(2).saturating_add(FAR_MS);
-        self.signed.entry(number).or_insert(Signed { eager, ..Signed::new(signatures) });
+        if !self.is_signed(number) {
+            self.signed.insert(number, Signed { eager, ..Signed::new(signatures) });
+            self.tracker.wait_again(now, number);
+        }
     }
 
     fn ledger_ms(&self) -> u32 {
         self.round_trips.iter().min().map_or(0, |least| least.as_millis() as u32)
     }
 
-    /// Submits what is due. The lead and its stand-bys are `on_call`.
-    pub fn reconcile(&mut self, step: &mut Step, on_call: bool) {
-        let state = step.state;
+    /// Submits what is due.
+    pub fn reconcile(&mut self, step: &mut Step, turns: &Turns) {
+        self.excuse_blocked_payouts(step);
+        let (state, on_call) = (step.state, turns.is_on_call());
+        let misses = wave(turns.rank().unwrap_or(MAX_MEMBERS)).max(1);
         let is_eager = |tracked: &Tracked| {
             self.signed
                 .get(&tracked.planned.number)
@@ -114,11 +137,11 @@ impl Relayer {
         let waiting = in_order.skip(1).any(is_eager);
         let payout = self
             .next_payout(state)
-            .filter(|tracked| self.is_due(step, tracked, waiting || is_eager(tracked)));
+            .filter(|tracked| self.is_due(step, tracked, misses, waiting || is_eager(tracked)));
         let signed = self.signed.keys().filter_map(|number| self.tracker.get_open(*number));
         let others = signed.filter(|tracked| {
             !holds_back_payouts(state, tracked)
-                && self.is_due(step, tracked, is_eager(tracked))
+                && self.is_due(step, tracked, misses, is_eager(tracked))
                 && !self.waits_for_parent(state, &tracked.planned)
         });
         let room = MAX_UNORDERED.saturating_sub(self.submitting.len());
@@ -129,16 +152,30 @@ impl Relayer {
         self.tracker.check(step, waiting);
     }
 
+    /// Nobody can submit the payouts behind one that is unsigned or refused, so their stand-bys' wait has not begun.
+    fn excuse_blocked_payouts(&mut self, step: &Step) {
+        let line = self.tracker.open_payouts().filter(|tracked| holds_back_payouts(step.state, tracked));
+        let is_clear =
+            |number: &PlanNumber| self.signed.get(number).is_some_and(|signed| !signed.was_refused);
+        let blocked: Vec<_> =
+            line.map(|tracked| tracked.planned.number).skip_while(is_clear).skip(1).collect();
+        blocked.into_iter().for_each(|number| self.tracker.wait_again(step.now, number));
+    }
+
     /// Drops the signatures of every transaction that has settled.
     pub fn forget_settled(&mut self, state: &State) {
         self.signed.retain(|number, _| state.vault().flight(*number).is_some());
     }
 
-    fn is_due(&self, step: &Step, tracked: &Tracked, eager: bool) -> bool {
+    /// Unless we are `eager`, we must have found it missing this many times.
+    fn is_due(&self, step: &Step, tracked: &Tracked, misses: u32, eager: bool) -> bool {
         let number = tracked.planned.number;
-        (eager || tracked.standing == Standing::Missing)
+        let Some(signed) = self.signed.get(&number) else { return false };
+        let backoff = if eager { RESUBMIT } else { RESUBMIT_STANDING_BY };
+        (eager || tracked.misses >= misses)
             && !self.submitting.contains_key(&number)
-            && self.signed.get(&number).is_some_and(|signed| step.now >= signed.retry_at)
+            && (signed.tries == 0
+                || step.since(signed.tried_at) >= backoff.pause(signed.tries - 1, step.seed()))
     }
 
     fn waits_for_parent(&self, state: &State, planned: &Planned) -> bool {
@@ -168,15 +205,15 @@ impl Relayer {
             self.round_trips.push_front(now - began);
         }
         let Some(signed) = self.signed.get_mut(&number) else { return };
+        (signed.tries, signed.tried_at) = (signed.tries.saturating_add(1), now);
         match verdict {
             Err(error) if error.code() != Some(chain::code::ALREADY_IN_CHAIN) => {
                 tracing::debug!(%number, %error, "the ledger did not take a transaction");
                 signed.needs_child = !signed.needs_child && error.code() == Some(chain::code::REJECTED);
-                signed.retry_at = now + LAST_RETRY.min(FIRST_RETRY * (1 << signed.failures.min(8)));
-                signed.failures = signed.failures.saturating_add(1);
+                signed.was_refused = true;
             }
             _ => {
-                (signed.failures, signed.needs_child) = (0, false);
+                (signed.was_refused, signed.needs_child) = (false, false);
                 self.tracker.taken(now, number);
             }
         }
@@ -192,7 +229,7 @@ impl Relayer {
         let ledger_ms = self.ledger_ms();
         for (number, signed) in self.signed.iter_mut().filter(|(_, signed)| signed.unshared) {
             let Some(Tracked { planned, .. }) = self.tracker.get_open(*number) else { continue };
-            if matches!(planned.purpose, Purpose::Payout | Purpose::Child { .. }) || signed.failures > 0 {
+            if matches!(planned.purpose, Purpose::Payout | Purpose::Child { .. }) || signed.was_refused {
                 signed.unshared = false;
                 let call =
                     Call::Signed { number: planned.number, signatures: signed.signatures.clone(), ledger_ms };

@@ -44,7 +44,9 @@ pub(crate) struct Tracked {
     /// Whether our ledger node has ever had it.
     pub was_taken: bool,
     /// Since when it has been waiting for someone to sign or submit it.
-    pub since: Time,
+    since: Time,
+    /// How many looks in our ledger node, begun since then, have not found it.
+    pub misses: u32,
     checked_at: Time,
 }
 
@@ -126,6 +128,7 @@ impl Tracker {
             standing,
             was_taken: false,
             since: step.now,
+            misses: 0,
             checked_at: step.now,
         };
         self.flights.insert(planned.number, tracked);
@@ -140,6 +143,9 @@ impl Tracker {
             tracked.since = now;
         }
         (tracked.standing, tracked.checked_at) = (standing, now);
+        if standing != Standing::Missing {
+            tracked.misses = 0;
+        }
         tracked.was_taken |= standing.is_taken();
         self.is_in_doubt |= standing == Standing::Unknown;
         if !standing.is_taken() {
@@ -151,6 +157,11 @@ impl Tracker {
                 self.progress_at = now;
             }
         }
+    }
+
+    /// Nobody could have submitted this transaction until now.
+    pub fn wait_again(&mut self, now: Time, number: PlanNumber) {
+        self.flights.entry(number).and_modify(|tracked| (tracked.since, tracked.misses) = (now, 0));
     }
 
     /// Our ledger node has just shown that it has this transaction. Whether it is mined, only blocks tell.
@@ -210,6 +221,8 @@ impl Tracker {
                 Some((Standing::Pooled, at)) if at >= self.asked_at => {}
                 Some((standing, _)) => {
                     evicted |= standing == Standing::Pooled;
+                    let tracked = self.flights.get_mut(&number).expect("it was just found");
+                    tracked.misses += u32::from(tracked.since <= self.asked_at);
                     self.set(step.now, number, Standing::Missing);
                 }
             }

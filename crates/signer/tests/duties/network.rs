@@ -22,6 +22,7 @@ pub enum Vice {
     HangsUpAfterOrders,
     CorruptsAnswers,
     NeverCoordinates,
+    NeverSubmits,
     ForgesSignatures,
     /// Those with one of these vices take turns: one spoils a session, and the others answer it.
     HangsUp,

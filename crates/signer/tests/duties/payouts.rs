@@ -14,12 +14,13 @@ fn warmed_up(members: usize) -> World {
 #[test]
 fn a_payout_takes_one_round_trip_and_one_session() {
     let mut world = warmed_up(10);
-    let (sessions, submissions) = (world.net.total(|s| s.sessions), world.submissions);
+    let submitted = |world: &World| world.submissions.values().sum::<usize>();
+    let (sessions, submissions) = (world.net.total(|s| s.sessions), submitted(&world));
     // More than a stock of nonces lasts for. A message takes 1 ms, and so does each job.
     let waits = world.waits_over(ms(6_000));
     assert!(worst(&waits) <= 8);
     assert_eq!(world.net.total(|s| s.sessions) - sessions, waits.len() as u64);
-    assert!(world.submissions - submissions <= 3 * waits.len() + 2, "only the lead and two stand-bys submit");
+    assert!(submitted(&world) - submissions <= 3 * waits.len() + 2, "only the lead and two stand-bys submit");
 }
 
 #[test]

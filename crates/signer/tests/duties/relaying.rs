@@ -3,7 +3,10 @@
 use federation::{FeeRate, Purpose};
 use ledger::model::{FeeMarket, Rate};
 
-use crate::world::{World, ms};
+use crate::{
+    network::Vice,
+    world::{World, ms, worst},
+};
 
 /// With some payouts and a whole sweep in the mempool, and no miner.
 fn with_a_full_mempool() -> World {
@@ -90,4 +93,57 @@ fn an_evicted_payout_holds_back_no_later_one_even_after_everyone_restarts() {
     world.waits_over(ms(500));
     (0..4).for_each(|node| world.net.restart(node));
     world.waits_over(ms(500));
+}
+
+fn most_submissions(world: &World) -> usize {
+    *world.submissions.values().max().unwrap()
+}
+
+/// By the time that the payouts are signed, every member has looked for them in vain.
+#[test]
+fn a_payout_that_is_merely_late_is_submitted_at_most_eight_times() {
+    let mut world = World::funded(25, 25, 400);
+    world.loaded = true;
+    for pause_ms in [200, 900, 2_000, 7_000] {
+        world.net.nodes[16..].iter_mut().for_each(|node| node.paused = true);
+        world.run_for(ms(pause_ms));
+        world.net.nodes.iter_mut().for_each(|node| node.paused = false);
+        world.run_for(ms(500));
+    }
+    world.waits_from(0);
+    assert!(most_submissions(&world) <= 8, "{} submissions", most_submissions(&world));
+}
+
+#[test]
+fn an_evicted_payout_is_not_brought_back_by_everyone_at_once() {
+    let mut world = World::funded(25, 25, 400);
+    world.mining = false;
+    world.waits_over(ms(1_000));
+    world.run_for(ms(2_000));
+    world.submissions.clear();
+    world.ledger.evict(None);
+    world.run_until("the rebroadcast", is_all_there);
+    world.run_for(ms(5_000));
+    assert!(most_submissions(&world) <= 8, "{} submissions", most_submissions(&world));
+}
+
+#[test]
+fn rebroadcasts_of_a_rejected_payout_back_off_and_never_stop() {
+    let mut world = World::funded(16, 16, 400);
+    (world.mining, world.fee_floor) = (false, Some(FeeRate(20)));
+    world.withdraw(1_000);
+    world.run_for(ms(120_000));
+    world.submissions.clear();
+    world.run_for(ms(60_000));
+    // The three members that are on call try every few seconds, and the others once or twice a minute.
+    assert!((20..=110).contains(&most_submissions(&world)), "{} submissions", most_submissions(&world));
+    world.fee_floor = None;
+    assert!(world.run_until("the payout", is_all_there) <= ms(3_100));
+}
+
+#[test]
+fn a_payout_gets_past_members_on_call_that_never_submit() {
+    let mut world = World::funded(10, 10, 400);
+    world.net.nodes[..3].iter_mut().for_each(|node| node.vice = Some(Vice::NeverSubmits));
+    assert!(worst(&world.waits_over(ms(8_000))) < 3_500);
 }

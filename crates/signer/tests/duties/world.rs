@@ -20,7 +20,7 @@ use signer::{
 };
 use threshold::Secret;
 
-use crate::network::{CENTRE, Network};
+use crate::network::{CENTRE, Network, Vice};
 
 const COIN: u64 = 100_000;
 const LOG_BLOCK_MS: u128 = 25;
@@ -42,7 +42,8 @@ pub struct World {
     pub fee_floor: Option<FeeRate>,
     pub planned: Vec<(Time, Arc<Planned>)>,
     pub taken: BTreeMap<Txid, Time>,
-    pub submissions: usize,
+    /// How often each transaction has been submitted, whatever the verdict.
+    pub submissions: BTreeMap<Txid, usize>,
     pub entries: usize,
     depositor: Secret,
     outbox: Vec<(Time, Vec<u8>)>,
@@ -78,7 +79,7 @@ impl World {
             fee_floor: None,
             planned: Vec::new(),
             taken: BTreeMap::new(),
-            submissions: 0,
+            submissions: BTreeMap::new(),
             entries: 0,
             outbox: Vec::new(),
             net,
@@ -310,7 +311,10 @@ impl World {
         transaction: Transaction,
         child: Option<Transaction>,
     ) -> Result<(), chain::Error> {
-        self.submissions += 1;
+        if self.net.nodes[node].vice == Some(Vice::NeverSubmits) {
+            return Ok(());
+        }
+        *self.submissions.entry(transaction.compute_txid()).or_default() += 1;
         let package: Vec<_> = [transaction].into_iter().chain(child).map(Tx::new).collect();
         let (_, planned) =
             self.planned.iter().find(|(_, planned)| planned.txid == package[0].txid).expect("P1: a plan");
