@@ -13,14 +13,15 @@ import bulletin
 NEVER = 2**62
 
 
-def memo_after(transaction, vout):
-    """An account's key, "reserve", or None."""
-    for _, script in transaction.outputs[vout + 1 :]:
+def memo_for(transaction, vout):
+    """An account's key, "reserve", or None: the transaction's only memo, or else the first after this output."""
+    memos = []
+    for place, (_, script) in enumerate(transaction.outputs):
         if script == b"\x6a\x03LL\x00":
-            return "reserve"
+            memos.append((place, "reserve"))
         if len(script) == 37 and script.startswith(b"\x6a\x23LL\x01"):
-            return script[5:].hex()
-    return None
+            memos.append((place, script[5:].hex()))
+    return next((memo for place, memo in memos if place > vout or len(memos) == 1), None)
 
 
 class Facts:
@@ -181,7 +182,7 @@ class Facts:
             for vout, (amount, script) in enumerate(transaction.outputs):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
-                memo, last = memo_after(transaction, vout), epoch["last_grace_height"]
+                memo, last = memo_for(transaction, vout), epoch["last_grace_height"]
                 reasons = {
                     "coinbase": transaction.is_coinbase(),
                     "late": last is not None and height > last,

@@ -31,7 +31,7 @@ class Miner:
             script = taproot_script(bytes.fromhex(epoch["group_key"]))
             return {"script": script.hex(), "amount": self.rng.randint(low, high)}
 
-        odd = [[], [coin()], [coin(), coin(), self.memo()], [coin(), self.memo(b"\0")]]
+        odd = [[], [coin()], [coin(), coin(), self.memo()], [coin(), self.memo(b"\0")], [self.memo(), coin()]]
         odd += [[coin(999, 1_000), self.memo()], [coin(330, 999), self.memo()]]
         return [coin(), self.memo(), *self.rng.choice(odd)]
 

@@ -38,7 +38,7 @@ pub enum HoldReason {
     Late,
     /// It paid a key that had not been activated when its block settled.
     Early,
-    /// No memo follows it.
+    /// Its transaction has no memo, or several that all come before it.
     NoMemo,
     /// It is below `min_deposit`.
     Dust,

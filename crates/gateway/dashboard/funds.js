@@ -41,7 +41,7 @@ export function drawAddress({ status }, live) {
     h("code.address", status.deposit_address),
     h(
       "p.note",
-      `Epoch ${status.epoch}. Pay at least ${number(min_deposit)} sat, followed by the memo `,
+      `Epoch ${status.epoch}. Pay at least ${number(min_deposit)} sat, in a transaction with the memo `,
       h("code", "OP_RETURN 4c4c01‹account›"),
       `. It is credited after ${count(confirmation_depth, "confirmation")}.`,
     ),

@@ -49,7 +49,7 @@ impl Instructions {
 
 impl fmt::Display for Instructions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Make one transaction with these two outputs, in this order:")?;
+        writeln!(f, "Make one transaction with these two outputs, in any order:")?;
         writeln!(f, "  1. {}\tat least {}", self.address, sat(self.min_deposit.to_sat()))?;
         writeln!(f, "  2. OP_RETURN {}", hex::encode(&self.memo))?;
         writeln!(f, "It is credited after {} confirmations.", self.confirmation_depth)?;

@@ -52,7 +52,7 @@ pub struct Output {
     pub amount: Amount,
     /// The key that it pays.
     pub key: KeyId,
-    /// The first memo after it in its transaction.
+    /// Its transaction's only memo, or else the first one after it.
     pub memo: Option<Memo>,
     /// Whether its transaction is a coinbase.
     pub coinbase: bool,
@@ -103,8 +103,11 @@ pub fn scan(block: &Block, height: Height, watched: impl Iterator<Item = Key>) -
 }
 
 fn scan_transaction(tx: &Transaction, keys: &BTreeMap<Key, KeyId>) -> Vec<Output> {
-    let (mut outputs, mut memo, mut txid) = (Vec::new(), None, None);
-    // Backwards, so that `memo` is always the first one after the output at hand.
+    let (mut outputs, mut txid) = (Vec::new(), None);
+    // Wallets sort outputs, so an only memo counts wherever it stands.
+    let mut memos = tx.output.iter().filter_map(|output| Memo::parse(&output.script_pubkey));
+    let mut memo = memos.next().filter(|_| memos.next().is_none());
+    // Backwards, so that of several memos `memo` is always the first one after the output at hand.
     for (vout, output) in tx.output.iter().enumerate().rev() {
         memo = Memo::parse(&output.script_pubkey).or(memo);
         if let Some(&key) = output_key(&output.script_pubkey).and_then(|key| keys.get(&key)) {

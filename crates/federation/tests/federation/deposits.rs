@@ -1,6 +1,6 @@
 //! P3, settlement, and reorganisations.
 
-use bitcoin::{Amount, OutPoint, TxIn, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxIn, TxOut};
 use federation::{
     Epoch, Event, FeeRate, Height, Key, Statement,
     deposits::HoldReason,
@@ -53,6 +53,21 @@ fn chainflip_6063_every_output_goes_to_the_first_memo_after_it() {
     world.settle();
     assert_eq!((world.balance(ALICE), world.balance(BOB)), (5_000, 7_000));
     assert_eq!(held(&world), [(999, HoldReason::Dust), (9_000, HoldReason::NoMemo)]);
+}
+
+/// Wallets sort outputs (BIP 69 puts a memo first), and such deposits were held as `no_memo`.
+#[test]
+fn a_transactions_only_memo_counts_for_every_output_wherever_it_stands() {
+    for place in 0..=2 {
+        let mut world = World::small();
+        let ours = |amount| TxOut { value: sats(amount), script_pubkey: world.address(0) };
+        let data = |script_pubkey| TxOut { value: Amount::ZERO, script_pubkey };
+        let mut outputs = vec![ours(40_000), ours(50_000), data(ScriptBuf::new_op_return(b"no memo"))];
+        outputs.insert(place, data(Memo::Account(ALICE).script()));
+        world.send(outputs);
+        world.settle();
+        assert_eq!((world.balance(ALICE), held(&world)), (90_000, vec![]), "the memo is output {place}");
+    }
 }
 
 #[test]

@@ -213,7 +213,8 @@ fn fate(
     if window.last_height.is_some_and(|last| height > last) || window.retired < place {
         return Fate::Held(HoldReason::Late);
     }
-    match transaction.output[vout + 1..].iter().find_map(memo) {
+    let has_one_memo = transaction.output.iter().filter_map(memo).count() == 1;
+    match transaction.output[if has_one_memo { 0 } else { vout + 1 }..].iter().find_map(memo) {
         None => Fate::Held(HoldReason::NoMemo),
         Some(Fate::Credited(_)) if transaction.output[vout].value < least => Fate::Held(HoldReason::Dust),
         Some(fate) => fate,
