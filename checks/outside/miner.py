@@ -27,12 +27,12 @@ class Miner:
     def deposit(self, epoch):
         """A plain deposit, and then one odd case."""
 
-        def coin(low=1_000, high=200_000):
+        def coin(low=30_000, high=200_000):
             script = taproot_script(bytes.fromhex(epoch["group_key"]))
             return {"script": script.hex(), "amount": self.rng.randint(low, high)}
 
         odd = [[], [coin()], [coin(), coin(), self.memo()], [coin(), self.memo(b"\0")], [self.memo(), coin()]]
-        odd += [[coin(999, 1_000), self.memo()], [coin(330, 999), self.memo()]]
+        odd += [[coin(29_999, 30_000), self.memo()], [coin(330, 29_999), self.memo()]]
         return [coin(), self.memo(), *self.rng.choice(odd)]
 
     async def pay(self, broadcast):

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Epoch, Event, Height, Key, KeyId, State,
+    Epoch, Event, Height, Key, KeyId, Params, State,
     books::signed,
     coin::Coin,
     settlement::{Memo, Output},
@@ -60,9 +60,10 @@ pub struct Held {
 }
 
 impl Held {
-    /// Whether its coin still is the one that came late or unspendable, which no epoch waits for.
-    pub(crate) fn is_best_effort(&self) -> bool {
-        self.is_unmoved() && matches!(self.reason, HoldReason::Late | HoldReason::Coinbase)
+    /// Whether no epoch waits for its coin: it is dust, or still the one that came late or unspendable.
+    pub(crate) fn is_best_effort(&self, params: &Params) -> bool {
+        self.deposit.amount < params.min_deposit
+            || self.is_unmoved() && matches!(self.reason, HoldReason::Late | HoldReason::Coinbase)
     }
 
     pub(crate) fn is_mature(&self, settled: Height) -> bool {
@@ -78,8 +79,9 @@ impl Held {
 pub(crate) struct HeldDeposits {
     #[serde(deserialize_with = "crate::decode_map")]
     pub(crate) all: OrdMap<OutPoint, Held>,
-    /// Those that the planner should look at, since their coin may not be under the active key.
-    pub(crate) to_move: OrdSet<OutPoint>,
+    /// Those that the planner should look at, since their coin may not be under the active key. They are in
+    /// order of amount, so that nothing need look through the dust.
+    pub(crate) to_move: OrdSet<(Amount, OutPoint)>,
 }
 
 impl HeldDeposits {
@@ -88,14 +90,14 @@ impl HeldDeposits {
     }
 
     pub(crate) fn reconsider_all(&mut self) {
-        self.to_move = self.all.keys().copied().collect();
+        self.to_move = self.all.values().map(|held| (held.deposit.amount, held.deposit.outpoint)).collect();
     }
 
     /// Records where a move has put a deposit's money.
     pub(crate) fn arrive(&mut self, deposit: &OutPoint, coin: Coin, key: KeyId) {
         let held = self.all.get_mut(deposit).expect("a deposit is not released while it is being moved");
         (held.coin, held.key) = (Some(coin), key);
-        self.to_move.insert(*deposit);
+        self.to_move.insert((held.deposit.amount, *deposit));
     }
 }
 
@@ -122,10 +124,13 @@ impl State {
     /// Whether a coin under this key waits for a move that its epoch must sign before it retires. An orphan may
     /// never return, so it does not count.
     pub(crate) fn must_move(&self, key: KeyId) -> bool {
-        let mut to_move = self.held.to_move.iter().filter_map(|deposit| self.held.get(deposit));
+        let above_dust =
+            self.held.to_move.iter().rev().take_while(|(amount, _)| *amount >= self.params.min_deposit);
+        let mut to_move = above_dust.filter_map(|(_, deposit)| self.held.get(deposit));
         let is_due = |held: &Held| held.coin.is_some_and(|coin| self.is_due_to_move(coin));
-        to_move
-            .any(|held| held.key == key && self.is_on_ledger(held) && !held.is_best_effort() && is_due(held))
+        to_move.any(|held| {
+            held.key == key && self.is_on_ledger(held) && !held.is_best_effort(&self.params) && is_due(held)
+        })
     }
 
     fn is_on_ledger(&self, held: &Held) -> bool {
@@ -144,7 +149,7 @@ impl State {
         let coin = Coin { amount, outpoint };
         if let Some(reason) = self.reason_to_hold(output, height) {
             self.held.all.insert(outpoint, Held { deposit: deposit.clone(), reason, coin: Some(coin), key });
-            self.held.to_move.insert(outpoint);
+            self.held.to_move.insert((amount, outpoint));
             return self.emit(Event::DepositHeld { deposit, reason });
         }
         self.vault.add(watched.epoch, coin);
@@ -180,7 +185,7 @@ impl State {
         let Some(Held { deposit, coin: Some(coin), .. }) = self.held.all.remove(deposit) else {
             unreachable!("the motion was checked")
         };
-        self.held.to_move.remove(&deposit.outpoint);
+        self.held.to_move.remove(&(deposit.amount, deposit.outpoint));
         self.vault.add(self.active_epoch(), coin);
         self.accounts.credit(account, deposit.amount);
         self.emit(Event::DepositReleased { deposit, account });

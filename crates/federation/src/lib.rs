@@ -23,6 +23,7 @@ pub mod coin;
 pub mod committee;
 mod decided;
 pub mod deposits;
+mod dust;
 pub mod endorsement;
 pub mod entry;
 pub mod epochs;

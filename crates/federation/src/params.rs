@@ -21,7 +21,7 @@ pub struct Params {
     pub block_interval_ms: u64,
     /// The ledger's block size, which bounds our transactions and paces the sweep.
     pub block_vbytes: u64,
-    /// Smaller deposits are held as dust.
+    /// Smaller deposits are held as dust. It must cover its own sweeping at `max_fee_rate`.
     pub min_deposit: Amount,
     /// What an account pays the reserve for each withdrawal.
     pub withdrawal_fee: Amount,
@@ -60,7 +60,7 @@ impl Default for Params {
             reorg_memory_blocks: 64,
             block_interval_ms: 1_000,
             block_vbytes: 1_000_000,
-            min_deposit: Amount::from_sat(1_000),
+            min_deposit: Amount::from_sat(30_000),
             withdrawal_fee: Amount::from_sat(1_000),
             reserve_floor: Amount::ZERO,
             min_fee_rate: FeeRate(1),
@@ -125,11 +125,11 @@ impl Params {
             ("reorg_memory_blocks", self.reorg_memory_blocks, 1, 10_000),
             ("block_interval_ms", self.block_interval_ms, 0, DAY_MS),
             ("block_vbytes", self.block_vbytes, 2_000, 8_000_000),
-            ("min_deposit", self.min_deposit.to_sat(), 0, coin),
             ("withdrawal_fee", self.withdrawal_fee.to_sat(), 0, coin),
             ("reserve_floor", self.reserve_floor.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
             ("min_fee_rate", self.min_fee_rate.0, 1, 100_000),
             ("max_fee_rate", self.max_fee_rate.0, self.min_fee_rate.0, 100_000),
+            ("min_deposit", self.min_deposit.to_sat(), self.least_min_deposit().to_sat(), coin),
             ("batch_interval_ms", self.batch_interval_ms, 0, crate::planner::MAX_BATCH_INTERVAL_MS),
             ("phase_deadline_ms", self.phase_deadline_ms, 100, DAY_MS),
             ("request_lifetime_s", self.request_lifetime_s, 1, DAY_MS / 1_000),

@@ -21,14 +21,23 @@ fn fee_at(rate: FeeRate) -> Amount {
     rate.of(Size::of(1, 1).vbytes())
 }
 
-fn is_worth_moving(coin: Coin, rate: FeeRate) -> bool {
-    coin.amount >= fee_at(rate) * MIN_WORTH + DUST
+fn is_worth_moving(amount: Amount, rate: FeeRate) -> bool {
+    amount >= fee_at(rate) * MIN_WORTH + DUST
 }
 
 impl State {
     /// Whether this coin is worth its fee now, or may be once a spike has passed.
     pub(crate) fn is_due_to_move(&self, coin: Coin) -> bool {
-        is_worth_moving(coin, self.sweep_fee_rate()) || self.is_fee_spike()
+        is_worth_moving(
+            coin.amount,
+            if self.is_fee_spike() { self.params.min_fee_rate } else { self.sweep_fee_rate() },
+        )
+    }
+
+    /// What it would cost to move the held coins that a retirement waits for.
+    pub(super) fn cost_of_moves(&self) -> Amount {
+        let awaited = self.held_deposits().filter(|held| !held.is_best_effort(&self.params));
+        fee_at(self.sweep_fee_rate()) * awaited.count() as u64
     }
 
     pub(super) fn plan_moves(&mut self) {
@@ -48,29 +57,34 @@ impl State {
     /// P1: a held coin leaves its record here, once. Coins that are passed over stay in the report.
     fn take_movable(&mut self, fee: Amount) -> BTreeMap<(Epoch, bool), Vec<(OutPoint, Coin)>> {
         let mut moving: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        let mut fees = Amount::ZERO;
-        for deposit in std::mem::take(&mut self.held.to_move) {
+        let (rate, mut spare) = (self.sweep_fee_rate(), None::<Amount>);
+        let to_move = self.held.to_move.clone();
+        for &(amount, deposit) in
+            to_move.iter().rev().take_while(|(amount, _)| is_worth_moving(*amount, rate))
+        {
             let held = &self.held.all[&deposit];
             let old = self
                 .epoch_of(held.key)
                 .map(|record| record.epoch)
                 .filter(|epoch| *epoch < self.active_epoch());
-            let (Some(epoch), Some(coin)) = (old, held.coin) else { continue };
-            if !is_worth_moving(coin, self.params.min_fee_rate) {
+            let coin = held.coin.filter(|coin| is_worth_moving(coin.amount, self.params.min_fee_rate));
+            let (Some(epoch), Some(coin)) = (old, coin) else {
+                self.held.to_move.remove(&(amount, deposit));
                 continue;
-            }
-            // Anyone can pay an old address, for ever. That must not spend depositors' money.
-            let unaffordable = held.is_best_effort() && !self.can_afford(fees + fee);
-            if unaffordable
-                || !is_worth_moving(coin, self.sweep_fee_rate())
+            };
+            if !is_worth_moving(coin.amount, rate)
                 || !held.is_mature(self.settled_height())
                 || self.vault.is_orphan(&coin.outpoint.txid)
             {
-                self.held.to_move.insert(deposit);
                 continue;
             }
-            fees += fee;
-            moving.entry((epoch, held.is_best_effort())).or_default().push((deposit, coin));
+            // Anyone can pay us without a memo, or pay an old address for ever. That must not spend depositors' money.
+            spare = spare.unwrap_or_else(|| self.spare_reserve()).checked_sub(fee);
+            if spare.is_none() {
+                break;
+            }
+            moving.entry((epoch, held.is_best_effort(&self.params))).or_default().push((deposit, coin));
+            self.held.to_move.remove(&(amount, deposit));
             self.held.all[&deposit].coin = None;
         }
         moving

@@ -47,13 +47,14 @@ impl State {
         }
     }
 
-    /// About what it would cost to sweep every coin to a new key, at today's fee rate.
+    /// About what the reserve needs above its floor to sweep every coin to a new key, at today's fee rate.
     pub fn sweep_cost(&self) -> Amount {
         let holdings = self.books().coins.into_values();
-        let coins: u64 =
-            holdings.map(|of| of.free.count + of.reserved.count + of.arriving.count + of.held.count).sum();
+        let coins: u64 = holdings.map(|of| of.free.count + of.reserved.count + of.arriving.count).sum();
         let outputs = coins.min(self.params.pool_coins);
         self.sweep_fee_rate().of(coins * Size::INPUT_VBYTES + outputs * Size::CHANGE_VBYTES)
+            + self.cost_of_moves()
+            + self.kept_for_large_coins()
     }
 
     /// Twice the outflow that we expect until a transaction planned now has settled.
@@ -99,7 +100,10 @@ impl State {
             let worthwhile =
                 pool.largest_first().take_while(|coin| coin.amount > fee_rate.of(Size::INPUT_VBYTES));
             let unkept = worthwhile.filter(|coin| float.binary_search_by(|kept| coin.cmp(kept)).is_err());
-            let inputs: Vec<Coin> = unkept.take(max_inputs).collect();
+            let mut inputs: Vec<Coin> = unkept.take(max_inputs).collect();
+            if self.drop_unaffordable_small_coins(&mut inputs) && inputs.is_empty() {
+                return;
+            }
 
             // Each sweep makes its part of the new pool, so that rotations neither shrink nor bloat it.
             let (count, value) = (inputs.len() as u64, value_of(&inputs));
@@ -137,12 +141,16 @@ impl State {
     }
 
     /// Writes off coins that are not worth their fee, but only in the final pass and in no spike: fees may yet fall.
+    /// A reserve that cannot bear the loss must be topped up first.
     fn leave_the_rest(&mut self, epoch: Epoch) {
         if self.epoch_state(self.activated(epoch)) == EpochState::Grace || self.is_fee_spike() {
             return;
         }
         let coins: Vec<Coin> =
             self.vault.pool(epoch).into_iter().flat_map(|pool| pool.largest_first()).collect();
+        if self.reserve < signed(value_of(&coins)) {
+            return;
+        }
         self.vault.take(epoch, &coins);
         self.reserve -= signed(value_of(&coins));
         for coin in coins {

@@ -51,7 +51,7 @@ fn random_params(rng: &mut ChaCha20Rng) -> Params {
         _ => usual,
     };
     let min_fee_rate = pick(1, 1, 1_000);
-    Params {
+    let params = Params {
         confirmation_depth: pick(2, 1, 6),
         grace_blocks: pick(3, 0, 12),
         reorg_memory_blocks: pick(64, 1, 10_000),
@@ -69,7 +69,8 @@ fn random_params(rng: &mut ChaCha20Rng) -> Params {
         max_backlog: pick(40_000, 1, 10_000_000),
         pool_coins: pick(100, 20, 1_000),
         ..Params::default()
-    }
+    };
+    Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
 }
 
 struct Chaos {
@@ -281,12 +282,30 @@ impl Chaos {
         for _ in 0..2_000 {
             self.advance();
             self.world.wait(1_000);
+            self.top_up_for_small_coins();
             calm = if self.unfinished().is_none() { calm + 1 } else { 0 };
             if calm > self.world.state.params().confirmation_depth + 1 {
                 return;
             }
         }
         panic!("stuck: {:?}", self.unfinished());
+    }
+
+    /// The one thing that operators must do: pay in what the alarm asks for, when a retirement waits for nothing but
+    /// small or held coins, which may not overdraw the reserve.
+    fn top_up_for_small_coins(&mut self) {
+        let (world, state) = (&self.world, &self.world.state);
+        let (params, active) = (state.params(), state.active().unwrap());
+        let old = state.vault().pools().filter(|(epoch, _)| *epoch < active.epoch);
+        let only_small =
+            old.flat_map(|(_, pool)| pool.largest_first()).all(|c| c.amount < params.max_fee_rate.of(4 * 58));
+        let is_idle = world.chain.iter().rev().take(30).all(|block| block.txdata.is_empty());
+        let wanted =
+            (state.sweep_cost() + params.reserve_floor).to_sat() as i64 - state.books().reserve.to_sat();
+        if self.unfinished() == Some("a retirement") && only_small && is_idle && wanted > 0 {
+            let address = active.group_key.script();
+            self.world.pay(&address, &[wanted as u64], Some(Memo::Reserve));
+        }
     }
 
     fn unfinished(&self) -> Option<&'static str> {

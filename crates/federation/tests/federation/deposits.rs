@@ -41,18 +41,18 @@ fn chainflip_6063_every_output_goes_to_the_first_memo_after_it() {
     let ours = |amount| TxOut { value: sats(amount), script_pubkey: world.address(0) };
     let memo = |account| TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
     world.send(vec![
-        ours(2_000),
-        ours(3_000),
+        ours(32_000),
+        ours(33_000),
         memo(ALICE),
         memo(BOB),
-        ours(999),
-        ours(7_000),
+        ours(29_999),
+        ours(37_000),
         memo(BOB),
-        ours(9_000),
+        ours(39_000),
     ]);
     world.settle();
-    assert_eq!((world.balance(ALICE), world.balance(BOB)), (5_000, 7_000));
-    assert_eq!(held(&world), [(999, HoldReason::Dust), (9_000, HoldReason::NoMemo)]);
+    assert_eq!((world.balance(ALICE), world.balance(BOB)), (65_000, 37_000));
+    assert_eq!(held(&world), [(29_999, HoldReason::Dust), (39_000, HoldReason::NoMemo)]);
 }
 
 /// Wallets sort outputs (BIP 69 puts a memo first), and such deposits were held as `no_memo`.
@@ -73,9 +73,9 @@ fn a_transactions_only_memo_counts_for_every_output_wherever_it_stands() {
 #[test]
 fn a_block_full_of_deposits_settles_in_chunks() {
     let mut world = World::small();
-    world.pay(&world.address(0), &[1_000; 23_000], Some(Memo::Account(ALICE)));
+    world.pay(&world.address(0), &[30_000; 23_000], Some(Memo::Account(ALICE)));
     world.settle();
-    assert_eq!(world.balance(ALICE), 23_000_000);
+    assert_eq!(world.balance(ALICE), 690_000_000);
 }
 
 #[test]
@@ -85,11 +85,11 @@ fn the_last_grace_height_is_inclusive() {
     world.rotate(0..4);
     assert_eq!(world.state.epoch(Epoch(0)).unwrap().last_grace_height, Some(tip + 8));
     world.advance(7);
-    deposit(&mut world, 0, 20_000);
+    deposit(&mut world, 0, 40_000);
     world.advance(1);
     deposit(&mut world, 0, 30_000);
     world.settle();
-    assert_eq!((world.balance(ALICE), held(&world)), (20_000, vec![(30_000, HoldReason::Late)]));
+    assert_eq!((world.balance(ALICE), held(&world)), (40_000, vec![(30_000, HoldReason::Late)]));
 }
 
 /// Coins two keys old were discarded.

@@ -11,8 +11,8 @@ use bitcoin::{
     transaction,
 };
 use federation::{
-    Committee, Entry, Epoch, Event, FeeRate, Genesis, Height, Key, Params, Planned, Request, RequestId,
-    Sequence, State, Timestamp,
+    Committee, Entry, Epoch, Event, FeeRate, Genesis, Height, Key, Params, Planned, Purpose, Request,
+    RequestId, Sequence, State, Timestamp,
     accounts::Accounts,
     genesis::{BalancesFile, Charter, Replica},
     settlement::Memo,
@@ -149,6 +149,13 @@ impl World {
             assert_eq!(twin.apply(self.now, &entries).len(), events.len());
         }
         assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
+        let is_for_dust = |event: &Event| match event {
+            Event::Planned { transaction } => matches!(transaction.purpose, Purpose::Move { .. }),
+            event => matches!(event, Event::CoinLeft { .. }),
+        };
+        let last_cost = events.iter().rfind(|e| matches!(e, Event::Planned { .. } | Event::CoinLeft { .. }));
+        let is_overdrawn = || self.state.books().reserve.is_negative();
+        assert!(!(last_cost.is_some_and(is_for_dust) && is_overdrawn()), "dust has overdrawn the reserve");
         for event in &events {
             if let Event::Planned { transaction } = event {
                 self.take(transaction);

@@ -100,7 +100,10 @@ impl Options {
             }
         }
         let [params, ledger] = tables;
-        let params: Params = untable(params)?;
+        let mut params: Params = untable(params)?;
+        if !self.set.iter().any(|setting| setting.starts_with("min_deposit=")) {
+            params.min_deposit = params.min_deposit.max(params.least_min_deposit());
+        }
         params.check().map_err(|error| Usage(error.to_string()))?;
         let ledger: ledger::Config = untable(ledger)?;
         ledger.check().map_err(|error| Usage(error.to_string()))?;

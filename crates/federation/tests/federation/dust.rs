@@ -1,0 +1,105 @@
+//! Anyone can send us any number of small coins, cheaply while fees are low. The reserve pays for handling them.
+
+use bitcoin::SignedAmount;
+use federation::{Event, FeeRate, Key, Params, settlement::Memo};
+
+use crate::world::{BTC, World};
+
+const MALLORY: Option<Memo> = Some(Memo::Account(Key([0xee; 32])));
+const LASTING_RATE: FeeRate = FeeRate(16);
+
+/// A vault whose reserve would pay for three handovers, until 2,000 small coins are paid in and fees rise to stay.
+/// Then it is handed over.
+fn hand_over_after(amount: u64, memo: Option<Memo>) -> World {
+    let reserve = 3 * LASTING_RATE.0 * 100 * (58 + 43);
+    let mut world = World::unfounded(Params { pool_coins: 100, ..Params::default() }, 100 * BTC - reserve);
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
+    world.pay(&world.address(0), &[amount; 2_000], memo);
+    world.market = LASTING_RATE;
+    world.advance(20);
+    world.rotate(4..8);
+    for _ in 0..40 {
+        world.advance(1);
+        assert!(world.state.books().reserve >= SignedAmount::ZERO, "{amount} sat with {memo:?}");
+    }
+    let decision = world.withdraw(100_000);
+    assert!(matches!(decision, Event::Accepted { .. }), "{amount} sat with {memo:?}: {decision:?}");
+    world
+}
+
+#[test]
+fn dust_with_any_memo_or_none_neither_overdraws_the_reserve_nor_holds_up_a_retirement() {
+    for memo in [MALLORY, Some(Memo::Reserve), None] {
+        for amount in [330, 1_000, 10_000, 29_999] {
+            assert!(hand_over_after(amount, memo).is_retired(0), "{amount} sat with {memo:?}");
+        }
+    }
+}
+
+#[test]
+fn small_coins_that_the_reserve_cannot_pay_for_wait_for_a_top_up_while_withdrawals_go_on() {
+    for memo in [MALLORY, None] {
+        let mut world = hand_over_after(30_000, memo);
+        assert!(!world.is_retired(0) && !world.state.can_afford(world.state.sweep_cost()));
+        let left = world.state.books().coins[&federation::Epoch(0)].total();
+        assert!(left.to_sat() <= 2_000 * 30_000, "the large coins did not wait");
+
+        world.pay(&world.address(1), &[world.state.sweep_cost().to_sat()], Some(Memo::Reserve));
+        world.advance(20);
+        assert!(world.is_retired(0) && world.state.books().reserve >= SignedAmount::ZERO);
+        assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
+    }
+}
+
+/// Dust under the reserve memo counts in the reserve, so that may have been spent by the time that it is written off.
+#[test]
+fn writing_off_dust_waits_for_a_reserve_that_can_bear_it() {
+    let mut world = World::unfounded(Params::default(), 40 * 150_000);
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[150_000; 40], Some(Memo::Reserve));
+    world.pay(&world.address(0), &[330; 1_000], Some(Memo::Reserve));
+    world.market = LASTING_RATE;
+    world.advance(20);
+    world.rotate(4..8);
+    world.advance(40);
+    assert!(world.state.books().reserve >= SignedAmount::ZERO && !world.is_retired(0));
+    world.pay(&world.address(1), &[150_000], Some(Memo::Reserve));
+    world.advance(20);
+    assert!(world.state.books().reserve >= SignedAmount::ZERO && world.is_retired(0));
+}
+
+#[test]
+fn the_least_deposit_is_credited_in_full_and_swept_at_the_highest_fee_rate() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 10]);
+    let (least, highest) = (world.state.params().min_deposit.to_sat(), world.state.params().max_fee_rate);
+    world.pay(&world.address(0), &[least; 100], MALLORY);
+    world.pay(&world.address(0), &[least - 1], MALLORY);
+    world.settle();
+    assert_eq!(world.balance(Key([0xee; 32])), 100 * least);
+    world.market = highest;
+    world.advance(20);
+    world.rotate(4..8);
+    world.advance(40);
+    assert!(world.is_retired(0));
+    assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
+}
+
+#[test]
+fn no_federation_is_founded_with_a_least_deposit_that_costs_more_to_sweep() {
+    let error = Params { max_fee_rate: FeeRate(1_000), ..Params::default() }.check().unwrap_err();
+    assert!(error.to_string().starts_with("`min_deposit` must be between 58330 and"), "{error}");
+}
+
+/// Its move was planned at one rate, and the epoch waited for it at a higher one.
+#[test]
+fn no_epoch_waits_for_the_move_of_dust_without_a_memo() {
+    let mut world = World::small();
+    world.market = FeeRate(5);
+    world.pay(&world.address(0), &[5_000], None);
+    world.advance(20);
+    world.rotate(4..8);
+    world.market = FeeRate(7);
+    world.advance(60);
+    assert!(world.is_retired(0));
+}
