@@ -17,6 +17,8 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [A batch is timed from its first request](timing-a-batch.md)
 - [The grace window is a height, and a deep reorganisation takes nothing back](grace-window.md)
 - [What is missing after a deep reorganisation](what-is-missing.md)
+- [A deposit's coin is seasoned before it is spent](seasoning.md)
+- [Dust: hold what cannot pay its way, and let small coins wait for the reserve](dust.md)
 
 ## The log and the ledger
 

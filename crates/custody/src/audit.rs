@@ -52,6 +52,7 @@ fn print(Report { ok, federation_id, rules, differing, position, epochs, counts,
         books.held.amount.to_sat(),
         books.reserve.to_sat()
     );
+    println!("  young: {} of those coins, worth {}", books.young().count, books.young().amount.to_sat());
     println!("  covered: {}", operator::cover(books.missing, books.shortfall));
     if !differing.is_empty() {
         println!("  WARNING: these members attest another state: {}", differing.join(", "));

@@ -21,7 +21,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, amount: Amount) {
+    pub(crate) fn add(&mut self, amount: Amount) {
         self.count += 1;
         self.amount += amount;
     }
@@ -40,6 +40,8 @@ impl FromIterator<Amount> for Tally {
 pub struct Holdings {
     /// Settled, and given to no transaction.
     pub free: Tally,
+    /// Credited, but not spent until `seasoning_blocks` more blocks have settled.
+    pub young: Tally,
     /// Reserved for the open batch.
     pub reserved: Tally,
     /// Outputs to this key of transactions in flight.
@@ -55,7 +57,8 @@ pub struct Holdings {
 impl Holdings {
     /// The sum over all states.
     pub fn total(&self) -> Amount {
-        let all = [self.free, self.reserved, self.arriving, self.paying, self.held, self.orphaned];
+        let all =
+            [self.free, self.young, self.reserved, self.arriving, self.paying, self.held, self.orphaned];
         all.iter().map(|tally| tally.amount).sum()
     }
 }
@@ -87,6 +90,12 @@ impl Books {
         self.coins.values().map(Holdings::total).sum()
     }
 
+    /// The young coins of all epochs.
+    pub fn young(&self) -> Tally {
+        let each = || self.coins.values().map(|holdings| holdings.young);
+        Tally { count: each().map(|young| young.count).sum(), amount: each().map(|young| young.amount).sum() }
+    }
+
     /// What we owe to others.
     pub fn liabilities(&self) -> Amount {
         self.balances + self.unsettled.amount + self.held.amount
@@ -108,6 +117,9 @@ impl State {
         let mut coins: BTreeMap<Epoch, Holdings> = BTreeMap::new();
         for (epoch, pool) in self.vault.pools() {
             coins.entry(epoch).or_default().free = Tally { count: pool.count(), amount: pool.value() };
+        }
+        for (&epoch, &young) in self.young_tallies() {
+            coins.entry(epoch).or_default().young = young;
         }
         for (epoch, coin) in self.planner.reserved_coins() {
             coins.entry(epoch).or_default().reserved.add(coin.amount);
@@ -138,6 +150,7 @@ impl State {
     /// Whether the running sums in the books equal every account and every coin, added up afresh.
     pub fn recount(&self) -> bool {
         self.accounts.recount() == self.accounts.total()
+            && self.young_coins().map(|(_, coin)| coin.amount).sum::<Amount>() == self.young_value()
             && self
                 .vault
                 .pools()

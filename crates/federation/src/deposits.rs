@@ -57,6 +57,8 @@ pub struct Held {
     pub coin: Option<Coin>,
     /// The key that the coin is under.
     pub key: KeyId,
+    /// The settled height from which it may be moved or released: once it is seasoned, and a coinbase has matured.
+    pub usable_from: Height,
 }
 
 impl Held {
@@ -67,7 +69,7 @@ impl Held {
     }
 
     pub(crate) fn is_mature(&self, settled: Height) -> bool {
-        self.reason != HoldReason::Coinbase || settled >= self.deposit.height + COINBASE_MATURITY
+        settled >= self.usable_from
     }
 
     fn is_unmoved(&self) -> bool {
@@ -112,7 +114,7 @@ impl State {
         self.held.get(deposit)
     }
 
-    /// Whether the custodians could release this deposit now: its coin is settled under the active key.
+    /// Whether the custodians could release this deposit now: its coin is seasoned, and settled under the active key.
     pub fn is_releasable(&self, held: &Held) -> bool {
         // While halted, nobody knows yet which coins the ledger has lost.
         !self.is_halted()
@@ -148,11 +150,13 @@ impl State {
         let deposit = Deposit { outpoint, amount, account, epoch: watched.epoch, height };
         let coin = Coin { amount, outpoint };
         if let Some(reason) = self.reason_to_hold(output, height) {
-            self.held.all.insert(outpoint, Held { deposit: deposit.clone(), reason, coin: Some(coin), key });
+            let usable_from = self.usable_from(output);
+            let held = Held { deposit: deposit.clone(), reason, coin: Some(coin), key, usable_from };
+            self.held.all.insert(outpoint, held);
             self.held.to_move.insert((amount, outpoint));
             return self.emit(Event::DepositHeld { deposit, reason });
         }
-        self.vault.add(watched.epoch, coin);
+        self.season(watched.epoch, coin);
         if let Some(account) = account {
             self.accounts.credit(account, amount);
             self.planner.note_activity(self.uptime);
@@ -161,6 +165,19 @@ impl State {
             self.reserve += signed(amount);
             self.emit(Event::ReserveFunded { deposit });
         }
+    }
+
+    /// An output of the block that is being settled was classified before a rewind. If it is held, it waits afresh.
+    pub(crate) fn hold_afresh(&mut self, output: &Output) {
+        let usable_from = self.usable_from(output);
+        if let Some(held) = self.held.all.get_mut(&output.outpoint) {
+            held.usable_from = usable_from;
+        }
+    }
+
+    fn usable_from(&self, output: &Output) -> Height {
+        let maturity = if output.coinbase { COINBASE_MATURITY } else { 0 };
+        self.settled_height() + self.params.seasoning_blocks.max(maturity)
     }
 
     /// The grace window is a matter of heights alone, never of clocks.

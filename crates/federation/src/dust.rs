@@ -48,7 +48,9 @@ impl State {
         let is_large = |coin: &Coin| !self.params.is_small(coin);
         let free = self.vault.pools().flat_map(|(_, pool)| pool.largest_first().take_while(is_large));
         let arriving = self.vault.awaited_flights().flat_map(Flight::arriving).filter(is_large);
-        self.sweep_fee_rate().of(SWEEPS_KEPT * Size::INPUT_VBYTES * free.chain(arriving).count() as u64)
+        let young = self.young_coins().map(|(_, coin)| coin).filter(is_large);
+        self.sweep_fee_rate()
+            .of(SWEEPS_KEPT * Size::INPUT_VBYTES * free.chain(arriving).chain(young).count() as u64)
     }
 
     /// Takes the small coins out of a sweep's inputs unless the reserve can spare their fee, with an output for each.

@@ -174,6 +174,7 @@ impl State {
         let emptied = |record: &&EpochRecord| {
             self.epoch_state(record) == EpochState::Sweeping
                 && self.vault.pool(record.epoch).is_none()
+                && !self.young_tallies().contains_key(&record.epoch)
                 && !self.planner.is_batching(record.epoch)
                 && !self.must_move(record.key_id)
                 && !self

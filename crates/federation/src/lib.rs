@@ -34,6 +34,7 @@ pub mod params;
 pub mod planner;
 pub mod request;
 pub mod rules;
+mod seasoning;
 pub mod settlement;
 pub mod state;
 pub mod succession;

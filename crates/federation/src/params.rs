@@ -17,6 +17,9 @@ pub struct Params {
     pub grace_blocks: u64,
     /// Settled blocks that custodians can rewind after a deep reorganisation.
     pub reorg_memory_blocks: u64,
+    /// Blocks that must settle after a deposit's before its coin is spent, moved or released. A rewind of up to this
+    /// many loses no other coin, and strands no withdrawal.
+    pub seasoning_blocks: u64,
     /// The ledger's usual time between blocks: a first guess, until settlements have been timed.
     pub block_interval_ms: u64,
     /// The ledger's block size, which bounds our transactions and paces the sweep.
@@ -58,6 +61,7 @@ impl Default for Params {
             confirmation_depth: 6,
             grace_blocks: 8,
             reorg_memory_blocks: 64,
+            seasoning_blocks: 0,
             block_interval_ms: 1_000,
             block_vbytes: 1_000_000,
             min_deposit: Amount::from_sat(30_000),
@@ -101,7 +105,9 @@ pub enum BadSetting {
 impl Params {
     /// What `genesis assemble` chooses: these settings, and defaults for the rest.
     pub fn recommended(settings: &[(String, String)]) -> Result<Self, BadSetting> {
-        Self::default().with(settings)
+        let chosen = Self::default().with(settings)?;
+        // Every rewind that custodians can vote for then loses its deposits and no more.
+        Self { seasoning_blocks: chosen.reorg_memory_blocks, ..chosen }.with(settings)
     }
 
     fn with(&self, settings: &[(String, String)]) -> Result<Self, BadSetting> {
@@ -123,6 +129,7 @@ impl Params {
             ("confirmation_depth", self.confirmation_depth, 1, 1_000),
             ("grace_blocks", self.grace_blocks, 0, 1_000_000),
             ("reorg_memory_blocks", self.reorg_memory_blocks, 1, 10_000),
+            ("seasoning_blocks", self.seasoning_blocks, 0, 10_000),
             ("block_interval_ms", self.block_interval_ms, 0, DAY_MS),
             ("block_vbytes", self.block_vbytes, 2_000, 8_000_000),
             ("withdrawal_fee", self.withdrawal_fee.to_sat(), 0, coin),

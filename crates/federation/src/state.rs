@@ -10,7 +10,7 @@ use crate::{
     Body, Digest, Entry, Event, Genesis, Key, Params, Position, Rules, Statement, Timestamp, Uptime,
     accounts::Accounts, attestation::Attestations, books::signed, ceremony::Ceremony,
     checkpoints::Checkpoints, deposits::HeldDeposits, entry::Kind, epochs::Epochs, governance::Motions,
-    planner::Planner, settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
+    planner::Planner, seasoning::YoungCoins, settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -34,6 +34,7 @@ pub struct State {
     pub(crate) settlement: Settlement,
     pub(crate) accounts: Accounts,
     pub(crate) held: HeldDeposits,
+    pub(crate) young: YoungCoins,
     pub(crate) withdrawals: Withdrawals,
     pub(crate) vault: Vault,
     pub(crate) planner: Planner,
@@ -71,6 +72,7 @@ impl State {
             reserve: -signed(opening.total()),
             accounts: opening,
             held: HeldDeposits::default(),
+            young: YoungCoins::default(),
             withdrawals: Withdrawals::default(),
             vault: Vault::default(),
             planner: Planner::new(&charter.params),

@@ -262,13 +262,9 @@ impl Vault {
         self.orphans.contains_key(txid)
     }
 
-    /// Frees the coins of an orphan that has settled again. False if this is no orphan.
-    pub(crate) fn restore_orphan(&mut self, txid: &Txid) -> bool {
-        let Some(coins) = self.orphans.remove(txid) else { return false };
+    /// Gives back the coins that were set aside for an orphan that has settled again. `None` if this is no orphan.
+    pub(crate) fn restore_orphan(&mut self, txid: &Txid) -> Option<Vec<(Epoch, Coin)>> {
         self.abandoned.remove(txid);
-        for (epoch, coin) in coins {
-            self.add(epoch, coin);
-        }
-        true
+        self.orphans.remove(txid)
     }
 }

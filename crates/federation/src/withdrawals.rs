@@ -49,11 +49,13 @@ pub enum Deferral {
     Founding,
     #[error("the federation is halted by a deep reorganisation")]
     Halted,
+    #[error("deposits that a deep reorganisation took away have left the federation short")]
+    Short,
     #[error("payouts have fallen behind")]
     Overloaded,
     #[error("the time in the id is in the future")]
     FutureId,
-    #[error("the coins that could fund the amount have not settled yet")]
+    #[error("the coins that could fund the amount have not settled or seasoned yet")]
     CoinsInFlight,
 }
 
@@ -102,6 +104,8 @@ impl State {
             Some(Deferral::Founding)
         } else if self.is_halted() {
             Some(Deferral::Halted)
+        } else if self.is_short() {
+            Some(Deferral::Short)
         } else {
             self.withdrawals.backlogged.then_some(Deferral::Overloaded)
         }

@@ -6,7 +6,7 @@ import { bar, coins, count, empty, h, legend, number, pill, short, show, spread,
 const STATUS_TONES = { accepted: "warn", broadcast: "busy", settled: "good", refused: "bad" };
 
 export function drawReserves({ reserves }) {
-  const { assets, liabilities, balances, unsettled, held, reserve, balanced, missing, shortfall } = reserves;
+  const { assets, young, liabilities, balances, unsettled, held, reserve, balanced, missing, shortfall } = reserves;
   const scale = Math.max(assets, liabilities);
   const owed = [
     [balances, "busy", "Depositors' balances"],
@@ -23,7 +23,9 @@ export function drawReserves({ reserves }) {
   show(
     "reserves",
     spread(h("h3", "Coins"), h("b.amount", coins(assets))),
-    bar(scale, [Math.max(assets - missing, 0), "good"], [Math.min(missing, assets), "bad"]),
+    bar(scale, [Math.max(assets - young.amount - missing, 0), "good"], [young.amount, "idle"], [Math.min(missing, assets), "bad"]),
+    young.count > 0 &&
+      h("div.lines", spread(legend("idle", `${count(young.count, "young coin")}, not yet spendable`), h("span.amount", coins(young.amount)))),
     spread(h("h3", "Liabilities"), h("b.amount", coins(liabilities))),
     bar(scale, ...owed.slice(0, 3)),
     h("div.lines", owed.map(([amount, tone, label]) => spread(legend(tone, label), h("span.amount", coins(amount))))),

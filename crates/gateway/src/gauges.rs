@@ -167,6 +167,11 @@ fn record_books(state: &State, books: &Books) {
         "What the books overstate, unless the deposits from lost blocks come back.",
         books.missing.to_sat() as f64,
     );
+    set(
+        "federation_young_sats",
+        "Credited coins that are not seasoned yet.",
+        books.young().amount.to_sat() as f64,
+    );
     flag("federation_books_balanced", "Whether assets equal liabilities and reserve.", books.is_balanced());
     set("federation_held_deposits", "Deposits that wait for the custodians.", books.held.count as f64);
     set("federation_held_sats", "Their sum.", books.held.amount.to_sat() as f64);

@@ -86,7 +86,8 @@ impl Founding {
 
 /// Every parameter with its default, one a line.
 pub fn defaults() -> String {
-    toml::to_string(&Params::default()).expect("the parameters are plain numbers")
+    let text = toml::to_string(&Params::default()).expect("the parameters are plain numbers");
+    text.replace("seasoning_blocks = 0", "seasoning_blocks = the value of reorg_memory_blocks")
 }
 
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {

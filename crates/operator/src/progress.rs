@@ -143,6 +143,10 @@ fn handover_steps(status: &Status) -> Vec<Step> {
             window.saturating_sub(sweep.grace_blocks_left),
             sweep.grace_blocks_left,
         ));
+        if let Some(height) = sweep.seasoned_at {
+            let left = height.since(status.settled_height);
+            steps.push(step("seasoning blocks", status.params.seasoning_blocks.saturating_sub(left), left));
+        }
         steps.push(step("coins swept", sweep.swept.count, sweep.remaining.count + sweep.in_flight.count));
     }
     if let (Some(last), Some(rotation)) = (steps.last_mut(), &status.rotation) {

@@ -54,6 +54,10 @@ impl fmt::Display for Status {
         }
         let (assets, owed) = (sat(reserves.assets.to_sat()), sat(reserves.liabilities.to_sat()));
         writeln!(f, "Books\tcoins {assets}, owed {owed}, reserve {}", sat(reserves.reserve.to_sat()))?;
+        if reserves.young.count > 0 {
+            let (count, sum) = (reserves.young.count, sat(reserves.young.amount.to_sat()));
+            writeln!(f, "Young\t{sum} in {count} coins, credited but not yet spendable")?;
+        }
         writeln!(f, "Covered\t{}", cover(reserves.missing, reserves.shortfall))?;
         for KeyMargin { epoch, state, threshold, members, margin, .. } in &self.keys {
             let margin = match margin {

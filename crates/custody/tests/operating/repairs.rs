@@ -120,6 +120,8 @@ async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retire
     let motion = founders.alice().step("propose-abandon").await;
     assert!(motion.contains(&deposit.txid.to_string()) && motion.contains("strands 1 of"), "{motion}");
     founders.vote([BOB, CAROL, DAVE]).await;
+    founders.alice().await_json("status", "/deferral", "short").await;
+    founders.pay(&founders.alice().step("top-up").await, 100_000_000).await;
     founders.assert_pays().await;
     founders.alice().run("custody motion new rotate").await;
     founders.alice().retry("review").await;

@@ -50,7 +50,8 @@ impl State {
     /// About what the reserve needs above its floor to sweep every coin to a new key, at today's fee rate.
     pub fn sweep_cost(&self) -> Amount {
         let holdings = self.books().coins.into_values();
-        let coins: u64 = holdings.map(|of| of.free.count + of.reserved.count + of.arriving.count).sum();
+        let coins: u64 =
+            holdings.map(|of| of.free.count + of.young.count + of.reserved.count + of.arriving.count).sum();
         let outputs = coins.min(self.params.pool_coins);
         self.sweep_fee_rate().of(coins * Size::INPUT_VBYTES + outputs * Size::CHANGE_VBYTES)
             + self.cost_of_moves()

@@ -10,7 +10,7 @@ pub(crate) mod scan;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bitcoin::{BlockHash, Txid};
+use bitcoin::{Amount, BlockHash, Txid};
 use imbl::{OrdMap, Vector};
 pub use reports::{Heard, MAX_REPORT_BLOCKS, Observation, Report};
 pub use scan::{Chunk, Memo, OUTPUTS_PER_CHUNK, Output, Summary, scan};
@@ -39,6 +39,8 @@ pub(crate) struct Settlement {
     chunks: OrdMap<Digest, Arc<Chunk>>,
     halted: bool,
     resumed_at: Position,
+    /// What was missing at the last resume or settled block. Every request asks, so it is not worked out anew.
+    missing: Amount,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +65,7 @@ impl Settlement {
             chunks: OrdMap::new(),
             halted: false,
             resumed_at: Position(0),
+            missing: Amount::ZERO,
         }
     }
 
@@ -180,6 +183,8 @@ impl State {
         let by_transaction = outputs.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid);
         let transactions: Vec<_> =
             by_transaction.map(|outputs| self.settle_transaction(outputs, height)).collect();
+        self.pool_seasoned_coins();
+        self.settlement.missing = self.missing();
         let ours = transactions.iter().filter_map(|(_, planned)| planned.as_deref());
         self.planner.time_settlement(ours, self.uptime);
         self.planner.request_review();
@@ -194,8 +199,12 @@ impl State {
     fn settle_transaction(&mut self, outputs: &[Output], height: Height) -> (Txid, Option<Arc<Planned>>) {
         let txid = outputs[0].outpoint.txid;
         let flight = self.vault.land(&txid);
-        if self.vault.restore_orphan(&txid) {
-            // It was classified before a rewind, and that stands.
+        if let Some(coins) = self.vault.restore_orphan(&txid) {
+            // It was classified before a rewind, and that stands. An outsider's can be lost again, so it seasons again.
+            for (epoch, coin) in coins {
+                if flight.is_some() { self.vault.add(epoch, coin) } else { self.season(epoch, coin) }
+            }
+            outputs.iter().for_each(|output| self.hold_afresh(output));
             return (txid, flight.map(|flight| flight.planned));
         }
         if let Some(flight) = &flight {

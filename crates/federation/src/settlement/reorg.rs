@@ -5,6 +5,7 @@
 //! are not classified a second time, and our own are broadcast anew. A deposit that will never return can be
 //! **abandoned** by another vote, so that nothing waits for the transactions that it strands.
 //! Nothing is written off either: the books report what is **missing** beside what they count.
+//! Only a rewind of more than `seasoning_blocks` can strand anything: see `seasoning`.
 
 use std::sync::Arc;
 
@@ -42,7 +43,9 @@ impl State {
                 (member, heard)
             })
             .collect();
+        self.pool_lost_young_coins();
         self.vault.orphan(lost.iter().flat_map(|block| &block.transactions));
+        self.settlement.missing = self.missing();
         self.emit(Event::Resumed { height });
     }
 
@@ -56,9 +59,18 @@ impl State {
         self.planner.request_review();
     }
 
+    /// Whether lost deposits have left more missing than the reserve covers. New requests then wait until it is paid
+    /// in, or else the last to ask would bear the whole loss.
+    pub(crate) fn is_short(&self) -> bool {
+        self.settlement.missing > self.reserve.to_unsigned().unwrap_or_default()
+    }
+
     /// All that the books count on, and that descends from a deposit that is off the ledger. The good coins that a
     /// stranded transaction spends are part of it, since P1 gives them to no other.
     pub(crate) fn missing(&self) -> Amount {
+        if self.vault.orphans().next().is_none() {
+            return Amount::ZERO;
+        }
         let lost = self.vault.lost_with_deposits();
         let is_lost = |coin: &Coin| lost.contains(&coin.outpoint.txid);
         let set_aside = self.vault.orphaned_coins().map(|(_, coin)| *coin);

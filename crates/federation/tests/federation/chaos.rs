@@ -21,12 +21,21 @@ use crate::world::{BTC, World, sats};
 
 #[test]
 fn random_histories_keep_every_promise() {
+    run_seeds(|_| 0);
+}
+
+#[test]
+fn random_histories_keep_every_promise_with_seasoning() {
+    run_seeds(|seed| 1 + seed % 12);
+}
+
+fn run_seeds(seasoning_blocks: fn(u64) -> u64) {
     let seeds = std::env::var("CHAOS_SEEDS").unwrap_or("0..48".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse::<u64>().unwrap());
     let work = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        let fails = |seed: &u64| catch_unwind(|| Chaos::new(*seed).run()).is_err();
+        let fails = |seed: &u64| catch_unwind(|| Chaos::new(*seed, seasoning_blocks(*seed)).run()).is_err();
         seeds.take_while(|seed| *seed < end).filter(fails).collect::<Vec<_>>()
     };
     let failed: Vec<u64> = thread::scope(|scope| {
@@ -86,9 +95,9 @@ struct Chaos {
 }
 
 impl Chaos {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, seasoning_blocks: u64) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
-        let params = random_params(&mut rng);
+        let params = Params { seasoning_blocks, ..random_params(&mut rng) };
         let scale = [100_000, 10 * BTC, 50_000 * BTC][rng.gen_range(0..3)];
         let coins: Vec<u64> = (0..magnitude(&mut rng, 300)).map(|_| magnitude(&mut rng, scale)).collect();
         let mut world = World::unfounded(params, coins.iter().sum::<u64>() / 2);
@@ -349,7 +358,7 @@ impl Chaos {
         let free = state.vault().pools().flat_map(|(_, pool)| pool.largest_first());
         let held = state.held_deposits().filter_map(|held| held.coin);
         let flying = state.vault().flights().flat_map(|flight| flight.planned.inputs.iter().copied());
-        for coin in free.chain(held).chain(flying) {
+        for coin in free.chain(state.young_coins().map(|(_, coin)| coin)).chain(held).chain(flying) {
             assert!(known.insert(coin.outpoint, coin.amount).is_none());
         }
 

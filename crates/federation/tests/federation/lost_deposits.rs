@@ -53,6 +53,8 @@ fn one_vote_passes_every_payout_that_a_lost_deposit_strands_and_lets_their_epoch
     world.vote(abandon(&lost));
     assert!(world.is_retired(0) && world.state.books() == books);
     assert_eq!(world.count(|event| matches!(event, Event::PayoutPassed { .. })), 2);
+    world.pay(&world.address(1), &[books.missing.to_sat()], Some(Memo::Reserve));
+    world.settle();
     let decision = world.withdraw(10_000);
     assert!(matches!(decision, Event::Accepted { .. }), "{decision:?}");
     world.wait(1_000);

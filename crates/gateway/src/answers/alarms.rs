@@ -26,6 +26,7 @@ pub(crate) fn check(
     let (orphans, lag, held) =
         (state.vault().orphans().count(), settlement_lag_blocks(state), books.held.count);
     let behind = state.deferral() == Some(Deferral::Overloaded);
+    let is_short = state.deferral() == Some(Deferral::Short);
     let sweep_cost = state.sweep_cost();
     let short = format!("The reserve cannot pay for a handover, about {} sat today.", sweep_cost.to_sat());
     vec![
@@ -66,8 +67,13 @@ pub(crate) fn check(
             when(
                 orphans > 0,
                 &format!(
-                    "Transactions from lost blocks that are not back: {orphans}. Missing with them: {} sat.",
-                    books.missing.to_sat()
+                    "Transactions from lost blocks that are not back: {orphans}. Missing with them: {} sat.{}",
+                    books.missing.to_sat(),
+                    if is_short {
+                        " New requests are turned away until the shortfall is paid in."
+                    } else {
+                        ""
+                    }
                 ),
             ),
         ),

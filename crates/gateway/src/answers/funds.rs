@@ -61,6 +61,7 @@ pub(crate) fn reserves(state: &State) -> Reserves {
         position: state.position(),
         coins: coins.collect(),
         assets: books.assets(),
+        young: books.young(),
         balances: books.balances,
         unsettled: books.unsettled,
         held: books.held,

@@ -78,14 +78,17 @@ pub(crate) fn sweeps(view: &View) -> Vec<Sweep> {
         let (epoch, last_grace_height) = (record.epoch, record.last_grace_height?);
         let flying = state.vault().flights().filter(|flight| !flight.orphaned).map(|flight| &flight.planned);
         let sweeping = flying.filter(|planned| planned.purpose == Purpose::Sweep && planned.signer == epoch);
-        let pool = state.vault().pool(epoch);
+        let (count, amount) =
+            state.vault().pool(epoch).map(|pool| (pool.count(), pool.value())).unwrap_or_default();
+        let young = state.young_tallies().get(&epoch).copied().unwrap_or_default();
         Some(Sweep {
             epoch,
             state: state.epoch_state(record),
             last_grace_height,
             grace_blocks_left: last_grace_height.since(state.settled_height()),
-            remaining: pool
-                .map_or(Tally::default(), |pool| Tally { count: pool.count(), amount: pool.value() }),
+            remaining: Tally { count: count + young.count, amount: amount + young.amount },
+            young,
+            seasoned_at: state.seasoned_at(epoch),
             in_flight: sweeping.flat_map(|planned| &planned.inputs).map(|coin| coin.amount).collect(),
             swept: view.index.swept(epoch),
         })

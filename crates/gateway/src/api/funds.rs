@@ -82,6 +82,8 @@ pub struct Reserves {
     /// Their sum.
     #[schema(value_type = u64)]
     pub assets: Amount,
+    /// The part of that which is young: credited, but not spent until `seasoning_blocks` more blocks have settled.
+    pub young: Tally,
     /// Depositors' balances.
     #[schema(value_type = u64)]
     pub balances: Amount,
@@ -99,7 +101,7 @@ pub struct Reserves {
     /// Withdrawals are refused rather than take the reserve below this.
     #[schema(value_type = u64)]
     pub reserve_floor: Amount,
-    /// About what it would cost to sweep every coin to a new key at today's fee rate.
+    /// About what the reserve needs above its floor to sweep every coin to a new key at today's fee rate.
     #[schema(value_type = u64)]
     pub sweep_cost: Amount,
     /// Whether the equation holds. Its two sides are kept apart.

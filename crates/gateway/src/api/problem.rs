@@ -21,7 +21,8 @@ pub struct Problem {
     /// - 404 and 405: `not_found`, `method_not_allowed`
     /// - 409: `id_conflict`
     /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `insufficient_liquidity`, `reserve_low`, `expired`
-    /// - 503: `catching_up`, `busy`, `undecided`, `founding`, `halted`, `overloaded`, `future_id`, `coins_in_flight`
+    /// - 503: `catching_up`, `busy`, `undecided`, `founding`, `halted`, `short`, `overloaded`,
+    ///   `future_id`, `coins_in_flight`
     pub code: String,
     /// The same for people. Its wording may change.
     pub detail: String,

@@ -57,8 +57,12 @@ pub struct Sweep {
     pub last_grace_height: Height,
     /// How many blocks must still settle before then.
     pub grace_blocks_left: u64,
-    /// Its coins that no transaction has been given.
+    /// Its coins that no transaction has been given, young ones included.
     pub remaining: Tally,
+    /// Those of them that are young: credited, but not spent until `seasoning_blocks` more blocks have settled.
+    pub young: Tally,
+    /// The settled height at which the youngest can be swept. Null if there is none.
+    pub seasoned_at: Option<Height>,
     /// Its coins in sweeps that have not settled.
     pub in_flight: Tally,
     /// Its coins in settled sweeps.

@@ -11,7 +11,7 @@ use bitcoin::{
     OutPoint, Transaction, TxOut, Txid,
     consensus::{deserialize, serialize},
 };
-use federation::{Amount, Height, Key, Position, State, settlement::Memo, transaction::DUST};
+use federation::{Amount, Epoch, Height, Key, Position, State, settlement::Memo, transaction::DUST};
 use follower::{Follower, Update};
 use futures::future::join_all;
 
@@ -27,7 +27,7 @@ const POLL: Duration = Duration::from_millis(50);
 
 impl Devnet {
     /// Pays the coins to epoch 0 under the reserve memo, and waits until they and the planner's splits of them
-    /// have settled. It does nothing if that has been done.
+    /// have settled and seasoned. It does nothing if that has been done.
     pub async fn fund(&self) -> Result<()> {
         let one_at_a_time = fs::File::create(self.dir.join(".funding.lock"))?;
         ensure!(one_at_a_time.try_lock().is_ok(), "another command is funding this devnet");
@@ -92,6 +92,10 @@ impl Devnet {
             let height = self.bury_mempool().await?;
             let settled = |it: &Update| it.state.settled_height() >= height && !it.state.is_urgent();
             let state = follow::until(follower, "the coins to settle", settled).await?;
+            if let Some(seasoned) = state.seasoned_at(Epoch(0)) {
+                self.ledger.mine(seasoned.since(state.settled_height()) as u32).await?;
+                continue;
+            }
             if state.vault().flights().next().is_none() {
                 return Ok(state.position());
             }

@@ -1,0 +1,85 @@
+//! A deposit is credited when it settles, but its coin is **young** until `seasoning_blocks` more have settled.
+//!
+//! Nothing spends, moves or releases a young coin. So a rewind of up to that many blocks removes no outsider's
+//! transaction that one of ours depends on, and ours can always be sent again: the loss is the deposit alone.
+//!
+//! Credited coins wait here, outside the pools. A held coin waits in its own record, until `Held::usable_from`.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, OutPoint};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Height, State, books::Tally, coin::Coin};
+
+/// The credited coins that are young.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct YoungCoins {
+    /// By the height of their block.
+    #[serde(deserialize_with = "crate::decode_map")]
+    coins: OrdMap<(Height, OutPoint), (Epoch, Coin)>,
+    /// No tally here is empty.
+    tallies: BTreeMap<Epoch, Tally>,
+}
+
+impl YoungCoins {
+    fn remove(&mut self, place: &(Height, OutPoint)) -> (Epoch, Coin) {
+        let (epoch, coin) = self.coins.remove(place).expect("the caller has seen it");
+        let tally = self.tallies.get_mut(&epoch).expect("every young coin is tallied");
+        *tally = Tally { count: tally.count - 1, amount: tally.amount - coin.amount };
+        if tally.count == 0 {
+            self.tallies.remove(&epoch);
+        }
+        (epoch, coin)
+    }
+}
+
+impl State {
+    /// The credited coins that are young, oldest first.
+    pub fn young_coins(&self) -> impl Iterator<Item = (Epoch, Coin)> {
+        self.young.coins.values().copied()
+    }
+
+    /// Their tally, for each epoch that has any.
+    pub fn young_tallies(&self) -> &BTreeMap<Epoch, Tally> {
+        &self.young.tallies
+    }
+
+    pub(crate) fn young_value(&self) -> Amount {
+        self.young.tallies.values().map(|tally| tally.amount).sum()
+    }
+
+    /// The settled height at which this epoch's youngest coin can be spent, if it has any.
+    pub fn seasoned_at(&self, epoch: Epoch) -> Option<Height> {
+        self.young.tallies.get(&epoch)?;
+        let ((height, _), _) = self.young.coins.iter().rfind(|(_, (its, _))| *its == epoch)?;
+        Some(*height + self.params.seasoning_blocks)
+    }
+
+    /// Starts the wait of a coin in the block that is being settled. One that settles again waits afresh.
+    pub(crate) fn season(&mut self, epoch: Epoch, coin: Coin) {
+        self.young.coins.insert((self.settled_height(), coin.outpoint), (epoch, coin));
+        self.young.tallies.entry(epoch).or_default().add(coin.amount);
+    }
+
+    /// Hands the coins that have waited long enough to their pools.
+    pub(crate) fn pool_seasoned_coins(&mut self) {
+        while let Some(&(place, _)) = self.young.coins.get_min()
+            && place.0 + self.params.seasoning_blocks <= self.settled_height()
+        {
+            let (epoch, coin) = self.young.remove(&place);
+            self.vault.add(epoch, coin);
+        }
+    }
+
+    /// After a rewind, hands the coins of lost blocks to their pools, for `Vault::orphan` to set aside with the others.
+    pub(crate) fn pool_lost_young_coins(&mut self) {
+        while let Some(&(place, _)) = self.young.coins.get_max()
+            && place.0 > self.settled_height()
+        {
+            let (epoch, coin) = self.young.remove(&place);
+            self.vault.add(epoch, coin);
+        }
+    }
+}
