@@ -18,10 +18,13 @@ pub fn frames(mut records: &[u8]) -> Vec<Bytes> {
         append,
         Request::Head { challenge: [3; 16] },
         Request::Follow { from: 1 },
+        Request::Enquire { tag: 1, id: [4; 32] },
+        Request::Receipt { bytes: 1 },
     ];
     let mut responses = vec![
         Response::Final { tag: 1, height: 2 },
         Response::Refused { tag: 1, refusal: Refusal::permanent("no") },
+        Response::Held { tag: 1, is_held: true },
         Response::Error("no".into()),
     ];
     while let Ok(record) = read_record(&mut records) {

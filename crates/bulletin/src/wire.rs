@@ -4,8 +4,9 @@ use std::{io, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::StreamExt;
+use service::Backoff;
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncRead, AsyncWriteExt},
     net::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -16,8 +17,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use crate::{
     Refusal,
     block::{
-        BLOCK_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, Hash, Header, MAX_BODY_BYTES, MAX_ENTRY_BYTES, Malformed,
-        RawBlock, Record, Tagged, take_array,
+        AppendId, BLOCK_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, Hash, Header, MAX_BODY_BYTES, MAX_ENTRY_BYTES,
+        Malformed, RawBlock, Record, Tagged, take_array,
     },
     certificate::MAX_CERTIFICATE_BYTES,
     head::{Challenge, Head, Signature},
@@ -31,6 +32,9 @@ const MAX_REASON_BYTES: usize = 200;
 pub(crate) const OTHER_NAMESPACE: &str = "expected a hello with this bulletin's namespace";
 const VERSION: u8 = 1;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Between calls to a replica that does not answer. A call is a few bytes, and a restarted replica is wanted soon.
+pub(crate) const RECONNECT: Backoff =
+    Backoff { first: Duration::from_millis(100), longest: Duration::from_millis(600) };
 
 /// From a client to a replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +50,15 @@ pub(crate) enum Request {
     /// Turns the connection into a feed of every record from this height on.
     Follow {
         from: u64,
+    },
+    /// Asks after an append, and for its height once it is final.
+    Enquire {
+        tag: u64,
+        id: AppendId,
+    },
+    /// On a feed: how many of its bytes have arrived.
+    Receipt {
+        bytes: u64,
     },
 }
 
@@ -64,6 +77,11 @@ pub(crate) enum Response {
     Refused {
         tag: u64,
         refusal: Refusal,
+    },
+    /// Whether the append that was enquired after is waiting or final.
+    Held {
+        tag: u64,
+        is_held: bool,
     },
     /// Why the replica is closing the connection.
     Error(String),
@@ -88,6 +106,15 @@ impl Request {
                 buf.put_u8(0x04);
                 buf.put_u64(*from);
             }
+            Self::Enquire { tag, id } => {
+                buf.put_u8(0x05);
+                buf.put_u64(*tag);
+                buf.put_slice(id);
+            }
+            Self::Receipt { bytes } => {
+                buf.put_u8(0x06);
+                buf.put_u64(*bytes);
+            }
         })
     }
 
@@ -97,6 +124,8 @@ impl Request {
             0x02 => Self::Append(Tagged::read(&mut buf)?),
             0x03 => Self::Head { challenge: take_array(&mut buf)? },
             0x04 => Self::Follow { from: buf.try_get_u64()? },
+            0x05 => Self::Enquire { tag: buf.try_get_u64()?, id: take_array(&mut buf)? },
+            0x06 => Self::Receipt { bytes: buf.try_get_u64()? },
             _ => return Err(Malformed("unknown request or version")),
         };
         if buf.is_empty() { Ok(request) } else { Err(Malformed("bytes after the last field")) }
@@ -138,6 +167,11 @@ impl Response {
                 buf.put_u8(refusal.permanent.into());
                 buf.put_slice(clip(refusal.reason.as_bytes()));
             }),
+            Self::Held { tag, is_held } => frame(|buf| {
+                buf.put_u8(0x86);
+                buf.put_u64(*tag);
+                buf.put_u8((*is_held).into());
+            }),
             Self::Error(reason) => frame(|buf| {
                 buf.put_u8(0x85);
                 buf.put_slice(clip(reason.as_bytes()));
@@ -165,6 +199,7 @@ impl Response {
                 Self::Refused { tag, refusal: Refusal { permanent, reason: printable(&buf) } }
             }
             0x85 => Self::Error(printable(&buf)),
+            0x86 => Self::Held { tag: buf.try_get_u64()?, is_held: buf.try_get_u8()? != 0 },
             _ => return Err(Malformed("unknown response")),
         })
     }
@@ -225,7 +260,7 @@ pub(crate) fn read_record(input: &mut impl io::Read) -> io::Result<Record> {
     }
 }
 
-pub(crate) type Frames = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
+pub(crate) type Frames<R = OwnedReadHalf> = FramedRead<R, LengthDelimitedCodec>;
 pub(crate) type Connection = (Frames, OwnedWriteHalf);
 
 pub(crate) fn split(stream: TcpStream, max_frame_bytes: usize) -> io::Result<Connection> {
@@ -243,7 +278,7 @@ pub(crate) async fn connect(address: &str, namespace: Hash) -> io::Result<Connec
 }
 
 /// The next response. Cancel-safe.
-pub(crate) async fn receive(frames: &mut Frames) -> io::Result<Response> {
+pub(crate) async fn receive(frames: &mut Frames<impl AsyncRead + Unpin>) -> io::Result<Response> {
     let frame = frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
     Ok(Response::parse(frame.freeze())?)
 }

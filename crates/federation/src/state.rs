@@ -206,7 +206,7 @@ impl State {
             Body::Statement(Statement::Propose(motion)) => self.is_stale_proposal(author, motion),
             Body::Statement(Statement::Approve(motion)) => self.has_approved(author, motion),
             Body::Statement(Statement::Report(report)) => self.is_stale_report(author, report),
-            Body::Statement(Statement::Chunk(chunk)) => chunk.height <= self.settled_height(),
+            Body::Statement(Statement::Chunk(chunk)) => self.is_stale_chunk(chunk),
             Body::Statement(Statement::Checkpoint(checkpoint)) => {
                 self.is_stale_checkpoint(author, checkpoint)
             }

@@ -5,7 +5,7 @@ use std::{future::pending, sync::Arc};
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
 use federation::{
-    Request, Timestamp,
+    Position, Request, Timestamp,
     withdrawals::{Deferral, MAX_CLOCK_LEAD_MS},
 };
 use tokio::time::{Instant, timeout};
@@ -43,7 +43,7 @@ impl Gateway {
 
         let news = tokio::select! {
             biased;
-            never = self.append(request.seal(&signed.signature)) => never,
+            never = self.append(request.seal(&signed.signature), view.state.position()) => never,
             news = timeout(self.decision_timeout, waiter.news()) => news,
         };
         match news {
@@ -71,7 +71,8 @@ impl Gateway {
             Ok(())
         } else if *started && !self.is_caught_up() {
             Err(Fault::CatchingUp)
-        } else if self.waiters.is_full() {
+        } else if self.waiters.is_full() || self.writer.open_appends() > 2 * self.waiters.capacity {
+            // An append outlives a client that has given up.
             Err(Fault::Busy)
         } else if state.deferral() == Some(Deferral::Overloaded)
             || state.backlog() + self.waiters.count() as u64 > state.params().max_backlog
@@ -105,8 +106,14 @@ impl Gateway {
     }
 
     /// Never returns, since a replica's word decides nothing. One that refuses may just have seen the decision first.
-    async fn append<T>(&self, entry: Vec<u8>) -> T {
-        if let Err(refused) = self.writer.append(entry).await {
+    async fn append<T>(&self, entry: Vec<u8>, seen: Position) -> T {
+        // A client's retry joins the append of its last try, unless that has an outcome. It may have been deferred in
+        // a block that we had `seen` already, and then no news would come.
+        let mut outcome = self.writer.append(entry.clone()).await;
+        if outcome.as_ref().is_ok_and(|height| *height <= seen.0) {
+            outcome = self.writer.append(entry).await;
+        }
+        if let Err(refused) = outcome {
             tracing::debug!(%refused, "the bulletin did not take a request");
         }
         pending().await

@@ -21,7 +21,7 @@ type Channels = HashMap<Name, watch::Sender<Option<News>>>;
 pub(crate) struct Waiters {
     channels: Mutex<Channels>,
     places: Semaphore,
-    capacity: usize,
+    pub capacity: usize,
 }
 
 impl Waiters {

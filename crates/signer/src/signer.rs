@@ -244,7 +244,7 @@ impl Duties {
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, self.relayer.relayed(step.state));
             if let Some(turn) = turns.active() {
-                self.watcher.post_chunks(step, turn.rank, turn.pace.patience());
+                self.watcher.chunks.post(step, &self.watcher.chain, turn.rank, turn.pace.patience());
             }
         }
         self.coordinator.tick()

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use federation::{Key, State};
+use service::Retry;
 
-use crate::{Action, Time};
+use crate::{Action, Time, timing::REPOST};
 
 /// What a duty works with during one step.
 pub(crate) struct Step<'a> {
@@ -27,6 +28,12 @@ impl Step<'_> {
     /// What makes our pauses between tries differ from other members'.
     pub fn seed(&self) -> u64 {
         self.me.0.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
+    }
+
+    /// Whether to post a statement that the log still lacks: at once, and then with backoff. The writer sends nothing
+    /// for one that is still on its way.
+    pub fn may_post(&self, posts: &mut Retry) -> bool {
+        posts.is_due(self.now, REPOST, self.seed())
     }
 
     /// The time that long ago.

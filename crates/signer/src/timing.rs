@@ -39,6 +39,21 @@ pub(crate) const MIN_BACKGROUND_TIMEOUT: Duration = secs(1);
 /// An answer that has not come by now counts as a fault, and is no longer waited for.
 pub(crate) const WRITE_OFF_AFTER: Duration = secs(120);
 
+// Posting on the log.
+
+/// Between posts of a statement that has not shown up. A ceremony's phase has room for three, at the default deadline.
+pub(crate) const REPOST: Backoff = Backoff { first: secs(2), longest: secs(8) };
+/// Every node verifies every report, so they are paced.
+pub(crate) const MIN_REPORT_GAP: Duration = ms(100);
+/// News that nothing waits for usually rides with the next block's report.
+pub(crate) const LAZY_REPORT_GAP: Duration = ms(1_200);
+/// Each wave of stand-bys gives the one before it this long, on top of the usual patience, to post a chunk.
+pub(crate) const CHUNK_PATIENCE: Duration = ms(300);
+/// And this much for each output that it has to post. That is twice what one takes if every link has 20 Mbit/s.
+pub(crate) const CHUNK_PATIENCE_PER_OUTPUT: Duration = Duration::from_micros(1_500);
+/// A longer gap between two blocks means that the log stood still, which is nothing against whoever was to post.
+pub(crate) const MAX_LOG_STEP: Duration = ms(500);
+
 // Stand-bys.
 
 /// A key's proof is seen to be done only on the log, so each wave of stand-bys allows this much for that.

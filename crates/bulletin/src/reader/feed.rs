@@ -1,6 +1,13 @@
 //! A reader's sockets: one feed of blocks, and one poll of each replica's head.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{
     StreamExt, TryStreamExt,
@@ -11,13 +18,14 @@ use tokio::{
     sync::mpsc,
     time::{Instant, MissedTickBehavior, interval_at, timeout},
 };
+use tokio_util::io::InspectReader;
 
 use super::Progress;
 use crate::{
     Cluster, Hash,
     block::Record,
     head::Head,
-    wire::{self, Request, Response},
+    wire::{self, Frames, Request, Response},
 };
 
 /// Some replica may be asked this often. With the patience, it bounds how long a silent source goes unnoticed.
@@ -26,22 +34,54 @@ const POLL_SLOT: Duration = Duration::from_millis(75);
 /// to show that the reader is caught up.
 const FEW_REPLICAS: usize = 7;
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A receipt is sent for about this much, which is small beside the window that replicas keep.
+const RECEIPT_BYTES: u64 = 8 << 10;
 
-/// Unverified records. It never ends without an error.
-pub(super) type Feed = BoxStream<'static, io::Result<Record>>;
+/// What one replica sends.
+pub(super) struct Feed {
+    /// Unverified. They never end without an error.
+    pub records: BoxStream<'static, io::Result<Record>>,
+    received_bytes: Arc<AtomicU64>,
+}
 
-pub(super) fn open(address: String, namespace: Hash, from: u64) -> Feed {
-    let connect = async move {
-        let mut connection = wire::connect(&address, namespace).await?;
-        connection.1.write_all(&Request::Follow { from }.frame()).await?;
-        io::Result::Ok(stream::try_unfold(connection, async |mut connection| {
-            match wire::receive(&mut connection.0).await? {
-                Response::Record(record) => Ok(Some((*record, connection))),
-                other => Err(other.unexpected()),
-            }
-        }))
-    };
-    stream::once(connect).try_flatten().boxed()
+impl Feed {
+    /// One that never brings anything.
+    pub fn none() -> Self {
+        Self { records: stream::pending().boxed(), received_bytes: Arc::default() }
+    }
+
+    pub fn open(address: String, namespace: Hash, from: u64) -> Self {
+        let received_bytes = Arc::<AtomicU64>::default();
+        let total = received_bytes.clone();
+        let connect = async move {
+            let (frames, mut write) = wire::connect(&address, namespace).await?;
+            write.write_all(&Request::Follow { from }.frame()).await?;
+            let (codec, counter) = (frames.decoder().clone(), total.clone());
+            let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            let frames = Frames::new(InspectReader::new(frames.into_inner(), count), codec);
+            let connection = (frames, write, total, 0);
+            io::Result::Ok(stream::try_unfold(
+                connection,
+                async |(mut frames, mut write, total, mut told)| {
+                    let bytes = total.load(Ordering::Relaxed);
+                    if bytes >= told + RECEIPT_BYTES {
+                        write.write_all(&Request::Receipt { bytes }.frame()).await?;
+                        told = bytes;
+                    }
+                    match wire::receive(&mut frames).await? {
+                        Response::Record(record) => Ok(Some((*record, (frames, write, total, told)))),
+                        other => Err(other.unexpected()),
+                    }
+                },
+            ))
+        };
+        Self { records: stream::once(connect).try_flatten().boxed(), received_bytes }
+    }
+
+    /// How much has arrived, with any part of a record.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes.load(Ordering::Relaxed)
+    }
 }
 
 /// A replica's own word on its head, which may be a lie.

@@ -10,6 +10,11 @@ const PATIENCE: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 5;
 /// A source that delivers this much before its deadline is not slow, although it still owes blocks: we are far behind.
 const FAST_ENOUGH_BYTES: usize = 512 << 10;
+/// A source that keeps sending this fast gets more time. It may be passing a large block to many readers through a thin
+/// link, as the others then are too, and to start again elsewhere would only add to that.
+const STEADY_BYTES_PER_S: u32 = 48 << 10;
+/// It gets this much more at most, which doubles as patience does. A liar can trickle junk for as long.
+const MAX_EXTENSION: Duration = Duration::from_secs(2);
 /// Round trips within this of each other count as equally near.
 const NEAR: Duration = Duration::from_millis(20);
 /// How long a source that was left is a last resort.
@@ -34,6 +39,10 @@ struct Debt {
     height: u64,
     due: Instant,
     paid_bytes: usize,
+    /// When it arose, and how much had come from the source by then.
+    since: (Instant, u64),
+    /// How much had come at the last deadline.
+    received_bytes: u64,
 }
 
 pub(super) struct Sources {
@@ -93,15 +102,29 @@ impl Sources {
         }
     }
 
-    /// When the source must have delivered what others have proved final.
-    pub fn deadline(&mut self, now: Instant) -> Option<Instant> {
-        let source = &self.replicas[self.current?];
+    /// When the source must have delivered what others have proved final. It has sent `received_bytes` so far.
+    pub fn deadline(&mut self, now: Instant, received_bytes: u64) -> Option<Instant> {
+        let due = now + self.patience()?;
         let height = self.replicas.iter().map(|standing| standing.height).max()?;
         if self.debt.is_none() && height > self.delivered {
-            let patience = PATIENCE + 3 * source.round_trip.unwrap_or_default().min(PATIENCE * 3);
-            self.debt = Some(Debt { height, due: now + patience * (1 << self.failures), paid_bytes: 0 });
+            self.debt =
+                Some(Debt { height, due, paid_bytes: 0, since: (now, received_bytes), received_bytes });
         }
         self.debt.as_ref().map(|debt| debt.due)
+    }
+
+    /// At a deadline, sets another if the source is sending steadily, and says whether it did.
+    pub fn extend(&mut self, now: Instant, received_bytes: u64) -> bool {
+        let (Some(patience), Some(debt)) = (self.patience(), &mut self.debt) else { return false };
+        let earned = Duration::from_secs(received_bytes - debt.since.1) / STEADY_BYTES_PER_S;
+        let is_sending = std::mem::replace(&mut debt.received_bytes, received_bytes) < received_bytes;
+        debt.due = now + patience;
+        is_sending && now < debt.since.0 + patience + earned.min(MAX_EXTENSION) * (1 << self.failures)
+    }
+
+    fn patience(&self) -> Option<Duration> {
+        let round_trip = self.replicas[self.current?].round_trip.unwrap_or_default();
+        Some((PATIENCE + 3 * round_trip.min(PATIENCE * 3)) * (1 << self.failures))
     }
 
     /// Gives up on the source.
@@ -153,11 +176,11 @@ mod tests {
         let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
         hear_all(&mut sources, 10, now);
         assert_eq!(sources.choose(now), Some(2));
-        assert_eq!(sources.deadline(now), Some(now + PATIENCE));
+        assert_eq!(sources.deadline(now, 0), Some(now + PATIENCE));
         sources.delivered(9, 1000, Duration::ZERO);
-        assert_eq!(sources.deadline(now + PATIENCE / 2), Some(now + PATIENCE));
+        assert_eq!(sources.deadline(now + PATIENCE / 2, 0), Some(now + PATIENCE));
         sources.delivered(10, 1000, Duration::ZERO);
-        assert_eq!(sources.deadline(now + PATIENCE / 2), None);
+        assert_eq!(sources.deadline(now + PATIENCE / 2, 0), None);
     }
 
     #[test]
@@ -165,11 +188,32 @@ mod tests {
         let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
         hear_all(&mut sources, 1_000_000, now);
         sources.choose(now);
-        sources.deadline(now);
+        sources.deadline(now, 0);
         sources.delivered(1, 1000, 9 * PATIENCE);
-        assert_eq!(sources.deadline(now), Some(now + 10 * PATIENCE));
+        assert_eq!(sources.deadline(now, 0), Some(now + 10 * PATIENCE));
         sources.delivered(2, FAST_ENOUGH_BYTES, Duration::ZERO);
-        assert_eq!(sources.deadline(now + 10 * PATIENCE), Some(now + 11 * PATIENCE));
+        assert_eq!(sources.deadline(now + 10 * PATIENCE, 0), Some(now + 11 * PATIENCE));
+    }
+
+    /// For how many times its patience a source is kept that sends this much in each, and never the block that it owes.
+    fn terms_served(bytes_in_term: impl Fn(u32) -> u64) -> u32 {
+        let (mut sources, now, mut received) = (Sources::new(4, 0, 0), Instant::now(), 0);
+        hear_all(&mut sources, 10, now);
+        sources.choose(now);
+        sources.deadline(now, 0);
+        let is_left = |term: &u32| {
+            received += bytes_in_term(*term);
+            !sources.extend(now + PATIENCE * *term, received)
+        };
+        (1..).find(is_left).unwrap()
+    }
+
+    #[test]
+    fn a_source_is_kept_for_a_while_if_it_sends_steadily_and_not_if_it_trickles_or_stops() {
+        assert_eq!(terms_served(|_| 10_000), 21);
+        assert_eq!(terms_served(|_| 100), 2);
+        assert_eq!(terms_served(|term| if term == 1 { 100_000 } else { 0 }), 2);
+        assert_eq!(terms_served(|_| 0), 1);
     }
 
     #[test]

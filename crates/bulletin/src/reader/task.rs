@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, fmt::Display, io};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -48,7 +48,7 @@ impl Task {
     ) -> Self {
         let replicas = cluster.replicas.len();
         let sources = Sources::new(replicas, rand::random::<u16>().into(), chain.height());
-        let (feed, ahead) = (stream::pending().boxed(), vec![None; replicas]);
+        let (feed, ahead) = (Feed::none(), vec![None; replicas]);
         Self { cluster, verifier, chain, scrutiny, sources, feed, ahead, progress, output }
     }
 
@@ -68,12 +68,14 @@ impl Task {
         }
         loop {
             let now = Instant::now();
-            let deadline = self.sources.deadline(now);
+            let deadline = self.sources.deadline(now, self.feed.received_bytes());
             tokio::select! {
                 Some(answer) = answers.recv() => self.on_answer(answer)?,
-                Some(record) = self.feed.next() => self.on_records(record).await?,
+                Some(record) = self.feed.records.next() => self.on_records(record).await?,
                 () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {
-                    self.leave("it is behind the others");
+                    if !self.sources.extend(Instant::now(), self.feed.received_bytes()) {
+                        self.leave("it is behind the others");
+                    }
                 }
             }
         }
@@ -133,7 +135,7 @@ impl Task {
         while let Some(record) = next.transpose()? {
             bytes += weight(&record);
             let full = bytes >= BATCH_BYTES;
-            next = if full { None } else { self.feed.next().now_or_never().flatten() };
+            next = if full { None } else { self.feed.records.next().now_or_never().flatten() };
             // Waiting for a later certificate is safe only if that one has arrived.
             let covered = matches!(&next, Some(Ok(Record { certificate: Some(_), .. })));
             let skip = covered && self.scrutiny == Scrutiny::EveryBlock;
@@ -172,7 +174,7 @@ impl Task {
             tracing::info!(replica = self.cluster.replicas[source].name, %why, "leaving a bulletin replica");
             metrics::counter!("bulletin_reader_switches_total").increment(1);
         }
-        self.feed = stream::pending().boxed();
+        self.feed = Feed::none();
         self.sources.leave(Instant::now());
         self.choose_source();
     }
@@ -181,7 +183,7 @@ impl Task {
         if let Some(source) = self.sources.choose(Instant::now()) {
             self.chain.take_waiting();
             let address = self.cluster.replicas[source].client_address.clone();
-            self.feed = feed::open(address, self.cluster.namespace, self.chain.height().saturating_add(1));
+            self.feed = Feed::open(address, self.cluster.namespace, self.chain.height().saturating_add(1));
         }
     }
 }

@@ -75,6 +75,11 @@ impl Log {
         self.end.borrow().height
     }
 
+    /// The offset at which the next record will start.
+    pub fn end_offset(&self) -> u64 {
+        self.end.borrow().offset
+    }
+
     pub fn durable_height(&self) -> u64 {
         self.durable.borrow().height
     }

@@ -11,6 +11,7 @@
 //! at once, and [`rejoin`] decides when it votes. A failed write is fatal.
 
 mod archive;
+mod audience;
 mod config;
 mod engine;
 mod error;
@@ -149,7 +150,8 @@ fn open(
     }
     describe_metrics();
     let (pool, arrived, status) = (Mutex::new(Pool::new(config.limits)), Notify::new(), Status::default());
-    Ok(Node { config, cluster, me, key: key.signer(), verifier, admission, log, pool, arrived, status })
+    let (key, audience) = (key.signer(), Default::default());
+    Ok(Node { config, cluster, me, key, verifier, admission, log, pool, audience, arrived, status })
 }
 
 /// All that a replica does apart from consensus.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use commonware_cryptography::ed25519;
 use tokio::sync::Notify;
 
-use super::{Config, Status, log::Log, pool::Pool};
+use super::{Config, Status, audience::Audience, log::Log, pool::Pool};
 use crate::{
     Admission, Cluster, Fork,
     block::Record,
@@ -28,6 +28,7 @@ pub(super) struct Node {
     pub admission: Arc<dyn Admission>,
     pub log: Arc<Log>,
     pub pool: Mutex<Pool>,
+    pub audience: Audience,
     /// Wakes a leader that waits for an entry.
     pub arrived: Notify,
     pub status: Status,

@@ -1,6 +1,7 @@
 //! The entries that wait for a block, and the writers that wait for them. No I/O, and no clock.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
     net::IpAddr,
 };
@@ -8,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Limits;
+use super::{Limits, audience::large_bytes};
 use crate::admission::{Admitted, Class, Refusal};
 use crate::block::{AppendId, MAX_BODY_BYTES, RawBlock, Tagged};
 
@@ -23,6 +24,14 @@ const CROWD: usize = 64;
 
 /// Tells a connection that the append with this tag is final at this height.
 pub(super) type Waiter = mpsc::Sender<(u64, u64)>;
+
+/// What a leader must leave out of its block.
+pub(super) struct Bounds<'a> {
+    /// The appends in the blocks that it builds on.
+    pub proposed: &'a HashSet<AppendId>,
+    /// How many bytes of large entries it may take.
+    pub large_bytes: usize,
+}
 
 struct Pending {
     append: Tagged,
@@ -144,20 +153,23 @@ impl Pool {
         Ok(())
     }
 
-    /// Whether an entry that calls for a block waits, beside those already `proposed`.
-    pub fn wants_block(&self, proposed: &HashSet<AppendId>) -> bool {
-        [Class::Control, Class::Bulk].into_iter().any(|class| self.waiting(class, proposed).next().is_some())
+    /// Whether an entry that calls for a block waits, and is within `bounds`.
+    pub fn wants_block(&self, bounds: &Bounds) -> bool {
+        let wants =
+            |class| self.waiting(class, bounds.proposed, &Cell::new(bounds.large_bytes)).next().is_some();
+        wants(Class::Control) || wants(Class::Bulk)
     }
 
-    /// Whether a crowd of bulk entries waits, beside those already `proposed`.
-    pub fn is_crowded(&self, proposed: &HashSet<AppendId>) -> bool {
-        self.waiting(Class::Bulk, proposed).nth(CROWD - 1).is_some()
+    /// Whether a crowd of bulk entries waits, within `bounds`.
+    pub fn is_crowded(&self, bounds: &Bounds) -> bool {
+        self.waiting(Class::Bulk, bounds.proposed, &Cell::new(bounds.large_bytes)).nth(CROWD - 1).is_some()
     }
 
     /// The next block's entries, oldest first within each class. They stay pending until final.
-    pub fn select(&self, proposed: &HashSet<AppendId>, max_entries: usize) -> Vec<Tagged> {
+    pub fn select(&self, bounds: &Bounds, max_entries: usize) -> Vec<Tagged> {
+        let allowance = Cell::new(bounds.large_bytes);
         let mut queues = [Class::Control, Class::Bulk, Class::Background]
-            .map(|class| self.waiting(class, proposed).peekable());
+            .map(|class| self.waiting(class, bounds.proposed, &allowance).peekable());
         let (mut chosen, mut bytes) = (Vec::new(), 0);
         // Each turn fills the block up to a mark, so that every class has room whatever the others do.
         let turns = [(Class::Control, 5), (Class::Background, 6), (Class::Bulk, 8), (Class::Control, 8)];
@@ -174,9 +186,19 @@ impl Pool {
         chosen
     }
 
-    fn waiting(&self, class: Class, proposed: &HashSet<AppendId>) -> impl Iterator<Item = &Tagged> {
+    /// Large entries use up the `allowance`. Small ones pass one that does not fit, and other large ones do not.
+    fn waiting(
+        &self,
+        class: Class,
+        proposed: &HashSet<AppendId>,
+        allowance: &Cell<usize>,
+    ) -> impl Iterator<Item = &Tagged> {
         let ids = self.queues[class as usize].by_arrival.values();
-        ids.filter(|id| !proposed.contains(*id)).map(|id| &self.pending[id].append)
+        ids.filter(|id| !proposed.contains(*id)).map(|id| &self.pending[id].append).filter(|append| {
+            let left = allowance.get().checked_sub(large_bytes(append));
+            allowance.set(left.unwrap_or(0));
+            left.is_some()
+        })
     }
 
     /// Removes a final block's entries, and tells their writers.
@@ -215,6 +237,10 @@ mod tests {
         pool.insert((append.id(), append), Admitted { class, author: [1; 32] }, from, 0, waiter).is_ok()
     }
 
+    fn beside(proposed: &HashSet<AppendId>) -> Bounds<'_> {
+        Bounds { proposed, large_bytes: usize::MAX }
+    }
+
     fn tagged(tag: u64, bytes: usize) -> Tagged {
         Tagged { tag, entry: vec![0; bytes].into() }
     }
@@ -226,16 +252,16 @@ mod tests {
         for _ in 0..2 {
             offer(&mut pool, &first, Class::Bulk, HOME, &waiter);
         }
-        assert!(!pool.wants_block(&[first.id()].into()));
+        assert!(!pool.wants_block(&beside(&[first.id()].into())));
         // A lying leader's other bytes under the same tag settle nothing.
         pool.finalize(&RawBlock::new(4, 0, [0; 32], &[tagged(1, 11)]));
-        pool.finalize(&RawBlock::new(5, 0, [0; 32], &pool.select(&none, 100)));
+        pool.finalize(&RawBlock::new(5, 0, [0; 32], &pool.select(&beside(&none), 100)));
         offer(&mut pool, &first, Class::Bulk, HOME, &waiter);
         assert_eq!(std::iter::from_fn(|| told.try_recv().ok()).collect::<Vec<_>>(), [(1, 5), (1, 5)]);
         assert_eq!(pool.queued_bytes(), 0);
 
         offer(&mut pool, &second, Class::Bulk, HOME, &waiter);
-        assert_eq!(pool.select(&none, 100), [second]);
+        assert_eq!(pool.select(&beside(&none), 100), [second]);
     }
 
     #[test]
@@ -243,8 +269,8 @@ mod tests {
         for class in [Class::Control, Class::Bulk, Class::Background] {
             let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
             assert!((0..CROWD as u64).all(|tag| offer(&mut pool, &tagged(tag, 10), class, HOME, &waiter)));
-            assert_eq!(pool.is_crowded(&HashSet::new()), class == Class::Bulk);
-            assert!(!pool.is_crowded(&[tagged(0, 10).id()].into()));
+            assert_eq!(pool.is_crowded(&beside(&HashSet::new())), class == Class::Bulk);
+            assert!(!pool.is_crowded(&beside(&[tagged(0, 10).id()].into())));
         }
     }
 
@@ -255,12 +281,25 @@ mod tests {
             for tag in first_tag..first_tag + 16 {
                 assert!(offer(&mut pool, &tagged(tag, MAX_BODY_BYTES / 16 - 12), class, HOME, &waiter));
             }
-            assert_eq!(pool.wants_block(&HashSet::new()), class != Class::Background);
+            assert_eq!(pool.wants_block(&beside(&HashSet::new())), class != Class::Background);
         }
-        let tags: Vec<_> = pool.select(&HashSet::new(), 100).iter().map(|append| append.tag).collect();
+        let tags: Vec<_> =
+            pool.select(&beside(&HashSet::new()), 100).iter().map(|append| append.tag).collect();
         assert_eq!(tags, (200..210).chain(0..2).chain(100..104).collect::<Vec<_>>());
-        let tags: Vec<_> = pool.select(&HashSet::new(), 8).iter().map(|append| append.tag).collect();
+        let tags: Vec<_> = pool.select(&beside(&HashSet::new()), 8).iter().map(|append| append.tag).collect();
         assert_eq!(tags, [200, 201, 202, 203, 204, 0, 100, 101]);
+    }
+
+    #[test]
+    fn small_entries_pass_large_ones_that_must_wait_and_large_ones_keep_their_order() {
+        let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
+        for (tag, bytes) in (0..).zip([10_000, 50_000, 10_000, 100]) {
+            offer(&mut pool, &tagged(tag, bytes), Class::Control, HOME, &waiter);
+        }
+        let chosen = pool.select(&Bounds { proposed: &HashSet::new(), large_bytes: 40_000 }, 100);
+        assert_eq!(chosen.iter().map(|append| append.tag).collect::<Vec<_>>(), [0, 3]);
+        let proposed = chosen.iter().map(Tagged::id).collect();
+        assert!(!pool.wants_block(&Bounds { proposed: &proposed, large_bytes: 40_000 }));
     }
 
     #[test]

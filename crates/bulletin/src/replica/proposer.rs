@@ -22,7 +22,11 @@ use commonware_runtime::{BufMut, tokio::Context as Runtime};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::node::Node;
+use super::{
+    audience::{allowance, large_bytes_in},
+    node::Node,
+    pool::Bounds,
+};
 use crate::{
     block::{AppendId, BLOCK_OVERHEAD_BYTES, MAX_BODY_BYTES, RawBlock},
     lock,
@@ -45,13 +49,15 @@ pub(super) struct Proposer {
     /// The last few blocks proposed or seen, and when: no sooner than there was room for them. Pacing goes by
     /// these times, so that no clock's skew enters it.
     candidates: Arc<Mutex<VecDeque<Candidate>>>,
+    /// When the last block with a large entry was proposed or seen.
+    large_at: Arc<Mutex<Instant>>,
 }
 
 type Candidate = (Instant, Digested<RawBlock>);
 
 impl Proposer {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, candidates: Arc::default() }
+        Self { node, candidates: Arc::default(), large_at: Arc::new(Mutex::new(Instant::now())) }
     }
 
     /// The block with this hash, if it was proposed or seen just now.
@@ -64,6 +70,19 @@ impl Proposer {
         let mut candidates = lock(&self.candidates);
         candidates.push_front((at, block.clone()));
         candidates.truncate(KEPT_CANDIDATES);
+        if large_bytes_in(block.inner()) > 0 {
+            *lock(&self.large_at) = at;
+        }
+    }
+
+    /// What may go into a block that builds on these ancestors, as of now.
+    fn bounds<'a>(&self, ancestors: &'a Unfinal) -> Bounds<'a> {
+        let Node { log, audience, .. } = &*self.node;
+        let (final_height, backlog) = (log.height(), audience.backlog_bytes(log.end_offset()));
+        let unfinal = ancestors.large_bytes.iter().filter(|(height, _)| *height > final_height);
+        let on_their_way = backlog + unfinal.map(|(_, bytes)| bytes).sum::<usize>();
+        let large_bytes = allowance(on_their_way, lock(&self.large_at).elapsed());
+        Bounds { proposed: &ancestors.appends, large_bytes }
     }
 
     /// A pause earns no more than this, so no block is larger, and no vote waits longer.
@@ -77,19 +96,21 @@ impl Proposer {
     }
 
     /// Waits out the pace, and then for an entry, for the application, or for the idle interval.
-    async fn wait_for_cause(&self, proposed: &HashSet<AppendId>) {
+    async fn wait_for_cause(&self, ancestors: &Unfinal) {
         let timing = self.node.config.timing();
         let Some(last) = lock(&self.candidates).front().map(|&(at, _)| at) else { return };
         let pace = Duration::from_millis(timing.pace_ms);
         let idle_at = last + Duration::from_millis(timing.idle_interval_ms);
         sleep_until(last + pace).await;
-        if lock(&self.node.pool).is_crowded(proposed) {
+        let bounds = self.bounds(ancestors);
+        if lock(&self.node.pool).is_crowded(&bounds) {
             sleep_until(idle_at.min(last + pace * CROWDED_PACES)).await;
         }
         loop {
             let arrived = pin!(self.node.arrived.notified());
             let left = idle_at.saturating_duration_since(Instant::now());
-            if left.is_zero() || lock(&self.node.pool).wants_block(proposed) || self.node.admission.urgent() {
+            let bounds = self.bounds(ancestors);
+            if left.is_zero() || lock(&self.node.pool).wants_block(&bounds) || self.node.admission.urgent() {
                 return;
             }
             let _ = timeout(left.min(pace), arrived).await;
@@ -107,17 +128,32 @@ impl Proposer {
     }
 }
 
-/// The appends in `parent` and its ancestors, down to the final height, where the pool forgets them.
-async fn proposed_above(
-    final_height: u64,
-    parent: &RawBlock,
-    mut ancestors: impl Ancestry<RawBlock>,
-) -> Option<HashSet<AppendId>> {
-    let mut proposed: HashSet<_> = parent.appends().map(|append| append.id()).collect();
-    for _ in final_height + 1..parent.height {
-        proposed.extend(ancestors.next().await?.inner().appends().map(|append| append.id()));
+/// What the blocks hold that a proposal builds on, down to the final height, where the pool forgets them.
+#[derive(Default)]
+struct Unfinal {
+    appends: HashSet<AppendId>,
+    /// Each block's height, and the size of its large entries.
+    large_bytes: Vec<(u64, usize)>,
+}
+
+impl Unfinal {
+    async fn above(
+        final_height: u64,
+        parent: &RawBlock,
+        mut ancestors: impl Ancestry<RawBlock>,
+    ) -> Option<Self> {
+        let mut unfinal = Self::default();
+        unfinal.add(parent);
+        for _ in final_height + 1..parent.height {
+            unfinal.add(ancestors.next().await?.inner());
+        }
+        Some(unfinal)
     }
-    Some(proposed)
+
+    fn add(&mut self, block: &RawBlock) {
+        self.appends.extend(block.appends().map(|append| append.id()));
+        self.large_bytes.push((block.height, large_bytes_in(block)));
+    }
 }
 
 /// Time never goes back. It moves ahead only as far as this replica's own clock allows, and a leader
@@ -144,13 +180,14 @@ impl Application<Runtime> for Proposer {
         let (parent_hash, parent) = (parent.digest().0, parent.inner());
         let final_height = self.node.log.height();
         let appends = if parent.height < final_height + MAX_UNFINAL_BLOCKS {
-            let proposed = proposed_above(final_height, parent, ancestry).await?;
-            self.wait_for_cause(&proposed).await;
+            let ancestors = Unfinal::above(final_height, parent, ancestry).await?;
+            self.wait_for_cause(&ancestors).await;
             self.wait_for_near_deadline().await;
             let max_entries = self.node.config.limits.entries_in(self.room());
-            lock(&self.node.pool).select(&proposed, max_entries)
+            let bounds = self.bounds(&ancestors);
+            lock(&self.node.pool).select(&bounds, max_entries)
         } else {
-            self.wait_for_cause(&HashSet::new()).await;
+            self.wait_for_cause(&Unfinal::default()).await;
             Vec::new()
         };
         let timestamp_ms = self.node.now_ms().max(parent.timestamp_ms);

@@ -132,7 +132,11 @@ impl Session {
         match next {
             Some(Request::Head { challenge }) => self.send([self.server.node.head(&challenge)]).await?,
             Some(Request::Follow { from }) => return Ok(Some(from)),
-            Some(_) => return Err(Malformed("a second hello").into()),
+            Some(Request::Enquire { tag, id }) => {
+                let is_held = lock(&self.server.node.pool).join(&id, tag, &self.waiter);
+                self.send([Response::Held { tag, is_held }]).await?;
+            }
+            Some(_) => return Err(Malformed("a second hello, or a receipt outside a feed").into()),
             None => {}
         }
         Ok(None)
@@ -185,19 +189,30 @@ impl Session {
     }
 
     async fn feed(&mut self, from: u64) -> io::Result<()> {
-        let (log, write) = (&self.server.node.log, &mut self.write);
+        let (node, write, frames) = (&self.server.node, &mut self.write, &mut self.frames);
+        let start = tokio::select! {
+            start = timeout(IDLE_TIMEOUT, node.log.offset_of(from)) => start??,
+            // The reader has hung up.
+            _ = frames.next() => return Ok(()),
+        };
         let copy = async {
-            let mut offset = timeout(IDLE_TIMEOUT, log.offset_of(from)).await??;
+            let mut offset = start;
             loop {
-                let chunk = log.read(offset).await?;
+                let chunk = node.log.read(offset).await?;
                 timeout(IDLE_TIMEOUT, write.write_all(&chunk)).await??;
                 offset += chunk.len() as u64;
             }
         };
+        let take_receipts = async {
+            let mut place = None;
+            while let Request::Receipt { bytes } = parse(frames.next().await)? {
+                place.get_or_insert_with(|| node.audience.admit()).reached(start.saturating_add(bytes));
+            }
+            Ok(())
+        };
         tokio::select! {
             error = copy => error,
-            // The reader has hung up.
-            _ = self.frames.next() => Ok(()),
+            ended = take_receipts => ended,
         }
     }
 

@@ -2,32 +2,39 @@
 //!
 //! An entry goes straight to every replica, so whichever leads next already has it. No replica's word
 //! counts alone: see [`tally`].
+//!
+//! An entry's bytes cross a link once, however slow that is. While a replica is silent the writer only *enquires*
+//! after the append, by its name, and it sends the bytes again only to a replica that says that it lacks them.
 
 mod link;
 mod tally;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use bytes::Bytes;
+use service::{Backoff, Retry};
 pub use tally::Refused;
-use tally::{Outcome, Tally, Word};
+use tally::{Errand, Outcome, Tally, Word};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, watch},
     task::JoinSet,
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{Cluster, MAX_ENTRY_BYTES, block::Tagged, lock, wire::Request};
 
-/// A live connection loses nothing, so this only covers an answer that a replica had to drop.
-const RESEND_AFTER: Duration = Duration::from_secs(2);
-/// The pause before asking again a replica that said "later". It doubles each time.
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A live connection loses nothing, so this only finds dead ones, and answers that a replica had to drop.
+const ENQUIRE: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(8) };
+/// For a replica that said "later". A large entry starts with a longer pause: see [`RESENT_BYTES_PER_S`].
+const RESEND: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(4) };
+/// An entry that is refused again and again takes no more of a link than this.
+const RESENT_BYTES_PER_S: u32 = 64 << 10;
+/// An append outlives its callers until it is this old, so that a caller's own retry finds it, and sends nothing.
+const LINGER: Duration = Duration::from_secs(30);
 
 /// Appends entries. Clones share its connections.
 #[derive(Clone)]
@@ -38,7 +45,7 @@ pub struct Writer {
 
 struct Shared {
     cluster: Cluster,
-    /// For each replica, the tags to send to it.
+    /// For each replica, the tags that have an errand there.
     queues: Vec<mpsc::Sender<u64>>,
     appends: Mutex<Appends>,
 }
@@ -46,25 +53,14 @@ struct Shared {
 struct Appends {
     next_tag: u64,
     open: BTreeMap<u64, Open>,
+    /// How the callers of each open append learn its outcome.
+    by_entry: HashMap<Bytes, watch::Sender<Option<Outcome>>>,
 }
 
-/// An append that a caller is waiting for.
+/// An append that has no outcome yet.
 struct Open {
-    frame: Bytes,
+    entry: Bytes,
     tally: Tally,
-    outcome: Option<oneshot::Sender<Outcome>>,
-}
-
-/// Forgets an append when its caller stops waiting.
-struct Ticket<'a> {
-    shared: &'a Shared,
-    tag: u64,
-}
-
-impl Drop for Ticket<'_> {
-    fn drop(&mut self) {
-        lock(&self.shared.appends).open.remove(&self.tag);
-    }
 }
 
 impl Writer {
@@ -80,91 +76,129 @@ impl Writer {
         let (queues, receivers): (_, Vec<_>) =
             cluster.replicas.iter().map(|_| mpsc::channel(link::QUEUED_TAGS)).unzip();
         // Tags count up from a random start, with room never to wrap: their order is the sending order.
-        let appends = Mutex::new(Appends { next_tag: rand::random::<u64>() >> 1, open: BTreeMap::new() });
+        let next_tag = rand::random::<u64>() >> 1;
+        let appends = Mutex::new(Appends { next_tag, open: BTreeMap::new(), by_entry: HashMap::new() });
         let shared = Arc::new(Shared { cluster, queues, appends });
         let links = receivers.into_iter().enumerate();
         let links = links.map(|(replica, queue)| link::run(shared.clone(), replica, queue)).collect();
         Self { shared, _links: Arc::new(links) }
     }
 
-    /// Resends `entry` until it is final, and returns the height of a block that holds it.
+    /// Sees that `entry` becomes final, and returns the height of a block that holds it.
     ///
-    /// Each call orders the entry anew, even if the same bytes are in the log already; after a fault
-    /// one call may order it twice. While replicas say "later", it keeps trying. Dropping the future
-    /// stops the resending, but what was sent may still be ordered.
+    /// If these bytes are still on their way from an earlier call, this one sends nothing and shares that one's outcome,
+    /// so a caller may give up and call again as often as it likes. Otherwise it orders the entry anew, even if the same
+    /// bytes are in the log already; after a fault it may order it twice. While replicas say "later", it keeps trying.
+    /// Dropping the future stops that within a minute, but what was sent may still be ordered.
     pub async fn append(&self, entry: impl Into<Bytes>) -> Result<u64, Refused> {
         let entry = entry.into();
         if !(1..=MAX_ENTRY_BYTES).contains(&entry.len()) {
             let reason = format!("an entry has 1 to {MAX_ENTRY_BYTES} bytes, not {}", entry.len());
             return Err(Refused { reason });
         }
-        loop {
-            if let Some(outcome) = self.attempt(entry.clone()).await {
-                return outcome;
-            }
-        }
+        let mut outcome = self.shared.join(entry);
+        let outcome = outcome.wait_for(Option::is_some).await.expect("an append outlives its callers");
+        outcome.clone().expect("it was waited for")
     }
 
-    /// Sends the entry under one tag, until there is an outcome or the replicas dispute its height.
-    async fn attempt(&self, entry: Bytes) -> Option<Outcome> {
-        let (ticket, mut outcome) = self.shared.open(entry);
-        let (mut pause, mut waited) = (FIRST_PAUSE, Duration::ZERO);
-        loop {
-            if let Ok(outcome) = timeout(pause, &mut outcome).await {
-                return outcome.ok();
-            }
-            waited += pause;
-            let overdue = waited >= RESEND_AFTER;
-            if overdue {
-                if self.shared.is_disputed(ticket.tag) {
-                    return None;
-                }
-                waited = Duration::ZERO;
-            }
-            self.shared.resend(ticket.tag, overdue);
-            pause = (pause * 2).min(LONGEST_PAUSE);
-        }
+    /// How many appends are on their way, whether or not anyone still waits for them.
+    pub fn open_appends(&self) -> usize {
+        lock(&self.shared.appends).open.len()
     }
 }
 
 impl Shared {
-    fn open(&self, entry: Bytes) -> (Ticket<'_>, oneshot::Receiver<Outcome>) {
-        let (sender, outcome) = oneshot::channel();
-        let tally = Tally::new(self.queues.len(), self.cluster.max_faulty());
+    /// Opens an append, unless one is open for these bytes.
+    fn join(self: &Arc<Self>, entry: Bytes) -> watch::Receiver<Option<Outcome>> {
         let mut appends = lock(&self.appends);
-        let tag = appends.next_tag;
+        if let Some(outcome) = appends.by_entry.get(&entry) {
+            return outcome.subscribe();
+        }
+        let (sender, outcome) = watch::channel(None);
+        appends.by_entry.insert(entry.clone(), sender);
+        let tag = self.open(&mut appends, entry.clone());
+        tokio::spawn(self.clone().pursue(tag, entry, outcome.clone()));
+        outcome
+    }
+
+    fn open(&self, appends: &mut Appends, entry: Bytes) -> u64 {
+        let (tag, tally) = (appends.next_tag, Tally::new(self.queues.len(), self.cluster.max_faulty()));
         appends.next_tag += 1;
-        let frame = Request::Append(Tagged { tag, entry }).frame();
-        appends.open.insert(tag, Open { frame, tally, outcome: Some(sender) });
-        drop(appends);
-        for queue in &self.queues {
-            // A full queue belongs to a stalled replica. The resend will reach it.
-            let _ = queue.try_send(tag);
-        }
-        (Ticket { shared: self, tag }, outcome)
+        appends.open.insert(tag, Open { entry, tally });
+        (0..self.queues.len()).for_each(|replica| self.queue(replica, tag));
+        tag
     }
 
-    fn resend(&self, tag: u64, to_silent_too: bool) {
-        let mut appends = lock(&self.appends);
-        let Some(open) = appends.open.get_mut(&tag) else { return };
-        for (replica, queue) in self.queues.iter().enumerate() {
-            if open.tally.ask_again(replica, to_silent_too) {
-                let _ = queue.try_send(tag);
+    fn queue(&self, replica: usize, tag: u64) {
+        // A full queue belongs to a stalled replica. The append is queued again when it is overdue.
+        let _ = self.queues[replica].try_send(tag);
+    }
+
+    /// Follows an append up, at growing intervals, until it has an outcome or nobody has a use for one.
+    async fn pursue(
+        self: Arc<Self>,
+        mut tag: u64,
+        entry: Bytes,
+        mut outcome: watch::Receiver<Option<Outcome>>,
+    ) {
+        let first = RESEND.first.max(Duration::from_secs(entry.len() as u64) / RESENT_BYTES_PER_S);
+        let (started, mut enquiry) = (Instant::now(), Retry::default());
+        enquiry.tried(Duration::ZERO, ENQUIRE, tag);
+        for repeats in 0.. {
+            let pause = Backoff { first, ..RESEND }.pause(repeats, tag);
+            let _ = timeout(pause, outcome.changed()).await;
+            let mut appends = lock(&self.appends);
+            let Appends { open, by_entry, .. } = &mut *appends;
+            let Some(Open { tally, .. }) = open.get_mut(&tag) else { return };
+            // This task holds one receiver.
+            if started.elapsed() >= LINGER && by_entry[&entry].receiver_count() == 1 {
+                open.remove(&tag);
+                by_entry.remove(&entry);
+                return;
             }
+            let is_overdue = enquiry.is_due(started.elapsed(), ENQUIRE, tag);
+            if is_overdue && enquiry.tries() > 2 && tally.is_disputed() {
+                open.remove(&tag);
+                tag = self.open(&mut appends, entry.clone());
+                continue;
+            }
+            let due = (0..self.queues.len()).filter(|&replica| tally.follow_up(replica, is_overdue));
+            due.for_each(|replica| self.queue(replica, tag));
         }
     }
 
-    fn is_disputed(&self, tag: u64) -> bool {
-        lock(&self.appends).open.get(&tag).is_some_and(|open| open.tally.is_disputed())
+    /// What to send to this replica about this append now, if anything.
+    fn take_errand(&self, replica: usize, tag: u64) -> Option<Request> {
+        let mut appends = lock(&self.appends);
+        let open = appends.open.get_mut(&tag)?;
+        let (errand, append) = (open.tally.take_errand(replica)?, Tagged { tag, entry: open.entry.clone() });
+        drop(appends);
+        Some(match errand {
+            Errand::Send => Request::Append(append),
+            Errand::Enquire => Request::Enquire { tag, id: append.id() },
+        })
+    }
+
+    /// Notes a new connection, and gives every open append's tag. The replica may have restarted, or may have them all.
+    fn reconnected(&self, replica: usize) -> Vec<u64> {
+        let mut appends = lock(&self.appends);
+        appends.open.values_mut().for_each(|open| open.tally.reconnected(replica));
+        appends.open.keys().copied().collect()
+    }
+
+    fn lacks(&self, replica: usize, tag: u64) {
+        if lock(&self.appends).open.get_mut(&tag).is_some_and(|open| open.tally.lacks(replica)) {
+            self.queue(replica, tag);
+        }
     }
 
     fn heard(&self, replica: usize, tag: u64, word: Word) {
         let mut appends = lock(&self.appends);
-        if let Some(open) = appends.open.get_mut(&tag)
-            && let Some(outcome) = open.tally.heard(replica, word)
-            && let Some(sender) = open.outcome.take()
+        if let Some(outcome) = appends.open.get_mut(&tag).and_then(|open| open.tally.heard(replica, word))
+            && let Some(Open { entry, .. }) = appends.open.remove(&tag)
+            && let Some(callers) = appends.by_entry.remove(&entry)
         {
-            let _ = sender.send(outcome);
+            callers.send_replace(Some(outcome));
         }
     }
 }

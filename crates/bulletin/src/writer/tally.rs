@@ -10,13 +10,25 @@ pub struct Refused {
 
 pub(super) type Outcome = Result<u64, Refused>;
 
-/// One replica's latest word.
+/// Where an append stands at one replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Word {
-    Silent,
+    /// Something is to be sent there.
+    Due(Errand),
+    /// It has the entry, or that is on its way.
+    Owed,
+    /// An enquiry is on its way.
+    Asked,
     Later,
     Never(String),
     Final(u64),
+}
+
+/// What a writer can send about an append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Errand {
+    Send,
+    Enquire,
 }
 
 pub(super) struct Tally {
@@ -26,10 +38,14 @@ pub(super) struct Tally {
 
 impl Tally {
     pub fn new(replicas: usize, max_faulty: usize) -> Self {
-        Self { words: vec![Word::Silent; replicas], max_faulty }
+        Self { words: vec![Word::Due(Errand::Send); replicas], max_faulty }
     }
 
     pub fn heard(&mut self, replica: usize, word: Word) -> Option<Outcome> {
+        // An answer to an enquiry can be overtaken by the append's own.
+        if word == Word::Owed && self.words[replica] != Word::Asked {
+            return None;
+        }
         self.words[replica] = word;
         match &self.words[replica] {
             word @ Word::Final(height) if self.vouched(|other| other == word) => Some(Ok(*height)),
@@ -50,17 +66,42 @@ impl Tally {
         self.vouched(|word| matches!(word, Word::Final(_)))
     }
 
-    /// Whether to send to this replica again. If so, its last word is forgotten.
-    pub fn ask_again(&mut self, replica: usize, overdue: bool) -> bool {
-        let again = match self.words[replica] {
-            Word::Later => true,
-            Word::Silent | Word::Never(_) => overdue,
-            Word::Final(_) => false,
-        };
-        if again {
-            self.words[replica] = Word::Silent;
+    /// Whether there is an errand for this replica, now that a pause has passed.
+    pub fn follow_up(&mut self, replica: usize, is_overdue: bool) -> bool {
+        let word = &mut self.words[replica];
+        *word = Word::Due(match *word {
+            Word::Later => Errand::Send,
+            Word::Owed | Word::Asked | Word::Never(_) if is_overdue => Errand::Enquire,
+            Word::Due(errand) if is_overdue => errand,
+            _ => return false,
+        });
+        true
+    }
+
+    /// What went over the old connection may or may not have arrived.
+    pub fn reconnected(&mut self, replica: usize) {
+        if matches!(self.words[replica], Word::Owed | Word::Asked) {
+            self.words[replica] = Word::Due(Errand::Enquire);
         }
-        again
+    }
+
+    /// Notes that the replica lacks the entry, and says whether it had been asked. Or it could order copies at will.
+    pub fn lacks(&mut self, replica: usize) -> bool {
+        let was_asked = self.words[replica] == Word::Asked;
+        if was_asked {
+            self.words[replica] = Word::Due(Errand::Send);
+        }
+        was_asked
+    }
+
+    /// The errand for this replica, which the caller must now run.
+    pub fn take_errand(&mut self, replica: usize) -> Option<Errand> {
+        let Word::Due(errand) = self.words[replica] else { return None };
+        self.words[replica] = match errand {
+            Errand::Send => Word::Owed,
+            Errand::Enquire => Word::Asked,
+        };
+        Some(errand)
     }
 
     fn vouched(&self, says: impl Fn(&Word) -> bool) -> bool {
@@ -82,6 +123,20 @@ mod tests {
         for word in [Word::Final(7), Word::Final(7), Word::Never("no".into()), Word::Never("no".into())] {
             assert_eq!(tally.heard(0, word), None);
         }
+    }
+
+    #[test]
+    fn an_entry_is_sent_again_only_to_a_replica_that_was_asked_and_lacks_it() {
+        let mut tally = Tally::new(4, 1);
+        assert_eq!([(); 2].map(|()| tally.take_errand(0)), [Some(Errand::Send), None]);
+        assert!(!tally.lacks(0) && !tally.follow_up(0, false));
+
+        assert!(tally.follow_up(0, true));
+        assert_eq!(tally.take_errand(0), Some(Errand::Enquire));
+        tally.reconnected(0);
+        assert_eq!(tally.take_errand(0), Some(Errand::Enquire));
+        assert!(tally.lacks(0));
+        assert_eq!(tally.take_errand(0), Some(Errand::Send));
     }
 
     #[test]

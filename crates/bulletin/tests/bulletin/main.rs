@@ -14,3 +14,4 @@ mod load;
 mod networks;
 mod replays;
 mod testnet;
+mod thin_links;

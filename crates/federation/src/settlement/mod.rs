@@ -128,6 +128,10 @@ impl State {
         self.settlement.halted
     }
 
+    pub(crate) fn is_stale_chunk(&self, chunk: &Chunk) -> bool {
+        chunk.height <= self.settled_height() || self.settlement.chunks.contains_key(&chunk.digest())
+    }
+
     pub(crate) fn take_chunk(&mut self, chunk: &Chunk) {
         let digest = chunk.digest();
         if self.wanted_chunks().any(|(_, wanted)| *wanted == digest) {

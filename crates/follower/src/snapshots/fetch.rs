@@ -28,8 +28,8 @@ use crate::{Error, Federation, Recovery, Trust, anchor::Anchor};
 const CANDIDATES: usize = 3;
 /// A source that is silent for this long is left.
 const SILENCE: Duration = Duration::from_secs(2);
-/// So is one that is slower than this.
-const MIN_BYTES_PER_S: u64 = 1 << 20;
+/// So is one that is slower than this. It is low, since all that was fetched is then fetched again, or else the whole log.
+const MIN_BYTES_PER_S: u64 = 64 << 10;
 const MAX_LIST_BYTES: u64 = 1 << 16;
 
 /// `None` means that the node must replay from genesis, which is slower and just as right.

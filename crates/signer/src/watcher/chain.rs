@@ -155,6 +155,12 @@ impl Chain {
         self.blocks.range(height + 1..).map(|(_, block)| block.outputs.len()).sum()
     }
 
+    /// How many outputs pay us in this block, if we have it.
+    pub fn outputs_in(&self, block: &Summary) -> Option<usize> {
+        let ours = self.blocks.get(&block.height).filter(|ours| ours.summary.hash == block.hash)?;
+        Some(ours.outputs.len())
+    }
+
     pub fn summary(&self, height: Height) -> Option<&Summary> {
         self.blocks.get(&height).map(|block| &block.summary)
     }

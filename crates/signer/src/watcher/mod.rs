@@ -1,36 +1,30 @@
 //! Tells the log what our own ledger node shows: reports, and the chunks of agreed blocks.
 
 mod chain;
+mod chunks;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 pub(crate) use chain::Chain;
+pub(crate) use chunks::Chunks;
 use federation::{
-    Digest, PlanNumber, State, Statement,
+    PlanNumber, State, Statement,
     settlement::{MAX_REPORT_BLOCKS, Observation, Report},
 };
 
 use crate::{
     Action, Time,
     step::Step,
-    time::{REPOST_AFTER, Retry, wave},
+    time::REPOST_AFTER,
+    timing::{LAZY_REPORT_GAP, MIN_REPORT_GAP},
 };
-
-/// Every node verifies every report, so they are paced.
-const MIN_REPORT_GAP: Duration = Duration::from_millis(100);
-/// News that nothing waits for usually rides with the next block's report.
-const LAZY_REPORT_GAP: Duration = Duration::from_millis(1_200);
-/// Each wave of stand-bys gives the one before it this long, on top of the usual patience, to post a chunk.
-const CHUNK_PATIENCE: Duration = Duration::from_millis(300);
-const MAX_POSTED_CHUNKS: usize = 16;
 
 /// The watcher duty.
 #[derive(Default)]
 pub(crate) struct Watcher {
     pub chain: Chain,
     posted: Option<(Time, Report)>,
-    /// The chunks that the log waits for, and since when.
-    wanted: BTreeMap<Digest, (Time, Retry)>,
+    pub chunks: Chunks,
 }
 
 impl Watcher {
@@ -53,10 +47,10 @@ impl Watcher {
             return;
         }
         let Some(report) = self.view(state, relayed) else { return };
-        // What the log has of ours, or is about to have.
-        let on_its_way =
-            |posted: &&Report| quiet < REPOST_AFTER && heard.is_none_or(|h| h.position < posted.position);
-        let gap = match posted.filter(on_its_way).or(heard) {
+        let is_on_its_way = posted.is_some_and(|posted| heard.is_none_or(|h| h.position < posted.position));
+        let gap = match heard {
+            // So the slower the log is, the fewer reports it gets.
+            _ if is_on_its_way => REPOST_AFTER,
             Some(last) if !has_news(&report, last) && !has_lazy_news(&report, last) => {
                 Duration::from_millis(state.params().presence_ms / 3)
             }
@@ -85,26 +79,6 @@ impl Watcher {
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
             attestation: state.attestation(),
         })
-    }
-
-    /// The lead posts at once, and stand-bys if the chunk is still wanted when their wave comes.
-    pub fn post_chunks(&mut self, step: &mut Step, rank: usize, patience: Duration) {
-        let delay = (CHUNK_PATIENCE + patience) * wave(rank);
-        let mut before = std::mem::take(&mut self.wanted);
-        for (place, (block, digest)) in step.state.wanted_chunks().enumerate() {
-            let (since, mut post) = before.remove(digest).unwrap_or((step.now, Retry::default()));
-            if place == MAX_POSTED_CHUNKS {
-                break;
-            }
-            if step.since(since) >= delay
-                && self.chain.summary(block.height).is_some_and(|ours| ours.hash == block.hash)
-                && post.is_due(step.now, REPOST_AFTER)
-                && let Some(chunk) = self.chain.chunk(block.height, digest)
-            {
-                step.act(Action::Post(Statement::Chunk(chunk)));
-            }
-            self.wanted.insert(*digest, (since, post));
-        }
     }
 }
 

@@ -113,3 +113,21 @@ fn a_decision_is_attested_within_seconds_though_the_ledger_is_quiet() {
         );
     }
 }
+
+#[test]
+fn a_flood_of_deposits_is_posted_once_although_each_chunk_is_slow_to_arrive() {
+    let mut world = World::unfounded(8, 8, 10_000);
+    world.chunk_delay = ms(1_500);
+    assert_eq!(world.found(10_000).outputs_posted, 10_000);
+}
+
+#[test]
+fn a_stalled_log_calls_up_no_stand_by() {
+    let mut world = World::funded(8, 8, 100);
+    world.withdraw(1_000);
+    world.run_until("a wanted chunk", |world| world.state.wanted_chunks().next().is_some());
+    (world.outputs_posted, world.log_stalled) = (0, true);
+    world.run_for(ms(20_000));
+    // The lead posts the payout's change at once, and after 2, 6 and 14 s at the soonest.
+    assert!((1..=4).contains(&world.outputs_posted), "{}", world.outputs_posted);
+}

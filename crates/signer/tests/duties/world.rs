@@ -45,6 +45,12 @@ pub struct World {
     /// How often each transaction has been submitted, whatever the verdict.
     pub submissions: BTreeMap<Txid, usize>,
     pub entries: usize,
+    /// How much longer a chunk takes to reach the log than other entries.
+    pub chunk_delay: Duration,
+    /// The outputs in all the chunks that were posted.
+    pub outputs_posted: usize,
+    /// While set, the log makes no block.
+    pub log_stalled: bool,
     depositor: Secret,
     outbox: Vec<(Time, Vec<u8>)>,
 }
@@ -81,6 +87,9 @@ impl World {
             taken: BTreeMap::new(),
             submissions: BTreeMap::new(),
             entries: 0,
+            chunk_delay: Duration::ZERO,
+            outputs_posted: 0,
+            log_stalled: false,
             outbox: Vec::new(),
             net,
             rng,
@@ -203,7 +212,7 @@ impl World {
         if self.mining && now_ms.is_multiple_of(1_000) {
             self.ledger.mine(self.now_us());
         }
-        if now_ms.is_multiple_of(LOG_BLOCK_MS) {
+        if now_ms.is_multiple_of(LOG_BLOCK_MS) && !self.log_stalled {
             self.append_block();
         }
         self.net.arrive();
@@ -252,7 +261,12 @@ impl World {
 
     pub fn post(&mut self, node: usize, statement: &Statement) {
         let entry = statement.seal(self.state.id(), &self.net.nodes[node].identity);
-        self.outbox.push((self.net.now + self.net.delay(node, CENTRE), entry));
+        let mut arrival = self.net.now + self.net.delay(node, CENTRE);
+        if let Statement::Chunk(chunk) = statement {
+            arrival += self.chunk_delay;
+            self.outputs_posted += chunk.outputs.len();
+        }
+        self.outbox.push((arrival, entry));
     }
 
     fn perform(&mut self, node: usize, action: Action) {

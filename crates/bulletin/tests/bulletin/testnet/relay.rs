@@ -1,6 +1,10 @@
-//! A TCP relay that stands for distance, and can be cut.
+//! A TCP relay that stands for distance or a thin link, and can be cut.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -33,11 +37,38 @@ where
 pub struct Route {
     one_way: Duration,
     is_cut: watch::Sender<bool>,
+    /// All connections share the link, in both directions.
+    bytes_per_s: u32,
+    /// When the link will be free, and how much it has carried.
+    link: Arc<Mutex<(Instant, usize)>>,
 }
 
 impl Route {
     pub fn new(round_trip_ms: u64) -> Self {
-        Self { one_way: Duration::from_millis(round_trip_ms) / 2, is_cut: watch::Sender::new(false) }
+        let (one_way, link) =
+            (Duration::from_millis(round_trip_ms) / 2, Arc::new(Mutex::new((Instant::now(), 0))));
+        Self { one_way, is_cut: watch::Sender::new(false), bytes_per_s: u32::MAX, link }
+    }
+
+    pub fn thin(bytes_per_s: u32) -> Self {
+        Self { bytes_per_s, ..Self::new(0) }
+    }
+
+    pub fn carried_bytes(&self) -> usize {
+        self.link.lock().unwrap().1
+    }
+
+    /// Waits for these bytes' turn on the link.
+    async fn cross(&self, bytes: usize) {
+        let crossed_at = {
+            let (free_at, carried) = &mut *self.link.lock().unwrap();
+            *carried += bytes;
+            *free_at = Instant::now().max(*free_at) + Duration::from_secs(bytes as u64) / self.bytes_per_s;
+            *free_at
+        };
+        if self.bytes_per_s < u32::MAX {
+            sleep_until(crossed_at).await;
+        }
     }
 
     /// While it is cut nothing passes, and no one is told.
@@ -62,8 +93,9 @@ impl Route {
     async fn carry(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> io::Result<()> {
         let (sender, mut in_flight) = mpsc::channel(1024);
         let take = async move {
-            let mut buffer = vec![0; 64 << 10];
+            let mut buffer = vec![0; (self.bytes_per_s as usize / 200).min(64 << 10)];
             while let length @ 1.. = from.read(&mut buffer).await? {
+                self.cross(length).await;
                 let _ = sender.send((Instant::now() + self.one_way, buffer[..length].to_vec())).await;
             }
             Ok(())
