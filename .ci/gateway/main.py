@@ -10,6 +10,7 @@ from pathlib import Path
 
 import dashboard
 import devnet as devnets
+import schema
 
 OPTIONS = "--signers 16 --spares 3 --coins 6000".split()
 PARAMETERS = "block_interval_ms=500 block_vbytes=40000 grace_blocks=20 phase_deadline_ms=4000 presence_ms=5000".split()
@@ -57,6 +58,7 @@ def main(binary, screenshots):
     screenshots.mkdir(parents=True, exist_ok=True)
     with devnets.running(binary, *OPTIONS, *(f"--set={parameter}" for parameter in PARAMETERS)) as devnet:
         dashboard.check(devnet, screenshots)
+        schema.check(devnet)
         fuzz(devnet)
         lint_metrics(devnet)
 

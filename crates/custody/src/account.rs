@@ -9,13 +9,13 @@ use federation::settlement::Memo;
 use federation::{Amount, Key};
 use follower::Federation;
 use gateway::Client;
-use gateway::api::{SignedRequest, WithdrawalStatus};
+use gateway::api::{AccountName, SignedRequest, WithdrawalStatus};
 use keys::AnyKeys;
 use operator::depositor::{self, Instructions, Order};
 use operator::log::Log;
 
 use crate::keys::{NewFile, print_public};
-use crate::options::{Gateways, PassphraseFile};
+use crate::options::{Gateways, PassphraseFile, payee};
 use crate::print::Format;
 use crate::runtime::block_on;
 
@@ -44,7 +44,8 @@ enum Command {
     New(NewFile),
     /// Print the address and the memo for a deposit.
     Deposit {
-        #[arg(required_unless_present = "reserve", value_parser = account)]
+        /// The account, as `ll1…`.
+        #[arg(required_unless_present = "reserve", value_parser = payee)]
         account: Option<Key>,
         /// Pay the federation's reserve instead of an account.
         #[arg(long, conflicts_with = "account")]
@@ -54,7 +55,7 @@ enum Command {
         genesis: Option<PathBuf>,
     },
     /// Print an account's balance, in satoshis.
-    Balance { account: Key },
+    Balance { account: AccountName },
     /// Withdraw. Running the same command again never pays twice.
     Withdraw {
         /// The recipient.
@@ -97,14 +98,6 @@ enum Until {
     Settled,
 }
 
-/// Half of all mistyped keys are caught here, before money is paid to them.
-fn account(text: &str) -> Result<Key, &'static str> {
-    text.parse::<Key>()
-        .ok()
-        .filter(|key| key.point().is_some())
-        .ok_or("expected a public key, in 64 hex digits")
-}
-
 pub fn run(Args { command, gateways, passphrase, format }: Args) -> Result<()> {
     service::harden();
     let gateway = gateways.client();
@@ -126,7 +119,7 @@ pub fn run(Args { command, gateways, passphrase, format }: Args) -> Result<()> {
                 format.print(&instructions)
             }
             Command::Balance { account } => {
-                let answer = gateway.account(&account).await?;
+                let answer = gateway.account(&account.0).await?;
                 format.print_as(&answer, answer.balance.to_sat())
             }
             Command::Withdraw { to, amount, request, key, patience } => {

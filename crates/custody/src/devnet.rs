@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bitcoin::{OutPoint, Txid};
-use federation::{Epoch, Height, Key, governance::Action};
+use federation::{Epoch, Height, governance::Action};
 use lab::{
     Devnet, Options, Rotation,
     devnet::{Carried, Manifest, expand_names},
@@ -104,7 +104,7 @@ enum Motion {
         deposit: OutPoint,
         /// The account to credit.
         #[arg(long)]
-        account: Key,
+        account: gateway::api::AccountName,
     },
     /// Let later payouts pass one that cannot be signed or mined.
     Pass {
@@ -118,7 +118,7 @@ impl From<Motion> for Action {
     fn from(motion: Motion) -> Self {
         match motion {
             Motion::Resume { height } => Action::Resume { height: Height(height) },
-            Motion::Release { deposit, account } => Action::Release { deposit, account },
+            Motion::Release { deposit, account } => Action::Release { deposit, account: account.0 },
             Motion::Pass { txid } => Action::Pass { txid },
         }
     }

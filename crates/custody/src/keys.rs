@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use federation::Key;
+use gateway::api::AccountName;
 use keys::{AccountKey, AnyKeys, CustodianKey, KeyFile, Passphrase, ReplicaKey, SignerKeys, WorkFactor};
 use serde_json::json;
 
@@ -90,7 +91,11 @@ pub fn print_public(keys: &AnyKeys, format: Format) -> anyhow::Result<()> {
     let single = |kind, key: Key| format.print_as(&json!({ "kind": kind, "key": key }), key);
     match keys {
         AnyKeys::Custodian(key) => single(CustodianKey::KIND, key.0.public().into()),
-        AnyKeys::Account(key) => single(AccountKey::KIND, key.0.public().into()),
+        AnyKeys::Account(key) => {
+            let account = AccountName(key.0.public().into());
+            format
+                .print_as(&json!({ "kind": AccountKey::KIND, "key": account.0, "account": account }), account)
+        }
         AnyKeys::Replica(key) => single(ReplicaKey::KIND, Key(operator::card::replica_public_key(key))),
         AnyKeys::Signer(keys) => {
             let identity = keys.identity.public();

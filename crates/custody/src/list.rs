@@ -1,8 +1,7 @@
 //! `custody list`: a gateway's lists, as tables.
 
 use anyhow::Result;
-use federation::Key;
-use gateway::api::{DepositStatus, WithdrawalQuery};
+use gateway::api::{AccountName, DepositStatus, WithdrawalQuery};
 use operator::lists::Table;
 
 use crate::options::Gateways;
@@ -28,7 +27,7 @@ enum List {
     Withdrawals {
         /// Only this account's, with the refused ones.
         #[arg(long)]
-        account: Option<Key>,
+        account: Option<AccountName>,
         /// How many to list.
         #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1_000))]
         limit: u32,

@@ -119,8 +119,8 @@ enum NewAction {
     Release {
         #[arg(value_name = "TXID:VOUT")]
         deposit: OutPoint,
-        /// The account to credit [default: the one in its memo].
-        #[arg(long)]
+        /// The account to credit, as `ll1…` [default: the one in its memo].
+        #[arg(long, value_parser = crate::options::payee)]
         account: Option<Key>,
     },
     /// Let later payouts pass one that cannot be signed or mined.

@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Digest, Event, Key, Position, State};
 
@@ -11,7 +12,7 @@ use crate::{Digest, Event, Key, Position, State};
 const REQUESTS_PER_ENTRY: u64 = 32;
 
 /// Names one snapshot. As text it is `position-bytes-digest`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Checkpoint {
     /// The last block that it reflects.
     pub position: Position,

@@ -16,11 +16,14 @@ use crate::{
 const COINBASE_MATURITY: u64 = 100;
 
 /// A payment to one of our addresses, in a settled block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = SettledDeposit)]
 pub struct Deposit {
     /// Its name, for good.
+    #[schema(value_type = String)]
     pub outpoint: OutPoint,
     /// Its value.
+    #[schema(value_type = u64)]
     pub amount: Amount,
     /// The account in its memo.
     pub account: Option<Key>,

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use bitcoin::{BlockHash, OutPoint, Txid};
-use serde::Serialize;
+use bitcoin::{Amount, BlockHash, OutPoint, Txid};
+use serde::{Serialize, Serializer};
+use utoipa::ToSchema;
 
 use crate::{
-    CeremonyId, Checkpoint, Digest, Epoch, Height, Key, Planned, Request, Sequence,
+    CeremonyId, Checkpoint, Digest, Epoch, Height, Key, PlanNumber, Planned, Purpose, Request, Sequence,
     ceremony::{AbortReason, Exclusion},
     coin::Coin,
     deposits::{Deposit, HoldReason},
+    transaction::Payment,
     withdrawals::{Deferral, Refusal},
 };
 
 /// One thing that happened. Members are given by name. Entries that are junk or repeats cause none.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = EventPayload)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Event {
@@ -51,7 +54,11 @@ pub enum Event {
     Retired { epoch: Epoch },
 
     /// A ledger block is settled. The events that it causes follow.
-    BlockSettled { height: Height, hash: BlockHash },
+    BlockSettled {
+        height: Height,
+        #[schema(value_type = String)]
+        hash: BlockHash,
+    },
     /// A deposit was credited to its account.
     DepositCredited { deposit: Deposit },
     /// A deposit under the reserve memo went to the reserve.
@@ -59,7 +66,11 @@ pub enum Event {
     /// A deposit was not credited, and waits for the custodians.
     DepositHeld { deposit: Deposit, reason: HoldReason },
     /// A held deposit's coin has settled under a newer key.
-    HeldMoved { deposit: OutPoint, epoch: Epoch },
+    HeldMoved {
+        #[schema(value_type = String)]
+        deposit: OutPoint,
+        epoch: Epoch,
+    },
     /// The custodians credited a held deposit to `account`.
     DepositReleased { deposit: Deposit, account: Key },
     /// Alarm: the settled block at this height has left the ledger. Crediting and acceptance stop.
@@ -75,16 +86,65 @@ pub enum Event {
     Deferred { request: Request, reason: Deferral },
 
     /// A transaction is fixed, and may be signed.
-    Planned { transaction: Arc<Planned> },
+    Planned {
+        #[serde(serialize_with = "outline")]
+        #[schema(value_type = Outline)]
+        transaction: Arc<Planned>,
+    },
     /// Most members have seen their ledger take this payout.
-    Broadcast { transaction: Arc<Planned> },
+    Broadcast {
+        #[serde(serialize_with = "outline")]
+        #[schema(value_type = Outline)]
+        transaction: Arc<Planned>,
+    },
     /// A planned transaction is in a settled block.
-    Settled { transaction: Arc<Planned>, height: Height },
+    Settled {
+        #[serde(serialize_with = "outline")]
+        #[schema(value_type = Outline)]
+        transaction: Arc<Planned>,
+        height: Height,
+    },
     /// The custodians let later payouts pass this one.
-    PayoutPassed { txid: Txid },
+    PayoutPassed {
+        #[schema(value_type = String)]
+        txid: Txid,
+    },
     /// A coin is worth less than its fee. It is left under the old key, and charged to the reserve.
     CoinLeft { epoch: Epoch, coin: Coin },
 
     /// A threshold of members has taken the same snapshot, so a wiped node may start from it.
     CheckpointSigned { checkpoint: Checkpoint },
+}
+
+/// A transaction as events show it: its coins are counted, and not listed.
+#[derive(Serialize, ToSchema)]
+struct Outline {
+    #[schema(value_type = String)]
+    txid: Txid,
+    number: PlanNumber,
+    purpose: Purpose,
+    signer: Epoch,
+    destination: Epoch,
+    inputs: usize,
+    payments: Vec<Payment>,
+    change_outputs: usize,
+    #[schema(value_type = u64)]
+    fee: Amount,
+    vbytes: u64,
+}
+
+fn outline<S: Serializer>(planned: &Planned, to: S) -> Result<S::Ok, S::Error> {
+    let outline = Outline {
+        txid: planned.txid,
+        number: planned.number,
+        purpose: planned.purpose.clone(),
+        signer: planned.signer,
+        destination: planned.destination,
+        inputs: planned.inputs.len(),
+        payments: planned.payments.clone(),
+        change_outputs: planned.change.len(),
+        fee: planned.fee,
+        vbytes: planned.vbytes,
+    };
+    outline.serialize(to)
 }

@@ -72,15 +72,17 @@ impl fmt::Display for RequestId {
 }
 
 /// What an account asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Request {
     /// The account that pays, and signs.
     pub account: Key,
     /// Chosen by the account, and decided at most once.
     pub id: RequestId,
     /// Exactly what the recipient gets.
+    #[schema(value_type = u64)]
     pub amount: Amount,
     /// The recipient's output script.
+    #[schema(value_type = String)]
     pub script: ScriptBuf,
 }
 

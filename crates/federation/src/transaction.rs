@@ -11,6 +11,7 @@ use bitcoin::{
     transaction::Version,
 };
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, coin::Coin};
 
@@ -18,7 +19,7 @@ use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, coin::Coin};
 pub const DUST: Amount = Amount::from_sat(330);
 
 /// What a transaction is for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Purpose {
@@ -29,19 +30,28 @@ pub enum Purpose {
     /// Cuts a giant coin up for the pool.
     Split,
     /// Pays the fee that a stuck `parent` lacks. Its first input is the parent's last output.
-    Child { parent: Txid },
+    Child {
+        #[schema(value_type = String)]
+        parent: Txid,
+    },
     /// Hands held coins to the active key, one output for each of `deposits`. No epoch waits for a `best_effort` one.
-    Move { deposits: Vec<OutPoint>, best_effort: bool },
+    Move {
+        #[schema(value_type = Vec<String>)]
+        deposits: Vec<OutPoint>,
+        best_effort: bool,
+    },
 }
 
 /// One withdrawal's output.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payment {
     /// The withdrawal.
     pub sequence: Sequence,
     /// What its recipient gets.
+    #[schema(value_type = u64)]
     pub amount: Amount,
     /// The recipient.
+    #[schema(value_type = String)]
     pub script: ScriptBuf,
 }
 

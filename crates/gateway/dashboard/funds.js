@@ -44,7 +44,7 @@ export function drawAddress({ status }, live) {
     h(
       "p.note",
       `Epoch ${status.epoch}. Pay at least ${number(min_deposit)} sat, in a transaction with the memo `,
-      h("code", "OP_RETURN 4c4c01‹account›"),
+      h("code", "OP_RETURN 4c4c01‹account in hex›"),
       `. It is credited after ${count(confirmation_depth, "confirmation")}.`,
     ),
   );

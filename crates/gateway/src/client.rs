@@ -142,7 +142,7 @@ impl Client {
     pub async fn all_deposits(&self, status: Option<DepositStatus>) -> Result<Vec<Deposit>, Error> {
         let (mut all, mut after) = (Vec::new(), None);
         loop {
-            let page = self.deposits(&DepositQuery { after, status, limit: None }).await?;
+            let page = self.deposits(&DepositQuery { after, status, ..Default::default() }).await?;
             if page.items.is_empty() {
                 return Ok(all);
             }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bitcoin::Network;
 use federation::genesis::{BalancesFile, Charter, Replica};
 use federation::{Amount, Committee, Digest, Genesis, Key, Params, Rules};
+use gateway::api::AccountName;
 use serde::Serialize;
 
 use crate::card::{self, Summary};
@@ -93,7 +94,7 @@ pub fn defaults() -> String {
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
     let parse = |line: &str| {
         let (account, amount) = line.split_once(',').context("expected `account,amount`")?;
-        let account: Key = account.trim().parse().context("the account must be 64 hex digits")?;
+        let AccountName(account) = account.trim().parse()?;
         ensure!(account.point().is_some(), "the account is not a public key, so it could never withdraw");
         Ok((account, Amount::from_sat(amount.trim().parse().context("the amount must be whole satoshis")?)))
     };

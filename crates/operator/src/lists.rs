@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use gateway::api::{Deposit, Motion, Transaction, Withdrawal};
+use gateway::api::{AccountName, Deposit, Motion, Transaction, Withdrawal};
 use serde::Serialize;
 
 use crate::words::{date, names, sat, span, word};
@@ -45,7 +45,7 @@ impl Row for Deposit {
             self.epoch.to_string(),
             self.height.to_string(),
             if self.releasable { "yes" } else { "not yet" }.into(),
-            or_dash(self.account),
+            or_dash(self.account.map(AccountName)),
         ]
     }
 }

@@ -17,6 +17,7 @@ async fn reads_follow_deposits_withdrawals_and_a_rotation() -> Result<()> {
     // Opened before anything happens, and read after: a slow client, which crosses from the past to the present.
     let mut live = bank.gateways[0].events(Position(0)).await?;
     errors_are_problems(&bank).await?;
+    every_route_is_described_strict_and_open_to_browsers(&bank).await?;
     withdrawals_lead_to_their_outputs(&bank).await?;
     a_released_deposit_keeps_its_place(&bank).await?;
     a_leaving_member_is_told_when(&bank).await?;
@@ -53,6 +54,8 @@ async fn errors_are_problems(bank: &Bank) -> Result<()> {
         post(with("address", json!("x".repeat(20_000))), "too_large"),
         get("v1/accounts/%ff", 400, "malformed"),
         get("v1/deposits?after=x", 400, "malformed"),
+        get("v1/deposits?account=ll1x", 400, "malformed"),
+        get("v1/deposits?txid=00", 400, "malformed"),
         get("v1/events?after=-1", 400, "malformed"),
         get("v1/members/nobody", 404, "not_found"),
         get("v1/nothing", 404, "not_found"),
@@ -65,6 +68,32 @@ async fn errors_are_problems(bank: &Bank) -> Result<()> {
         assert_eq!(response.headers()["content-type"], "application/problem+json");
         assert_eq!(response.json::<Problem>().await?.code, code, "{path} {body:.200}");
     }
+    Ok(())
+}
+
+async fn every_route_is_described_strict_and_open_to_browsers(bank: &Bank) -> Result<()> {
+    let (http, gateway) =
+        (reqwest::Client::builder().no_proxy().build()?, &bank.devnet.manifest().gateways[0]);
+    let schema: Value = http.get(format!("{gateway}/openapi.json")).send().await?.json().await?;
+    let request = bank.request(0, 10_000);
+    for (route, operations) in schema["paths"].as_object().context("no paths")? {
+        let path =
+            route.replace("{account}", &request.account.to_string()).replace("{id}", &request.id.to_string());
+        for (method, operation) in operations.as_object().context("no operations")? {
+            let responses = operation["responses"].as_object().context("no responses")?;
+            assert!(responses.values().all(|it| it["description"].as_str() > Some("")), "{route}");
+
+            let call = http.request(method.to_uppercase().parse()?, format!("{gateway}{path}?acount="));
+            let response = call.json(&request).send().await?;
+            assert_eq!(response.status(), 400, "{method} {route}");
+            assert_eq!(response.headers().contains_key("access-control-allow-origin"), method == "get");
+            assert!(response.json::<Problem>().await?.detail.contains("`acount`"), "{method} {route}");
+        }
+    }
+    let preflight = http.request(Method::OPTIONS, format!("{gateway}/v1/events"));
+    let answer = preflight.header("access-control-request-method", "GET").send().await?.error_for_status()?;
+    assert_eq!(answer.headers()["access-control-allow-origin"], "*");
+    assert!(schema["components"]["schemas"].to_string().contains("deposit_credited"));
     Ok(())
 }
 
@@ -126,13 +155,21 @@ async fn a_released_deposit_keeps_its_place(bank: &Bank) -> Result<()> {
     let credited = bank.recorder.deposit(account, Amount::from_sat(30_000)).await?;
     let all = listed(2).await?;
     assert_eq!((all[0].reason, all[0].releasable), (Some(HoldReason::NoMemo), true));
-    assert_eq!(one_by_one(gateway, Some(DepositStatus::Held)).await?, [held]);
-    assert_eq!(one_by_one(gateway, Some(DepositStatus::Credited)).await?, [credited]);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Held)).await?, [held]);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Credited)).await?, [credited]);
+
+    let of = |account| DepositQuery { account: Some(AccountName(account)), ..Default::default() };
+    let within = |txid| DepositQuery { txid: Some(txid), ..Default::default() };
+    assert_eq!(one_by_one(gateway, of(account)).await?, [credited]);
+    assert_eq!(one_by_one(gateway, of(bank.request(0, 1).account)).await?, []);
+    assert_eq!(one_by_one(gateway, within(held.txid)).await?, [held]);
+    assert_eq!(one_by_one(gateway, DepositQuery { txid: Some(held.txid), ..of(account) }).await?, []);
 
     bank.devnet.vote(Action::Release { deposit: held, account }).await?;
     let gateway = bank.level(1).await?;
-    assert_eq!(one_by_one(gateway, Some(DepositStatus::Held)).await?, []);
-    assert_eq!(one_by_one(gateway, Some(DepositStatus::Credited)).await?, [held, credited]);
+    assert_eq!(one_by_one(gateway, of(account)).await?, [held, credited]);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Held)).await?, []);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Credited)).await?, [held, credited]);
     assert!(
         gateway.all_deposits(None).await?.iter().all(|it| it.account == Some(account) && it.reason.is_none())
     );
@@ -140,10 +177,14 @@ async fn a_released_deposit_keeps_its_place(bank: &Bank) -> Result<()> {
     Ok(())
 }
 
-async fn one_by_one(gateway: &Client, status: Option<DepositStatus>) -> Result<Vec<OutPoint>> {
+fn with(status: DepositStatus) -> DepositQuery {
+    DepositQuery { status: Some(status), ..Default::default() }
+}
+
+async fn one_by_one(gateway: &Client, query: DepositQuery) -> Result<Vec<OutPoint>> {
     let (mut all, mut after) = (Vec::new(), String::new());
     loop {
-        let page = gateway.deposits(&DepositQuery { after: Some(after), status, limit: Some(1) }).await?;
+        let page = gateway.deposits(&DepositQuery { after: Some(after), limit: Some(1), ..query }).await?;
         let [deposit] = &page.items[..] else { return Ok(all) };
         all.push(OutPoint::new(deposit.txid, deposit.vout));
         after = page.next;

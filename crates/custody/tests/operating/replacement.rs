@@ -14,6 +14,7 @@ const ERIN: usize = 4;
 async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     let mut founders = Founders::found().await;
     let old_instructions = founders.depositor.step("deposit").await;
+    mistype_the_account(&founders).await;
     founders.alice().step("completions").await;
     withdraw_twice_and_be_paid_once(&founders).await;
 
@@ -44,6 +45,18 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     founders.assert_pays().await;
     founders.alice().step("evidence").await;
     assert!(founders.alice().step("try-release").await.contains(&format!("(rules {})", federation::RULES)));
+}
+
+async fn mistype_the_account(Founders { depositor, account, .. }: &Founders) {
+    let typo =
+        format!("{}{}{}", &account[..20], if &account[20..21] == "q" { "p" } else { "q" }, &account[21..]);
+    let key = depositor.json("keys show account.key").await["key"].as_str().unwrap().to_owned();
+    for (text, why) in [(&typo, "mistyped"), (&key, "hex has no checksum")] {
+        let refusal = depositor.attempt(&format!("custody account deposit {text}")).await;
+        assert!(refusal.status.code() == Some(2) && String::from_utf8_lossy(&refusal.stderr).contains(why));
+    }
+    assert!(depositor.run(&format!("custody account deposit hex:{key}")).await.contains(&key));
+    assert_eq!(depositor.json(&format!("account balance {key}")).await["account"], key);
 }
 
 async fn withdraw_twice_and_be_paid_once(founders: &Founders) {

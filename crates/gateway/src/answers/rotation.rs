@@ -171,7 +171,9 @@ fn summary(action: &Action, today: &Committee) -> String {
         }
         Action::Abort => "Abort the running ceremony".into(),
         Action::Resume { height } => format!("Resume from block {height}"),
-        Action::Release { deposit, account } => format!("Credit the held deposit {deposit} to {account}"),
+        Action::Release { deposit, account } => {
+            format!("Credit the held deposit {deposit} to {}", AccountName(*account))
+        }
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
     }

@@ -10,6 +10,8 @@ use federation::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::AccountName;
+
 /// A depositor's account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
@@ -63,6 +65,11 @@ pub struct Deposit {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct DepositQuery {
+    /// Lists only this account's: those that were credited to it, and held ones whose memo names it.
+    pub account: Option<AccountName>,
+    /// Lists only this transaction's.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
+    pub txid: Option<Txid>,
     /// The `next` of the page before.
     pub after: Option<String>,
     /// Lists only those with this status.

@@ -2,12 +2,14 @@
 //!
 //! Amounts are satoshis, and times are Unix milliseconds on the log's clock.
 
+mod account;
 mod funds;
 mod health;
 mod problem;
 mod rotation;
 mod withdrawals;
 
+pub use account::*;
 pub use federation::epochs::EpochState;
 use federation::{Position, Timestamp};
 pub use follower::EpochView;
@@ -53,6 +55,6 @@ pub struct Event {
     pub kind: String,
     /// The other fields, which depend on the type.
     #[serde(flatten)]
-    #[schema(ignore)]
+    #[schema(value_type = federation::Event)]
     pub fields: serde_json::Map<String, serde_json::Value>,
 }

@@ -8,10 +8,14 @@ use serde::{Deserialize, Serialize};
 use threshold::Secret;
 use utoipa::{IntoParams, ToSchema};
 
+use super::AccountName;
+
 /// A signed request. Keep it until it is decided: sending the same one again is always safe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SignedRequest {
     /// The account that pays, and signs.
+    #[serde(deserialize_with = "AccountName::key")]
+    #[schema(value_type = AccountName)]
     pub account: Key,
     /// A UUIDv7. The request expires `request_lifetime_s` after the time in it.
     pub id: RequestId,
@@ -117,7 +121,7 @@ pub struct Withdrawal {
 #[into_params(parameter_in = Query)]
 pub struct WithdrawalQuery {
     /// Lists this account's, refused ones too, by id. Without it, all accepted ones are listed, by sequence.
-    pub account: Option<Key>,
+    pub account: Option<AccountName>,
     /// The `next` of the page before.
     pub after: Option<String>,
     /// Lists from the newest backwards.

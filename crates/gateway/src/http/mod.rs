@@ -5,13 +5,19 @@
 mod dashboard;
 mod events;
 mod extract;
+mod layers;
 mod reads;
 mod schema;
 mod withdrawals;
 
 use std::sync::Arc;
 
-use axum::{Json, Router, extract::State, routing::get};
+use axum::{
+    Json, Router,
+    extract::State,
+    middleware::{from_fn, from_fn_with_state},
+    routing::get,
+};
 use service::Probes;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -37,12 +43,16 @@ pub(crate) fn router(gateway: &Shared, probes: &Probes) -> Router {
         .routes(routes!(reads::waits))
         .routes(routes!(events::stream))
         .split_for_parts();
-    schema::add_common_problems(&mut openapi);
+    schema::complete_responses(&mut openapi);
     let (openapi, observed) = (Arc::new(openapi), Arc::clone(gateway));
+    let strict =
+        from_fn_with_state((Arc::clone(gateway), Arc::clone(&openapi)), layers::refuse_unknown_parameters);
     api.route("/openapi.json", get(async move || Json(openapi)))
+        .route_layer(strict)
         .merge(dashboard::router())
         .merge(probes.router_with(move || gauges::render(&observed)))
         .fallback(async |State(gateway): State<Shared>| gateway.problem(Fault::NotFound("resource")))
         .method_not_allowed_fallback(async |State(gateway): State<Shared>| gateway.problem(Fault::Method))
+        .layer(from_fn(layers::let_browsers_read))
         .with_state(Arc::clone(gateway))
 }

@@ -1,7 +1,6 @@
 //! The reads that are not about one withdrawal.
 
 use axum::{Json, extract::State};
-use federation::Key;
 
 use super::{
     Shared,
@@ -10,6 +9,7 @@ use super::{
 use crate::{
     answers::{self, funds, rotation},
     api::*,
+    index::DepositList,
     problem::Fault,
     view::View,
 };
@@ -39,10 +39,13 @@ pub(super) async fn ceremonies(Current(view): Current) -> Json<List<Ceremony>> {
 #[utoipa::path(
     get,
     path = "/v1/accounts/{account}",
-    params(("account" = Key, Path)),
+    params(("account" = AccountName, Path)),
     responses((status = 200, body = Account), (status = 404, description = "No account was given."))
 )]
-pub(super) async fn account(Segments(account): Segments<Key>, Current(view): Current) -> Json<Account> {
+pub(super) async fn account(
+    Segments(AccountName(account)): Segments<AccountName>,
+    Current(view): Current,
+) -> Json<Account> {
     let balance = view.state.accounts().balance(&account).unwrap_or_default();
     Json(Account { position: view.state.position(), account, balance })
 }
@@ -55,9 +58,22 @@ pub(super) async fn deposits(
 ) -> Result<Json<Page<Deposit>>, Problem> {
     let after = cursor(&view, query.after.as_deref())?.unwrap_or(0);
     let page = move |view: &View| {
-        let all = view.index.deposits(after, query.status == Some(DepositStatus::Held));
-        let shown = all.map(|(number, record)| (number, funds::deposit(&view.state, record)));
-        let wanted = shown.filter(|(_, deposit)| query.status.is_none_or(|wanted| wanted == deposit.status));
+        let account = query.account.map(|name| name.0);
+        // The narrowest list that the index has. The filters below do the rest.
+        let list = match (query.txid, account, query.status) {
+            (Some(txid), ..) => DepositList::In(txid),
+            (_, Some(account), _) => DepositList::Of(account),
+            (.., Some(DepositStatus::Held)) => DepositList::Held,
+            _ => DepositList::All,
+        };
+        let shown = view
+            .index
+            .deposits(list, after)
+            .map(|(number, record)| (number, funds::deposit(&view.state, record)));
+        let wanted = shown.filter(|(_, deposit)| {
+            query.status.is_none_or(|wanted| wanted == deposit.status)
+                && (account.is_none() || account == deposit.account)
+        });
         let (numbers, items): (Vec<_>, _) = wanted.take(page_size(query.limit, MAX_PAGE)).unzip();
         Page { position: view.state.position(), items, next: numbers.last().unwrap_or(&after).to_string() }
     };

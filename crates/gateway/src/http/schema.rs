@@ -14,7 +14,7 @@ use crate::{api, problem::CONTENT_TYPE};
         description = "A gateway of a custody federation. Amounts are satoshis, keys and hashes are hex, and times \
                        are Unix milliseconds. Each answer carries the log position that it reflects."
     ),
-    components(schemas(api::Problem, api::Event, api::DepositStatus))
+    components(schemas(api::Problem, api::Event, api::DepositStatus, api::AccountName))
 )]
 struct Base;
 
@@ -22,10 +22,11 @@ pub(super) fn base() -> openapi::OpenApi {
     Base::openapi()
 }
 
-/// Gives every route the errors that any call can get, and every error its body.
-pub(super) fn add_common_problems(schema: &mut openapi::OpenApi) {
+/// Gives every route the errors that any call can get, every error its body, and every success the description
+/// without which the schema is invalid.
+pub(super) fn complete_responses(schema: &mut openapi::OpenApi) {
     let common = [
-        ("400", "The call is malformed."),
+        ("400", "The call is malformed, or has an unknown parameter."),
         ("503", "This gateway is catching up or busy. Try again, here or elsewhere."),
     ];
     for operation in
@@ -37,11 +38,13 @@ pub(super) fn add_common_problems(schema: &mut openapi::OpenApi) {
                 .entry(status.into())
                 .or_insert_with(|| ResponseBuilder::new().description(description).into());
         }
-        for (_, response) in responses.iter_mut().filter(|(status, _)| *status != "200") {
-            if let openapi::RefOr::T(response) = response {
-                response
-                    .content
-                    .insert(CONTENT_TYPE.into(), Content::new(Some(Ref::from_schema_name("Problem"))).into());
+        for (status, response) in responses {
+            let openapi::RefOr::T(response) = response else { continue };
+            if status != "200" {
+                let problem = Content::new(Some(Ref::from_schema_name("Problem")));
+                response.content.insert(CONTENT_TYPE.into(), problem.into());
+            } else if response.description.is_empty() {
+                response.description = operation.summary.clone().unwrap_or_default();
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use axum::{Json, extract::State};
-use federation::{Key, RequestId, Sequence};
+use federation::{RequestId, Sequence};
 
 use super::{
     Shared,
@@ -36,7 +36,7 @@ pub(super) async fn submit(
     get,
     path = "/v1/withdrawals/{account}/{id}",
     operation_id = "withdrawal",
-    params(("account" = Key, Path), ("id" = RequestId, Path)),
+    params(("account" = AccountName, Path), ("id" = RequestId, Path)),
     responses(
         (status = 200, body = Withdrawal),
         (status = 404, description = "Not decided by this position. Only sending the request tells whether it still can be."),
@@ -44,7 +44,7 @@ pub(super) async fn submit(
 )]
 pub(super) async fn one(
     State(gateway): State<Shared>,
-    Segments((account, id)): Segments<(Key, RequestId)>,
+    Segments((AccountName(account), id)): Segments<(AccountName, RequestId)>,
     Current(view): Current,
 ) -> Result<Json<Withdrawal>, Problem> {
     let found =
@@ -72,7 +72,7 @@ fn page(view: &View, query: WithdrawalQuery) -> Result<Page<Withdrawal>, Problem
     let (after, backwards) = (query.after.as_deref(), query.newest_first.unwrap_or(false));
     let size = page_size(query.limit, DEFAULT_PAGE);
     let decisions: Vec<_> = match &query.account {
-        Some(account) => {
+        Some(AccountName(account)) => {
             view.index.decisions_of(account, cursor(view, after)?, backwards).take(size).collect()
         }
         None => view.index.accepted(cursor(view, after)?.map(Sequence), backwards).take(size).collect(),

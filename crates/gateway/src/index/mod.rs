@@ -17,12 +17,12 @@ use std::{path::Path, sync::Arc, thread};
 use federation::{Event, Position, Timestamp};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 pub(crate) use read::Snapshot;
-pub(crate) use records::{Decision, DepositRecord, Outcome};
+pub(crate) use records::{Decision, DepositList, DepositRecord, Outcome};
 use records::{Head, Table, decode};
 use write::Batch;
 
 /// Another format gets another folder, and is built from the log.
-const FOLDER: &str = "index-1";
+const FOLDER: &str = "index-2";
 const CACHE_BYTES: u64 = 32 << 20;
 /// This much is read back after a crash, and held in memory meanwhile.
 const MEMTABLE_BYTES: u64 = 32 << 20;

@@ -57,12 +57,12 @@ impl Snapshot {
         Some(decode(&bytes)).filter(|payout: &Payout| payout.first <= sequence)
     }
 
-    /// The deposits with numbers above `after`, or only those of them that are held now.
-    pub fn deposits(&self, after: u64, only_held: bool) -> impl Iterator<Item = (u64, DepositRecord)> {
-        let table = if only_held { Table::Held } else { Table::Deposits };
-        self.scan(table.key(&[]), Some(table.numbered(after)), false).map(move |(key, bytes)| {
+    /// The deposits of this list with numbers above `after`.
+    pub fn deposits(&self, list: DepositList, after: u64) -> impl Iterator<Item = (u64, DepositRecord)> {
+        self.scan(list.prefix(), Some(list.key(after)), false).map(move |(key, bytes)| {
             let number = u64::from_be_bytes(*key.last_chunk().expect("the key ends in a number"));
-            (number, decode(&if only_held { self.follow(&Table::Deposits.numbered(number)) } else { bytes }))
+            let is_record = matches!(list, DepositList::All);
+            (number, decode(&if is_record { bytes } else { self.follow(&DepositList::All.key(number)) }))
         })
     }
 

@@ -34,6 +34,10 @@ pub(super) enum Table {
     Events,
     /// A block's position → nothing. A hole in the index shows here
     Blocks,
+    /// account ‖ a deposit's number → nothing
+    AccountDeposits,
+    /// txid ‖ a deposit's number → nothing
+    TransactionDeposits,
 }
 
 impl Table {
@@ -43,6 +47,30 @@ impl Table {
 
     pub fn numbered(self, number: u64) -> Vec<u8> {
         self.key(&[&number.to_be_bytes()])
+    }
+}
+
+/// The orders of deposits that the index keeps. Each is by number.
+#[derive(Clone, Copy)]
+pub(crate) enum DepositList {
+    All,
+    Held,
+    Of(Key),
+    In(Txid),
+}
+
+impl DepositList {
+    pub(super) fn prefix(self) -> Vec<u8> {
+        match self {
+            Self::All => Table::Deposits.key(&[]),
+            Self::Held => Table::Held.key(&[]),
+            Self::Of(account) => Table::AccountDeposits.key(&[&account.0]),
+            Self::In(txid) => Table::TransactionDeposits.key(&[txid.as_ref()]),
+        }
+    }
+
+    pub(super) fn key(self, number: u64) -> Vec<u8> {
+        [&self.prefix()[..], &number.to_be_bytes()].concat()
     }
 }
 

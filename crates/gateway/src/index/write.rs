@@ -99,19 +99,25 @@ impl<'a> Batch<'a> {
         self.head.deposits += 1;
         let number = self.head.deposits;
         if record.held.is_some() {
-            self.put(Table::Held.numbered(number), &());
+            self.put(DepositList::Held.key(number), &());
             self.put(held_number_key(&record.deposit.outpoint), &number);
         }
-        self.put(Table::Deposits.numbered(number), &record);
+        if let Some(account) = record.deposit.account {
+            self.put(DepositList::Of(account).key(number), &());
+        }
+        self.put(DepositList::In(record.deposit.outpoint.txid).key(number), &());
+        self.put(DepositList::All.key(number), &record);
     }
 
     /// A released deposit keeps its place in the list, so that no deposit is ever listed twice.
     fn release(&mut self, deposit: &Deposit, account: Key) -> Result<()> {
         let key = held_number_key(&deposit.outpoint);
         let number = self.get(&key)?.expect("only held deposits are released");
-        self.changes.extend([(key, None), (Table::Held.numbered(number), None)]);
+        self.changes.extend([(key, None), (DepositList::Held.key(number), None)]);
+        self.changes.extend(deposit.account.map(|named| (DepositList::Of(named).key(number), None)));
+        self.put(DepositList::Of(account).key(number), &());
         let deposit = Deposit { account: Some(account), ..deposit.clone() };
-        self.put(Table::Deposits.numbered(number), &DepositRecord { deposit, held: None, released: true });
+        self.put(DepositList::All.key(number), &DepositRecord { deposit, held: None, released: true });
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use federation::governance::{Action, Motion};
 use federation::{Digest, State, Statement};
+use gateway::api::AccountName;
 use keys::CustodianKey;
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +84,9 @@ pub(super) fn describe(motion: &Motion) -> String {
         }
         Action::Abort => format!("Abort ceremony {}", motion.ceremony),
         Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
-        Action::Release { deposit, account } => format!("Credit held deposit {deposit} to account {account}"),
+        Action::Release { deposit, account } => {
+            format!("Credit held deposit {deposit} to account {}", AccountName(*account))
+        }
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
         Action::Abandon { txid } => {
             format!("Stop waiting for lost deposit {txid}, and for all that spends it")

@@ -89,7 +89,9 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
             let held = state.held_deposits().find(|held| held.deposit.outpoint == *deposit)?;
             let memo = match held.deposit.account {
                 Some(named) if named == *account => "Its memo names this account.".into(),
-                Some(named) => format!("WARNING: its memo names ANOTHER account, {named}."),
+                Some(named) => {
+                    format!("WARNING: its memo names ANOTHER account, {}.", gateway::api::AccountName(named))
+                }
                 None => "Its memo names no account: make sure who paid it.".into(),
             };
             vec![
