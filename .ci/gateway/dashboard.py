@@ -42,6 +42,7 @@ def at_rest(watcher, devnet):
     watcher.sees("#freshness", "Live")
     watcher.sees("#address", devnet.get("status")["deposit_address"])
     watcher.sees("#keys", "can stand 5 more failures")
+    watcher.sees("#replicas", "can stand 1 more failure")
     watcher.sees("#reserves", "Covered in full")
     no_memo = [{"script": "5120" + devnet.get("epochs")["items"][0]["group_key"], "amount": 1_250_000}]
     devnet.ledger("sim_pay", no_memo, True)

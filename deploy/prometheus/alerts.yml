@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "Epoch {{ $labels.epoch }} cannot stand another failure."
           runbook: docs/runbook.md#a-member-is-absent
+      - alert: CustodyNoReplicaMargin
+        expr: max without (instance) (federation_replica_margin) <= 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log cannot stand the failure of another replica."
+          runbook: docs/runbook.md#lost-replica-machine
       - alert: CustodyReserveShort
         expr: max without (instance) (federation_alarm{code="reserve_short"}) == 1
         for: 15m

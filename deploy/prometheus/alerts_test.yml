@@ -120,6 +120,15 @@ tests:
       - { expr: *firing, eval_time: 24m, exp_samples: [] }
       - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyReserveShort"}', value: 1 }] }
 
+  - name: CustodyNoReplicaMargin
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x16 }
+      - { series: 'federation_replica_margin{job="custody-x",instance="a"}', values: 1x9 0x6 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 14m, exp_samples: [] }
+      - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="CustodyNoReplicaMargin"}', value: 1 }] }
+
   - name: CustodyReserveDraining
     interval: 1m
     input_series:

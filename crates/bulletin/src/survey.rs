@@ -56,6 +56,11 @@ impl Cluster {
         }
     }
 
+    /// Whether this replica says that it votes and has just seen the log grow, if it answers.
+    pub async fn is_live(&self, replica: &ReplicaInfo) -> Option<bool> {
+        Some(tokio::time::timeout(PATIENCE, self.head_of(replica)).await.ok()?.ok()?.live)
+    }
+
     /// The highest block that any replica proves final, if one answers. It needs no quorum and no growing log, so
     /// replicas that are down may have more.
     pub async fn certified_height(&self) -> Option<u64> {

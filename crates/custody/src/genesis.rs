@@ -37,7 +37,7 @@ enum Command {
         /// The members' cards.
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         members: Vec<PathBuf>,
-        /// The replicas' cards.
+        /// The replicas' cards: at least four off regtest, and seven are recommended.
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         replicas: Vec<PathBuf>,
         /// Members needed to sign [default: the least above two thirds].

@@ -65,7 +65,7 @@ enum Command {
     Watch(watch::Args),
     /// List held deposits, withdrawals, transactions or motions.
     List(list::Args),
-    /// May this signer be switched off? Exits with 0 for yes.
+    /// May this operator switch off its signer and its replica? Exits with 0 for yes.
     MayLeave(may_leave::Args),
     /// For depositors: deposit, see a balance and withdraw.
     Account(account::Args),

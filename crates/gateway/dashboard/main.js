@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { drawWaits } from "./chart.js";
 import { duration, h, number, short, show, words } from "./dom.js";
 import { drawAddress, drawHeld, drawReserves, enableLookup } from "./funds.js";
+import { drawReplicas } from "./replicas.js";
 import { drawEpochs, drawRotation } from "./rotation.js";
 import { drawSigners } from "./signers.js";
 
@@ -16,6 +17,7 @@ const READS = {
   ceremonies: "ceremonies",
   motions: "motions",
   members: "members",
+  replicas: "replicas",
   reserves: "reserves",
   waits: "waits",
   held: "deposits?status=held&limit=20",
@@ -49,6 +51,7 @@ function draw(data) {
   drawReserves(data);
   drawEpochs(data);
   drawSigners(data);
+  drawReplicas(data);
   drawHeld(data);
 }
 

@@ -8,28 +8,34 @@ const SWITCH_OFF = { for_good: "may leave", briefly: "may pause", no: "must stay
 
 export function drawSigners({ status, members }) {
   // One that may leave drops out of sight a little after its last report.
-  const recent = (member) => member.switch_off !== "for_good" || member.present;
+  const recent = (member) => member.signer_switch_off !== "for_good" || member.present;
   const signers = members.items.filter(recent).sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   show("keys", members.keys.map(keyMargin));
   show("signers", h("div.tiles.roomy", signers.map((member) => signer(member, status.tip))));
 }
 
 function keyMargin({ epoch, members, threshold, able, margin }) {
+  const figures = { all: members, able, needed: threshold, margin };
+  return drawMargin(`Key of epoch ${epoch}`, "cannot sign", "are present with a proven share", figures);
+}
+
+export function drawMargin(title, failure, ability, { all, able, needed, margin }) {
   const tone = margin > 0 ? "good" : margin === 0 ? "warn" : "bad";
-  const verdict = margin < 0 ? `cannot sign: ${-margin} short` : `can stand ${count(margin, "more failure")}`;
-  const pip = (_, index) => h(`i.${index < able ? tone : "idle"}.${index + 1 === threshold ? "last-needed" : ""}`);
+  const verdict = margin < 0 ? `${failure}: ${-margin} short` : `can stand ${count(margin, "more failure")}`;
+  const pip = (_, index) => h(`i.${index < able ? tone : "idle"}.${index + 1 === needed ? "last-needed" : ""}`);
   return h(
     "div",
-    spread(h("h3", `Key of epoch ${epoch}`), pill(tone, verdict)),
-    h("div.pips", Array.from({ length: members }, pip)),
-    h("small", `${able} of ${members} are present with a proven share; ${threshold} are needed`),
+    spread(h("h3", title), pill(tone, verdict)),
+    h("div.pips", Array.from({ length: all }, pip)),
+    h("small", `${able} of ${all} ${ability}; ${needed} are needed`),
   );
 }
 
-function signer({ name, epochs, proven, present, state_differs, tip, last_report_age_ms, switch_off, switch_off_reason }, medianTip) {
+function signer(member, medianTip) {
+  const { name, epochs, proven, present, state_differs, tip, last_report_age_ms, switch_off, switch_off_reason } = member;
   const behind = tip === null ? 0 : medianTip - tip;
   const [tone, health] =
-    (switch_off === "for_good" && ["idle", "retired"]) ||
+    (member.signer_switch_off === "for_good" && ["idle", "retired"]) ||
     (tip === null && ["warn", "no report yet"]) ||
     (state_differs && ["bad", "state differs"]) ||
     (!present && ["bad", "absent"]) ||

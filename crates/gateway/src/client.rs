@@ -166,6 +166,11 @@ impl Client {
         found(self.get(format!("members/{name}"), &()).await)
     }
 
+    /// Every replica's health, and the log's margin.
+    pub async fn replicas(&self) -> Result<Replicas, Error> {
+        self.get("replicas", &()).await
+    }
+
     /// The open motions.
     pub async fn motions(&self) -> Result<List<Motion>, Error> {
         self.get("motions", &()).await

@@ -9,7 +9,7 @@ use metrics_exporter_prometheus::PrometheusBuilder;
 
 use crate::{
     answers::{alarms, members, rotation},
-    api::{Accepted, Problem},
+    api::{Accepted, Problem, Replicas},
     shared::Gateway,
 };
 
@@ -46,13 +46,14 @@ pub(crate) fn render(gateway: &Gateway) -> String {
         );
         // A replay passes through every alarm of the past.
         if view.started {
-            let books = view.state.books();
+            let (books, replicas) = (view.state.books(), gateway.replicas());
             record_progress(&view.state);
             record_rotation(&view.state);
             record_books(&view.state, &books);
-            record_members(&view.state);
+            record_members(&view.state, &replicas);
+            record_replicas(&replicas);
             describe_gauge!("federation_alarm", "Whether this alarm of /v1/alarms is raised.");
-            for (code, _, message) in alarms::check(&view.state, &books, caught_up) {
+            for (code, _, message) in alarms::check(&view.state, &books, &replicas, caught_up) {
                 gauge!("federation_alarm", "code" => code).set(u8::from(message.is_some()));
             }
         }
@@ -187,7 +188,15 @@ fn record_books(state: &State, books: &Books) {
     );
 }
 
-fn record_members(state: &State) {
+fn record_replicas(replicas: &Replicas) {
+    set("federation_replica_margin", "How many more replicas may fail.", replicas.margin.into());
+    describe_gauge!("federation_replica_voting", "Whether this replica tells this gateway that it votes.");
+    for replica in &replicas.items {
+        gauge!("federation_replica_voting", "replica" => replica.name.clone()).set(u8::from(replica.voting));
+    }
+}
+
+fn record_members(state: &State, replicas: &Replicas) {
     describe_gauge!("federation_key_margin", "How many more failures this epoch's key can stand.");
     describe_gauge!(
         "federation_free_coins",
@@ -203,7 +212,7 @@ fn record_members(state: &State) {
         "Members that were dealt a bad share of the active key.",
         alarms::without_share(state).len() as f64,
     );
-    let all = members::members(state);
+    let all = members::members(state, replicas);
     for key in all.keys {
         let free = state.vault().pool(key.epoch).map_or(0, |pool| pool.count());
         gauge!("federation_key_margin", "epoch" => key.epoch.to_string()).set(key.margin);

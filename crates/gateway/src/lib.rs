@@ -23,6 +23,7 @@ mod index;
 mod indexer;
 mod node;
 mod problem;
+mod replicas;
 mod shared;
 mod submit;
 mod view;

@@ -8,8 +8,8 @@ use service::{DataDir, Probes, http::Limits};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    Config, Error, gauges, http, index::Index, indexer::Indexer, shared::Gateway, view::View,
-    waiters::Waiters,
+    Config, Error, gauges, http, index::Index, indexer::Indexer, replicas::ReplicaWatch, shared::Gateway,
+    view::View, waiters::Waiters,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
@@ -41,6 +41,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
         progress: follower.progress(),
+        replica_watch: ReplicaWatch::new(federation),
         waits: Mutex::default(),
     });
 
@@ -53,6 +54,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     tokio::select! {
         stopped = indexer => stopped.expect("a panic ends the process"),
         never = service::http::serve(listener, http::router(&gateway, &probes), limits) => match never {},
+        never = gateway.replica_watch.run() => match never {},
         never = report_readiness(&gateway, &probes) => never,
     }
 }

@@ -6,7 +6,15 @@ use follower::{Progress, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
-use crate::{api::Problem, problem::Fault, view::View, waiters::Waiters, waits::WaitHistory};
+use crate::{
+    answers,
+    api::{Problem, Replicas},
+    problem::Fault,
+    replicas::ReplicaWatch,
+    view::View,
+    waiters::Waiters,
+    waits::WaitHistory,
+};
 
 /// One running gateway.
 pub(crate) struct Gateway {
@@ -18,6 +26,7 @@ pub(crate) struct Gateway {
     /// A permit for each open `/v1/events`.
     pub event_streams: Arc<Semaphore>,
     pub progress: Progress,
+    pub replica_watch: ReplicaWatch,
     pub waits: Mutex<WaitHistory>,
 }
 
@@ -30,6 +39,11 @@ impl Gateway {
     /// Whether the newest view is recent. It stops being so by itself when the log is out of reach.
     pub fn is_caught_up(&self) -> bool {
         self.views.borrow().started && self.progress.is_caught_up()
+    }
+
+    /// The replicas, as they are now.
+    pub fn replicas(&self) -> Replicas {
+        answers::replicas::replicas(&self.view().state, &self.replica_watch)
     }
 
     /// The problem to answer with, at the newest position.

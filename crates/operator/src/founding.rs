@@ -24,6 +24,9 @@ const CHOSEN_OFF_REGTEST: [&str; 6] = [
     "min_deposit",
 ];
 
+/// With fewer replicas, losing any one of them stops the log for good.
+const MIN_REPLICAS_OFF_REGTEST: usize = 4;
+
 /// What the founders have agreed on.
 pub struct Founding {
     /// The ledger's network.
@@ -64,6 +67,12 @@ impl Founding {
         }
         .to_toml();
         let genesis = Genesis::parse(&text)?;
+        ensure!(
+            self.network == Network::Regtest || self.replicas.len() >= MIN_REPLICAS_OFF_REGTEST,
+            "on {} it takes at least {MIN_REPLICAS_OFF_REGTEST} replicas, or losing one stops the log for good; \
+             seven can lose two, and are recommended",
+            self.network
+        );
         if let Some((described, bytes)) = balances {
             files::create(&out.with_file_name(described.file), &bytes, Readers::Anyone)?;
         }

@@ -1,11 +1,11 @@
-//! The federation on one screen, and "may I switch this signer off?".
+//! The federation on one screen, and "may I switch this off?".
 
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use federation::Epoch;
 use gateway::Client;
-use gateway::api::{self, Alarm, KeyMargin, Member, Reserves, Severity, SwitchOff};
+use gateway::api::{self, Alarm, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff};
 use serde::Serialize;
 
 use crate::words::{cover, date, names, sat, span, word};
@@ -19,17 +19,30 @@ pub struct Status {
     keys: Vec<KeyMargin>,
     /// The signers that are still needed.
     members: Vec<Member>,
+    replicas: Replicas,
     alarms: Vec<Alarm>,
 }
 
 impl Status {
     /// Asks the gateway.
     pub async fn fetch(gateway: &Client) -> Result<Self> {
-        let (status, reserves, members, alarms) =
-            tokio::try_join!(gateway.status(), gateway.reserves(), gateway.members(), gateway.alarms())?;
+        let (status, reserves, members, replicas, alarms) = tokio::try_join!(
+            gateway.status(),
+            gateway.reserves(),
+            gateway.members(),
+            gateway.replicas(),
+            gateway.alarms()
+        )?;
         let serving =
             members.items.into_iter().filter(|member| member.in_ceremony || !member.epochs.is_empty());
-        Ok(Self { status, reserves, keys: members.keys, members: serving.collect(), alarms: alarms.items })
+        Ok(Self {
+            status,
+            reserves,
+            keys: members.keys,
+            members: serving.collect(),
+            replicas,
+            alarms: alarms.items,
+        })
     }
 }
 
@@ -60,23 +73,40 @@ impl fmt::Display for Status {
         }
         writeln!(f, "Covered\t{}", cover(reserves.missing, reserves.shortfall))?;
         for KeyMargin { epoch, state, threshold, members, margin, .. } in &self.keys {
-            let margin = match margin {
-                0.. => format!("{margin} more may fail"),
-                _ => format!("CANNOT SIGN, {} short", margin.unsigned_abs()),
-            };
+            let margin = outlook(*margin, "CANNOT SIGN");
             writeln!(f, "Epoch {epoch}\t{}, {threshold}-of-{members}, {margin}", word(state))?;
         }
+        let Replicas { items: replicas, voting, margin, .. } = &self.replicas;
+        writeln!(f, "Replicas\t{voting} of {} voting, {}", replicas.len(), outlook(*margin, "NO QUORUM"))?;
         if let Some(rotation) = &status.rotation {
             let (epoch, phase, awaited) = (rotation.epoch, word(&rotation.phase), names(&rotation.awaited));
             writeln!(f, "Rotation\tto epoch {epoch}: {phase}, waiting for {awaited}")?;
         }
         writeln!(f, "\nMEMBER\tEPOCHS\tTIP\tHEARD\tPROBLEM")?;
         self.members.iter().try_for_each(|member| write_member(f, member))?;
+        writeln!(f, "\nREPLICA\tADDRESS\tPROBLEM")?;
+        replicas.iter().try_for_each(|replica| write_replica(f, replica))?;
         self.alarms.iter().try_for_each(|Alarm { code, severity, message }| {
             let severity = if *severity == Severity::Critical { "CRITICAL" } else { "warning" };
             writeln!(f, "{severity} ({code}): {message}")
         })
     }
+}
+
+fn outlook(margin: i32, failure: &str) -> String {
+    match margin {
+        0.. => format!("{margin} more may fail"),
+        _ => format!("{failure}, {} short", margin.unsigned_abs()),
+    }
+}
+
+fn write_replica(f: &mut fmt::Formatter<'_>, replica: &Replica) -> fmt::Result {
+    let problem = match replica {
+        Replica { voting: true, .. } => "-".into(),
+        Replica { reachable: true, idle_ms, .. } => format!("not voting for {}", span(*idle_ms)),
+        Replica { idle_ms, .. } => format!("unreachable; not voting for {}", span(*idle_ms)),
+    };
+    writeln!(f, "{}\t{}\t{problem}", replica.name, replica.address)
 }
 
 fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
@@ -92,7 +122,7 @@ fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
     writeln!(f, "{}\t{epochs}\t{tip}\t{heard}\t{problem}", member.name)
 }
 
-/// Whether a signer may be switched off.
+/// Whether an operator's nodes may be switched off.
 #[derive(Serialize)]
 pub struct Leave {
     /// The answer to the question as it was put.
@@ -102,12 +132,20 @@ pub struct Leave {
 }
 
 impl Leave {
-    /// Asks about the signer with this name or identity. Neither a mistyped name nor old news gets a yes.
-    pub async fn ask(gateway: &Client, name: &str, briefly: bool) -> Result<Self> {
+    /// Asks about the member with this name or identity, with its replica unless `signer_only`, or else about the replica
+    /// with this name. Neither a mistyped name nor old news gets a yes.
+    pub async fn ask(gateway: &Client, name: &str, briefly: bool, signer_only: bool) -> Result<Self> {
         ensure!(gateway.status().await?.caught_up, "the gateway is not caught up, so it cannot tell");
-        let member =
-            gateway.member(name).await?.with_context(|| format!("there has never been a member {name}"))?;
-        let Member { switch_off, switch_off_reason: reason, .. } = member;
+        let (switch_off, reason) = match gateway.member(name).await? {
+            Some(member) if signer_only => (member.signer_switch_off, member.signer_switch_off_reason),
+            Some(member) => (member.switch_off, member.switch_off_reason),
+            None => {
+                let replica = gateway.replicas().await?.items.into_iter().find(|it| it.name == name);
+                let replica =
+                    replica.with_context(|| format!("there has never been a member or a replica {name}"))?;
+                (replica.switch_off, replica.switch_off_reason)
+            }
+        };
         let may_leave = switch_off == SwitchOff::ForGood || (briefly && switch_off == SwitchOff::Briefly);
         Ok(Self { may_leave, switch_off, reason })
     }

@@ -160,6 +160,10 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
     ] {
         machine.assert_fails(&format!("{assemble} {options}"), why).await;
     }
+    let chosen = "start_height=1 block_interval_ms=600000 grace_blocks=144 phase_deadline_ms=600000 \
+                  withdrawal_fee=5000 min_deposit=100000";
+    let real = format!("{assemble} --network bitcoin --members alice.card $(printf -- '--set %s ' {chosen})");
+    machine.assert_fails(&real, "at least 4 replicas").await;
     let overview = machine
         .run(&format!("{assemble} --network regtest --members alice.card --balances-file balances"))
         .await;

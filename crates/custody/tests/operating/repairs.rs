@@ -58,6 +58,24 @@ async fn a_machine_is_rebuilt_from_its_key_files_and_then_brings_a_new_card() {
 }
 
 #[tokio::test]
+async fn a_replica_that_is_down_is_named_and_keeps_the_other_operators_in_place() {
+    let mut founders = Founders::found_without_money().await;
+    founders.alice().await_json("status", "/replicas/margin", 1).await;
+    founders.operators[DAVE].hot.kill("bulletin").await;
+    let status = async || Some(founders.alice().run("custody status").await);
+    let status = eventually("the alarm", async || {
+        status().await.filter(|it| it.contains("not voting: dave. If one more fails, the log stops"))
+    })
+    .await;
+    assert!(status.contains("3 of 4 voting, 0 more may fail") && status.contains("unreachable"), "{status}");
+    founders.alice().assert_fails(step("may-restart"), "alice is still needed").await;
+    founders.alice().run("custody may-leave --briefly --signer-only alice").await;
+
+    founders.operators[DAVE].hot.start("bulletin");
+    founders.alice().retry("may-restart").await;
+}
+
+#[tokio::test]
 async fn a_lost_replica_returns_at_another_address() {
     let mut founders = Founders::found().await;
     let ports = service::free_ports(2).unwrap();

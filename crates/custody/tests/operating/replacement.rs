@@ -20,10 +20,11 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
 
     bring_in_erin(&mut founders).await;
     founders.operators[DAVE].hot.assert_fails(step("may-leave"), "dave is still needed").await;
-    founders.operators[DAVE].hot.step("may-restart").await;
+    founders.operators[DAVE].hot.retry("may-restart").await;
     vote_one_by_one(&mut founders).await;
     founders.operators[0].hot.set("EPOCH", 1).step("watch-rotation").await;
-    assert!(founders.operators[DAVE].hot.step("may-leave").await.starts_with("Yes, for good"));
+    founders.operators[DAVE].hot.assert_fails(step("may-leave"), "dave is still needed").await;
+    assert!(founders.operators[DAVE].hot.step("may-stop-signer").await.starts_with("Yes, for good"));
     founders.operators[DAVE].hot.kill("signer").await;
 
     // With Bob gone too, the new key needs Erin, and the old one cannot sign until Dave comes back.

@@ -4,17 +4,20 @@ use federation::{Card, State, books::Books, ceremony::Phase, withdrawals::Deferr
 
 use super::{members, names};
 use crate::api::{
-    Alarm, KeyMargin,
+    Alarm, KeyMargin, Replicas,
     Severity::{self, Critical, Warning},
 };
 
 /// Reports take a moment, so settlement is always a little behind.
 const MAX_SETTLEMENT_LAG_BLOCKS: u64 = 12;
+/// A replica pauses for a moment whenever the log does, and a gateway that has just started has heard from none.
+const MAX_REPLICA_IDLE_MS: u64 = 5_000;
 
 /// Every alarm there is, the most urgent first, with its message if it is raised.
 pub(crate) fn check(
     state: &State,
     books: &Books,
+    replicas: &Replicas,
     caught_up: bool,
 ) -> Vec<(&'static str, Severity, Option<String>)> {
     let keys = members::margins(state);
@@ -77,6 +80,7 @@ pub(crate) fn check(
                 ),
             ),
         ),
+        ("replicas_absent", Warning, absent_replicas(replicas)),
         ("no_margin", Warning, each_key(|key| key.margin == 0, "cannot stand another failure: it lacks")),
         (
             "reserve_short",
@@ -98,11 +102,11 @@ pub(crate) fn check(
     ]
 }
 
-pub(crate) fn raised(state: &State, caught_up: bool) -> Vec<Alarm> {
+pub(crate) fn raised(state: &State, replicas: &Replicas, caught_up: bool) -> Vec<Alarm> {
     let raise = |(code, severity, message): (&str, _, Option<_>)| {
         Some(Alarm { code: code.into(), severity, message: message? })
     };
-    check(state, &state.books(), caught_up).into_iter().filter_map(raise).collect()
+    check(state, &state.books(), replicas, caught_up).into_iter().filter_map(raise).collect()
 }
 
 /// The blocks that have their confirmations, and are not settled.
@@ -147,6 +151,17 @@ fn differing(state: &State) -> Option<String> {
     (!names.is_empty()).then(|| {
         format!("These members attest another state than this gateway has: {}.{doubt}", names.join(", "))
     })
+}
+
+fn absent_replicas(Replicas { items, margin, .. }: &Replicas) -> Option<String> {
+    let absent: Vec<_> =
+        items.iter().filter(|it| it.idle_ms > MAX_REPLICA_IDLE_MS).map(|it| &*it.name).collect();
+    let outlook = match margin {
+        ..0 => "Too few are left for the log to grow".into(),
+        0 => "If one more fails, the log stops".into(),
+        _ => format!("{margin} more may fail"),
+    };
+    (!absent.is_empty()).then(|| format!("Replicas that are not voting: {}. {outlook}.", absent.join(", ")))
 }
 
 fn aborted(state: &State) -> Option<String> {

@@ -4,21 +4,23 @@ use std::collections::BTreeSet;
 
 use federation::{Card, Key, State, epochs::EpochRecord, governance::Action};
 
-use super::names;
-use crate::api::{KeyMargin, Member, Members, SwitchOff};
+use super::{names, replicas};
+use crate::api::{KeyMargin, Member, Members, Replica, Replicas, SwitchOff};
 
-pub(crate) fn members(state: &State) -> Members {
+pub(crate) fn members(state: &State, replicas: &Replicas) -> Members {
     let keys = margins(state);
-    let items = cards(state).map(|card| member(state, card, &keys)).collect();
+    let items = cards(state).map(|card| member(state, card, &keys, replicas)).collect();
     Members { position: state.position(), items, keys }
 }
 
 /// A name can pass to another signer. It then means the one that is needed most, which is the safe answer.
-pub(crate) fn find(state: &State, name_or_identity: &str) -> Option<Member> {
+pub(crate) fn find(state: &State, replicas: &Replicas, name_or_identity: &str) -> Option<Member> {
     let identity = name_or_identity.parse::<Key>().ok();
     let named = cards(state).filter(|card| card.name == name_or_identity || Some(card.identity) == identity);
     let keys = margins(state);
-    named.map(|card| member(state, card, &keys)).min_by_key(|member| std::cmp::Reverse(member.switch_off))
+    named
+        .map(|card| member(state, card, &keys, replicas))
+        .min_by_key(|member| std::cmp::Reverse((member.signer_switch_off, member.switch_off)))
 }
 
 /// Each signer's newest card, from the newest ceremony back.
@@ -52,7 +54,8 @@ fn has_proven(state: &State, record: &EpochRecord, identity: &Key) -> bool {
     seat.is_some_and(|(member, ceremony)| ceremony.ready.contains_key(&member))
 }
 
-fn member(state: &State, card: &Card, keys: &[KeyMargin]) -> Member {
+fn member(state: &State, card: &Card, keys: &[KeyMargin], replicas: &Replicas) -> Member {
+    let own = replicas::run_by(state, card, replicas);
     let identity = &card.identity;
     let serving = || state.unretired_epochs().filter(|record| record.committee.member(identity).is_some());
     let heard = state.heard(identity);
@@ -72,14 +75,35 @@ fn member(state: &State, card: &Card, keys: &[KeyMargin]) -> Member {
         last_report_age_ms: heard.map(|heard| state.uptime().since(heard.at)),
         tip: heard.map(|heard| heard.report.observation.tip),
         log_position: heard.map(|heard| heard.report.position),
+        replicas: own.iter().map(|replica| replica.name.clone()).collect(),
         switch_off: SwitchOff::No,
         switch_off_reason: String::new(),
+        signer_switch_off: SwitchOff::No,
+        signer_switch_off_reason: String::new(),
     };
-    (member.switch_off, member.switch_off_reason) = switch_off(state, &member, keys);
+    let signer = signer_switch_off(state, &member, keys);
+    (member.switch_off, member.switch_off_reason) = with_replicas(&signer, &own, replicas);
+    (member.signer_switch_off, member.signer_switch_off_reason) = signer;
     member
 }
 
-fn switch_off(state: &State, member: &Member, keys: &[KeyMargin]) -> (SwitchOff, String) {
+/// The answer for an operator's signer and its `own` replicas together.
+fn with_replicas(
+    (signer, reason): &(SwitchOff, String),
+    own: &[&Replica],
+    all: &Replicas,
+) -> (SwitchOff, String) {
+    if own.is_empty() {
+        let names: Vec<_> = all.items.iter().map(|replica| replica.name.as_str()).collect();
+        let caveat =
+            format!(" Whoever runs one of the replicas ({}) must keep that running.", names.join(", "));
+        return (*signer, format!("{reason}{}", if *signer == SwitchOff::ForGood { &caveat } else { "" }));
+    }
+    let (answer, why) = replicas::switch_off(own.iter().map(|it| (&*it.name, it.voting)), all.margin);
+    (answer.max(*signer), format!("{why} As for the signer: {reason}"))
+}
+
+fn signer_switch_off(state: &State, member: &Member, keys: &[KeyMargin]) -> (SwitchOff, String) {
     let margin_without_it =
         |key: &KeyMargin| key.margin - i32::from(member.present && member.proven.contains(&key.epoch));
     let its_keys = keys.iter().filter(|key| member.epochs.contains(&key.epoch));

@@ -3,6 +3,7 @@
 pub(crate) mod alarms;
 pub(crate) mod funds;
 pub(crate) mod members;
+pub(crate) mod replicas;
 pub(crate) mod rotation;
 pub(crate) mod status;
 

@@ -96,21 +96,27 @@ pub struct Member {
     pub tip: Option<Height>,
     /// Its log position then.
     pub log_position: Option<Position>,
-    /// Whether it may be switched off.
+    /// The replicas that its operator runs too, to judge by their names and hosts.
+    pub replicas: Vec<String>,
+    /// Whether its operator may switch off the signer and those replicas.
     pub switch_off: SwitchOff,
-    /// Why, in a sentence.
+    /// Why.
     pub switch_off_reason: String,
+    /// Whether the signer alone may be switched off.
+    pub signer_switch_off: SwitchOff,
+    /// Why.
+    pub signer_switch_off_reason: String,
 }
 
-/// Whether a signer may be switched off, if all the others stay as they are.
+/// Whether a node may be switched off, if all the others stay as they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SwitchOff {
-    /// Yes: every epoch that it was in has retired.
+    /// Yes: every epoch that it was in has retired, and no replica goes with it.
     ForGood,
-    /// For maintenance: its keys can sign without it, but it must come back.
+    /// For maintenance: its keys can sign and the log can grow without it, but it must come back.
     Briefly,
-    /// No: a key or a ceremony depends on it.
+    /// No: a key, a ceremony or the log depends on it.
     No,
 }
 
@@ -133,12 +139,46 @@ pub struct KeyMargin {
     pub missing: Vec<String>,
 }
 
+/// The log's replicas, by their own signed word to this gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replicas {
+    /// This gateway's position. The rest is as of now.
+    pub position: Position,
+    /// Every replica of the genesis file.
+    pub items: Vec<Replica>,
+    /// How many are voting.
+    pub voting: u16,
+    /// How many must, for the log to grow.
+    pub needed: u16,
+    /// How many more may fail. Below zero, the log stands still or this gateway is cut off.
+    pub margin: i32,
+}
+
+/// One replica of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replica {
+    /// Its name in the genesis file.
+    pub name: String,
+    /// Its client address there.
+    pub address: String,
+    /// Whether it answers this gateway.
+    pub reachable: bool,
+    /// Whether it says that it votes, and has just seen the log grow.
+    pub voting: bool,
+    /// How long this gateway has not seen it voting. It is 0 while it votes.
+    pub idle_ms: u64,
+    /// Whether it may be switched off. It is never `for_good`.
+    pub switch_off: SwitchOff,
+    /// Why.
+    pub switch_off_reason: String,
+}
+
 /// Something that an operator should look at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
     /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `rotate_now`, `reserve_low`,
     /// `payouts_behind`, `coins_orphaned`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
-    /// `members_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
+    /// `members_absent`, `replicas_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
     pub code: String,
     /// How urgent it is.
     pub severity: Severity,

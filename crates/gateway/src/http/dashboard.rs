@@ -24,6 +24,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("dom.js", "text/javascript"),
     asset!("funds.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
+    asset!("replicas.js", "text/javascript"),
     asset!("rotation.js", "text/javascript"),
     asset!("signers.js", "text/javascript"),
 ];

@@ -37,6 +37,7 @@ pub(crate) fn router(gateway: &Shared, probes: &Probes) -> Router {
         .routes(routes!(reads::reserves))
         .routes(routes!(reads::members))
         .routes(routes!(reads::member))
+        .routes(routes!(reads::replicas))
         .routes(routes!(reads::motions))
         .routes(routes!(reads::alarms))
         .routes(routes!(reads::transactions))

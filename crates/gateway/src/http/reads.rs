@@ -88,8 +88,14 @@ pub(super) async fn reserves(Current(view): Current) -> Json<Reserves> {
 
 /// Every signer's health, and every key's margin.
 #[utoipa::path(get, path = "/v1/members", responses((status = 200, body = Members)))]
-pub(super) async fn members(Current(view): Current) -> Json<Members> {
-    Json(view.read(|view| answers::members::members(&view.state)).await)
+pub(super) async fn members(State(gateway): State<Shared>, Current(view): Current) -> Json<Members> {
+    Json(view.read(move |view| answers::members::members(&view.state, &gateway.replicas())).await)
+}
+
+/// Every replica's health, and how many more may fail. It answers even before the gateway has caught up.
+#[utoipa::path(get, path = "/v1/replicas", responses((status = 200, body = Replicas)))]
+pub(super) async fn replicas(State(gateway): State<Shared>) -> Json<Replicas> {
+    Json(gateway.replicas())
 }
 
 /// One signer, and whether it may be switched off. A gateway that is not caught up does not say.
@@ -107,7 +113,7 @@ pub(super) async fn member(
     if !gateway.is_caught_up() {
         return Err(gateway.problem(Fault::CatchingUp));
     }
-    answers::members::find(&view.state, &name)
+    answers::members::find(&view.state, &gateway.replicas(), &name)
         .map(Json)
         .ok_or_else(|| gateway.problem(Fault::NotFound("member")))
 }
@@ -122,7 +128,12 @@ pub(super) async fn motions(Current(view): Current) -> Json<List<Motion>> {
 #[utoipa::path(get, path = "/v1/alarms", responses((status = 200, body = List<Alarm>)))]
 pub(super) async fn alarms(State(gateway): State<Shared>, Current(view): Current) -> Json<List<Alarm>> {
     let caught_up = gateway.is_caught_up();
-    Json(view.read(move |view| view.list(answers::alarms::raised(&view.state, caught_up))).await)
+    Json(
+        view.read(move |view| {
+            view.list(answers::alarms::raised(&view.state, &gateway.replicas(), caught_up))
+        })
+        .await,
+    )
 }
 
 /// The oldest thousand transactions that are planned and not settled.
