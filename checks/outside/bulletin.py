@@ -110,6 +110,8 @@ def statement(reader):
             return {"kind": "approve", "motion": reader.take(32)}
         case 2:
             return {"kind": "dealing", "ceremony": reader.leb128(), "dealing": counted(reader)}
+        case 3:
+            return {"kind": "verdict", "ceremony": reader.leb128(), "good_shares": reader.leb128()}
         case 4:
             ceremony, start = reader.leb128(), reader.at
             tip, _fee_rate = reader.leb128(), reader.leb128()
@@ -124,6 +126,8 @@ def statement(reader):
         case 8:
             checkpoint = {"position": reader.leb128(), "bytes": reader.leb128(), "digest": reader.take(32).hex()}
             return {"kind": "checkpoint", "checkpoint": checkpoint}
+        case 9:
+            return {"kind": "escrow", "ceremony": reader.leb128(), "escrow": counted(reader)}
     return {"kind": "other"}
 
 

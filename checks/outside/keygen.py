@@ -1,6 +1,7 @@
 """A ceremony's key, derived from its dealings as docs/cryptography.md describes."""
 
 from functools import cache
+from itertools import count
 
 from coincurve import PublicKey
 
@@ -32,6 +33,39 @@ def is_valid(dealing, dealer, context, threshold, size):
     )
 
 
+def evaluate(terms, x):
+    return PublicKey.combine_keys([term.multiply(pow(x, k, ORDER).to_bytes(32)) for k, term in enumerate(terms)])
+
+
+@cache
+def escrowed(escrow, dealing, dealer, context, threshold, keys):
+    """The members whose shares this escrow holds, as a set of bits; none if it is not valid."""
+    bits, challenge = int.from_bytes(escrow[:16]), escrow[16:48]
+    members = [index for index in range(128) if bits >> index & 1]
+    if len(escrow) != 3696 + 1152 * len(members) or bits >> len(keys):
+        return 0
+    sealed, stream = set(), (byte for at in count() for byte in digest("escrow-choice", challenge + at.to_bytes(4)))
+    while len(sealed) < 36:
+        sealed |= {next(stream)} & set(range(192))
+    terms = [PublicKey(b"\x04" + dealing[64 * k :][:64]) for k in range(threshold)]
+    minus_images = [evaluate(terms, index + 1).multiply((ORDER - 1).to_bytes(32)) for index in members]
+    seeds = (escrow[at : at + 16] for at in range(48, 2544, 16))
+    words = (escrow[at : at + 32] for at in range(2544, len(escrow), 32))
+    committed = subject = digest("escrow", context + dealer.to_bytes(4) + dealing + escrow[:16])
+    for number in range(192):
+        prefix = subject + number.to_bytes(4)
+        if number in sealed:
+            round_key, pads = next(words), [minus_image.add(next(words)) for minus_image in minus_images]
+        else:
+            secret = digest("escrow-key", prefix + next(seeds))
+            round_key, pads = x_only(PublicKey.from_secret(secret)), []
+            for index in members:
+                shared = x_only(PublicKey(b"\x02" + keys[index]).multiply(secret))
+                pads.append(PublicKey.from_secret(digest("escrow-pad", prefix + index.to_bytes(4) + round_key + shared)))
+        committed += round_key + b"".join(pad.format(compressed=False)[1:] for pad in pads)
+    return bits if digest("escrow-challenge", committed) == challenge else 0
+
+
 @cache
 def derive(dealings, context, threshold, size):
     """From `(dealer, dealing)` pairs: the transcript, the internal and output keys, and the verification shares."""
@@ -41,9 +75,6 @@ def derive(dealings, context, threshold, size):
         for k in range(threshold)
     ]
     terms[0] = terms[0].add(digest("offset", transcript))
-    shares = [
-        PublicKey.combine_keys([term.multiply(pow(x, k, ORDER).to_bytes(32)) for k, term in enumerate(terms)])
-        for x in range(1, size + 1)
-    ]
+    shares = [evaluate(terms, x) for x in range(1, size + 1)]
     internal = x_only(terms[0])
     return transcript, internal, x_only(PublicKey(b"\x02" + internal).add(tagged("TapTweak", internal))), shares

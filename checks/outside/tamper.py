@@ -158,6 +158,7 @@ TAMPERINGS = {
     "certified": flip_a_certificate,
     "approved": drop("approve"),
     "dealers": lambda facts: facts.ceremony_of(1)["counted"].pop(),
+    "served": drop("verdict"),
     "derived": lambda facts: facts.epochs[1].update(group_key=facts.epochs[0]["group_key"]),
     "proven": lambda facts: bump(facts.epochs[1], "activated_at", -1),
     "audited": lambda facts: facts.rows["command"][-1]["out"]["epochs"].pop(),

@@ -43,10 +43,10 @@ groups:
           summary: "Epoch {{ $labels.epoch }} has too few members to sign."
           runbook: docs/runbook.md#a-member-is-absent
       - alert: CustodyBadShare
-        expr: max without (instance) (federation_members_without_share) > 0
-        labels: { severity: critical }
+        expr: max without (instance) (federation_cheating_dealers) > 0
+        labels: { severity: warning }
         annotations:
-          summary: "A member was dealt a bad share of the active key. Rotate now."
+          summary: "A member dealt a bad share of the active key. Replace it."
           runbook: docs/runbook.md#lost-key
       - alert: CustodyFalseComplaint
         expr: max without (instance) (federation_alarm{code="false_complaint"}) > 0

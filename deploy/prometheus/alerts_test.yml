@@ -52,7 +52,7 @@ tests:
     interval: 1m
     input_series:
       - { series: federation_position, values: 1x11 }
-      - { series: 'federation_members_without_share{job="custody-x",instance="a"}', values: 0x9 1x1 }
+      - { series: 'federation_cheating_dealers{job="custody-x",instance="a"}', values: 0x9 1x1 }
     promql_expr_test:
       - { expr: *firing, eval_time: 9m, exp_samples: [] }
       - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyBadShare"}', value: 1 }] }

@@ -6,7 +6,8 @@ from bitcoin import segwit_address, verifies
 CLAUSES = {
     "certified": "a block of the exported log extends the one before, under a quorum's certificate",
     "approved": "a rotation had the votes of a threshold of the active custodians before it started",
-    "dealers": "a counted dealer's first dealing is valid, and a valid and timely one is counted",
+    "dealers": "a counted dealer's first dealing is valid, one that all confirmed is counted, and no valid one is blamed",
+    "served": "each member confirmed its share from each counted dealer, or has it in a valid escrow",
     "derived": "our replay of the dealings gives the published key, address and verification shares",
     "proven": "the key's signature and `min_ready` share proofs were on the log at activation",
     "audited": "the audits of the live log and of the export pass, with the API's epochs",
@@ -50,14 +51,25 @@ def check_epoch(facts, epoch):
         entries = (entry for entry in facts.entries[kind] if entry.ceremony == number and entry.position <= until)
         return [(index_of[entry.author], entry) for entry in entries if entry.author in index_of]
 
-    closed = next(event["position"] for event in facts.happened("verdicts_opened") if event["ceremony"] == number)
+    closed = next(event["position"] for event in facts.happened("proving_opened") if event["ceremony"] == number)
     first = {index: entry.dealing for index, entry in reversed(said("dealing", closed))}
     valid = {index for index in first if keygen.is_valid(first[index], index, context, threshold, len(names))}
-    # Nobody lies here, so no complaint can be true.
+    counted = {index for index, name in enumerate(names) if name in ceremony["counted"]}
+    blamed = {excluded["member"] for excluded in ceremony["excluded"]}
+    escrows = {index: entry.escrow for index, entry in reversed(said("escrow", closed))}
+    keys = tuple(bytes.fromhex(member["encryption"]) for member in committee["members"])
     for index, name in enumerate(names):
-        yield "dealers", (index in valid) == (name in ceremony["counted"]), (number, name)
+        confirmed = {member for member, verdict in said("verdict", closed) if verdict.good_shares >> index & 1}
+        unconfirmed = sum(1 << member for member in range(len(names)) if member not in confirmed)
+        # Nobody lies here, so no complaint can be true.
+        is_fair = (index in valid) == (name not in blamed)
+        is_right = index in valid if index in counted else unconfirmed != 0
+        yield "dealers", is_fair and is_right and len(counted) >= threshold, (number, name)
+        if index in counted & valid:
+            held = index in escrows and keygen.escrowed(escrows[index], first[index], index, context, threshold, keys)
+            yield "served", unconfirmed & ~int(held) == 0, (number, name)
 
-    dealings = tuple((index, first[index]) for index in sorted(valid))
+    dealings = tuple((index, first[index]) for index in sorted(counted & valid))
     transcript, _, key, shares = keygen.derive(dealings, context, threshold, len(names))
     ours = key.hex(), segwit_address(1, key), names, threshold, [share.format().hex() for share in shares]
     theirs = (

@@ -10,6 +10,7 @@ use threshold::{Claim, Hints, Secret, keygen::Complaint};
 
 use crate::{
     CeremonyId, Checkpoint, Digest, Key, Request,
+    ceremony::Findings,
     governance::Motion,
     settlement::{Chunk, Observation, Report},
 };
@@ -50,8 +51,8 @@ pub enum Statement {
     Approve(Digest),
     /// A member deals. The bytes are checked by the ceremony, which excludes the dealer if they are wrong.
     Dealing { ceremony: CeremonyId, dealing: Vec<u8> },
-    /// A member has checked its shares, and complains of these.
-    Verdict { ceremony: CeremonyId, complaints: Vec<Complaint> },
+    /// A member says what it has found so far, and complains of these shares.
+    Verdict { ceremony: CeremonyId, findings: Findings, complaints: Vec<Complaint> },
     /// A member proves that it holds its share. The proof covers [`Observation::to_bytes`].
     ShareProof { ceremony: CeremonyId, observation: Observation, proof: Signature },
     /// The new committee's threshold signature on the proving message.
@@ -62,6 +63,8 @@ pub enum Statement {
     Chunk(Chunk),
     /// A member has taken this snapshot.
     Checkpoint(Checkpoint),
+    /// A dealer's escrow, for the members that have not found its shares good.
+    Escrow { ceremony: CeremonyId, escrow: Vec<u8> },
 }
 
 impl Statement {

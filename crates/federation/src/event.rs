@@ -34,12 +34,16 @@ pub enum Event {
     Dealt { ceremony: CeremonyId, member: String },
     /// A dealer will not be counted. It is still a shareholder.
     DealerExcluded { ceremony: CeremonyId, member: String, reason: Exclusion },
-    /// The dealings are fixed, and members check their shares.
+    /// Members check their shares. Late dealings are still taken.
     VerdictsOpened { ceremony: CeremonyId },
     /// A member complained of a good share.
     FalseComplaint { ceremony: CeremonyId, member: String },
-    /// The key is fixed, and must now be proven. A late exclusion causes this again, with another key.
-    ProvingOpened { ceremony: CeremonyId },
+    /// Some members have not found all their shares good, so dealers must put those shares in escrow.
+    EscrowOpened { ceremony: CeremonyId },
+    /// A dealer's escrow is well formed, and members will check it.
+    Escrowed { ceremony: CeremonyId, member: String },
+    /// The key is fixed, as that of these dealers, and must now be proven.
+    ProvingOpened { ceremony: CeremonyId, dealers: Vec<String> },
     /// A member has proven its share.
     MemberReady { ceremony: CeremonyId, member: String },
     /// The committee has signed with the new key.
@@ -48,8 +52,9 @@ pub enum Event {
     CeremonyAborted { ceremony: CeremonyId, reason: AbortReason, failed: Vec<String> },
     /// A key is active. Deposits to the one before are credited up to `last_grace_height`.
     Activated { epoch: Epoch, group_key: Key, last_grace_height: Option<Height> },
-    /// Alarm: a member of an activated key was dealt a bad share, and cannot sign.
-    RotateNow { epoch: Epoch, member: String, dealer: String },
+    /// Alarm: a member proved, once the key was fixed, that `dealer` gave it a bad share. An honest member has the
+    /// right one from the dealer's escrow.
+    DealerCheated { ceremony: CeremonyId, member: String, dealer: String },
     /// Nothing is left under this epoch's key, and its operators may leave.
     Retired { epoch: Epoch },
 

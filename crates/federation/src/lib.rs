@@ -53,7 +53,7 @@ pub use params::Params;
 pub use request::{Request, RequestId};
 pub use rules::{RULES, Rules};
 pub use state::State;
-pub use threshold::MemberIndex;
+pub use threshold::{MemberIndex, MemberSet};
 pub use transaction::{Planned, Purpose};
 pub use units::{
     CeremonyId, Digest, Epoch, FeeRate, Height, Key, KeyId, PlanNumber, Position, Sequence, Timestamp, Uptime,

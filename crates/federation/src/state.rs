@@ -98,7 +98,7 @@ impl State {
                 Body::Statement(statement) => self.hear(entry.author(), statement),
             }
         }
-        self.check_ceremony_deadline();
+        self.advance_ceremony();
         self.settle();
         self.plan();
         self.measure_backlog();
@@ -113,7 +113,10 @@ impl State {
             Statement::Propose(motion) => self.propose(author, motion),
             Statement::Approve(motion) => self.approve(author, *motion),
             Statement::Dealing { ceremony, dealing } => self.take_dealing(author, *ceremony, dealing),
-            Statement::Verdict { ceremony, complaints } => self.take_verdict(author, *ceremony, complaints),
+            Statement::Verdict { ceremony, findings, complaints } => {
+                self.take_verdict(author, *ceremony, *findings, complaints)
+            }
+            Statement::Escrow { ceremony, escrow } => self.take_escrow(author, *ceremony, escrow),
             Statement::ShareProof { ceremony, observation, proof } => {
                 self.take_share_proof(author, *ceremony, *observation, proof)
             }

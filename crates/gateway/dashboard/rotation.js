@@ -2,8 +2,14 @@
 
 import { bar, count, duration, h, legend, number, percent, pill, show, some, spread, words } from "./dom.js";
 
-const PHASES = ["proposed", "dealing", "verdicts", "proving", "grace", "sweeping", "retired"];
-const EXCLUSIONS = { silent: "did not deal", invalid_dealing: "invalid dealing", bad_share: "dealt a bad share" };
+const PHASES = ["proposed", "dealing", "verdicts", "escrow", "proving", "grace", "sweeping", "retired"];
+const EXCLUSIONS = {
+  silent: "did not deal",
+  invalid_dealing: "invalid dealing",
+  bad_share: "dealt a bad share",
+  no_escrow: "no escrow",
+  invalid_escrow: "invalid escrow",
+};
 const EPOCH_TONES = { active: "good", grace: "warn", sweeping: "busy", retired: "idle" };
 const EPOCHS_SHOWN = 8;
 
@@ -57,13 +63,14 @@ function memberTile(ceremony, name) {
   const faults = [
     exclusion && `excluded: ${EXCLUSIONS[exclusion.reason]}`,
     among("false_complainers") && "complained falsely",
-    among("without_share") && "complained: bad share",
+    among("cheats") && "dealt a bad share",
   ].filter(Boolean);
   const [tone, doing] = {
     dealing: among("awaited") ? ["warn", "awaited"] : ["busy", "dealt"],
     verdicts: among("awaited") ? ["warn", "awaited"] : ["busy", "checked"],
+    escrow: among("escrowed") ? ["busy", "escrowed"] : among("awaited") ? ["warn", "awaited"] : ["busy", "checked"],
     proving: among("ready") ? ["good", "proven"] : ["warn", "awaited"],
-    activated: among("ready") ? ["good", "proven"] : ["warn", "unproven"],
+    activated: among("ready") ? ["good", "proven"] : ["warn", among("in_escrow") ? "in escrow" : "unproven"],
     aborted: among("failed") ? ["bad", "failed"] : ["idle", "no fault"],
   }[ceremony.phase];
   const notes = faults.map((fault) => h("small.fault", fault));

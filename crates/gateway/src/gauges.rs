@@ -131,7 +131,7 @@ fn record_rotation(state: &State) {
     set(
         "federation_ceremony_awaited_members",
         "Members that the ceremony waits for.",
-        newest.awaited().count() as f64,
+        newest.awaited().len() as f64,
     );
     set("federation_unretired_epochs", "The active epoch, and those that are being swept.", unretired as f64);
     set(
@@ -208,9 +208,9 @@ fn record_members(state: &State, replicas: &Replicas) {
         "The height of this member's ledger node at its last report."
     );
     set(
-        "federation_members_without_share",
-        "Members that were dealt a bad share of the active key.",
-        alarms::without_share(state).len() as f64,
+        "federation_cheating_dealers",
+        "Dealers that were proven to have dealt a bad share of the active key.",
+        alarms::cheats(state).len() as f64,
     );
     let all = members::members(state, replicas);
     for key in all.keys {

@@ -119,6 +119,9 @@ fn ceremony_steps(ceremony: &Ceremony) -> Vec<Step> {
         CeremonyPhase::Verdicts => {
             steps.push(Step::new("verdicts", size.saturating_sub(ceremony.awaited.len()), size))
         }
+        CeremonyPhase::Escrow => {
+            steps.push(Step::new("escrows", ceremony.escrowed.len(), ceremony.counted.len()))
+        }
         CeremonyPhase::Proving | CeremonyPhase::Activated => steps.extend([
             Step::new("test signature", ceremony.key_proven.into(), 1),
             Step::new("shares proven", ceremony.ready.len(), size),
@@ -159,6 +162,7 @@ fn notes(ceremony: &Ceremony) -> Vec<String> {
     let excluded =
         ceremony.excluded.iter().map(|e| format!("{}'s dealing is left out: {}", e.member, word(&e.reason)));
     let liars = ceremony.false_complainers.iter().map(|name| format!("{name} complained of a good share"));
+    let cheats = ceremony.cheats.iter().map(|name| format!("{name} dealt a bad share"));
     let aborted = ceremony.abort_reason.map(|reason| {
         format!(
             "ceremony {} aborted ({}); {} failed",
@@ -167,7 +171,7 @@ fn notes(ceremony: &Ceremony) -> Vec<String> {
             names(&ceremony.failed)
         )
     });
-    excluded.chain(liars).chain(aborted).collect()
+    excluded.chain(liars).chain(cheats).chain(aborted).collect()
 }
 
 impl fmt::Display for Progress {

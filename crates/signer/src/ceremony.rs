@@ -1,18 +1,22 @@
 //! A member's part in key generation, and the shares that come of it.
 //!
 //! P5: a share exists only here and in the jobs that use it, and only while its key has something left to sign.
-//! After a restart it is derived again, from the dealings in the state and the encryption key in the key file.
+//! After a restart it is derived again, from the dealings and escrows in the state and the encryption key in the key file.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use federation::{
-    CeremonyId, Key, MemberIndex, Statement,
-    ceremony::{Ceremony, Phase},
+    CeremonyId, Key, MemberIndex, MemberSet, Statement,
+    ceremony::{Ceremony, Findings, Phase},
     settlement::Observation,
 };
 use threshold::{
     Secret,
-    keygen::{Complaint, GroupKey, Share},
+    keygen::{Complaint, Share},
 };
 
 use crate::{
@@ -22,6 +26,9 @@ use crate::{
 };
 
 const READ_KEYS_EVERY: Duration = Duration::from_secs(2);
+
+/// Escrows that we check at once. More would mostly be checks that other members' verdicts are about to make needless.
+const CHECKS_AT_ONCE: usize = 2;
 
 /// The ceremony duty.
 #[derive(Default)]
@@ -35,14 +42,28 @@ pub(crate) struct Ceremonies {
 #[derive(Default)]
 struct Seat {
     dealing: Work<Vec<u8>>,
-    complaints: Work<Vec<Complaint>>,
-    /// The key that `share` is for. A late exclusion changes it.
-    key: Option<Arc<GroupKey>>,
-    /// Done without a share if a counted dealer gave us a bad one.
+    /// Done without one if the dealing on the log is not one that our key made.
+    escrow: Work<Option<Vec<u8>>>,
+    /// What our own checks have shown, which the log may not know yet.
+    verdict: Verdict,
+    /// The dealers whose shares we have checked, or are checking.
+    inspected: MemberSet,
+    is_inspecting: bool,
+    /// The dealers whose escrows we are checking.
+    checking: BTreeSet<MemberIndex>,
+    /// Done without a share only if more than n − t members lied, or our state is forged.
     share: Work<Option<Arc<Share>>>,
     post_dealing: Retry,
-    post_verdict: Retry,
+    post_escrow: Retry,
+    /// The verdict that is on its way to the log. The next waits for it, and so gathers all that we find meanwhile.
+    posted: Option<(Verdict, Retry)>,
     post_proof: Retry,
+}
+
+#[derive(Clone, Default)]
+struct Verdict {
+    findings: Findings,
+    complaints: Vec<Complaint>,
 }
 
 /// The result of a job that is run once.
@@ -55,10 +76,10 @@ enum Work<T> {
 }
 
 impl<T> Work<T> {
-    fn get_or_run(&mut self, step: &mut Step, job: impl FnOnce() -> Job) -> Option<&T> {
+    fn get_or_run(&mut self, step: &mut Step, lane: Lane, job: impl FnOnce() -> Job) -> Option<&T> {
         match self {
             Work::Due => {
-                step.act(Action::Run(Lane::Urgent, job()));
+                step.act(Action::Run(lane, job()));
                 *self = Work::Running;
                 None
             }
@@ -88,10 +109,12 @@ impl Ceremonies {
             };
             let seat = self.seats.entry(ceremony.id).or_default();
             seat.derive(step, ceremony, me, secret);
-            if matches!(ceremony.phase, Phase::Dealing { .. }) {
-                seat.deal(step, ceremony, me);
-            } else {
-                seat.give_verdict(step, ceremony, me, secret);
+            if step.caught_up && state.is_serving(&step.me) {
+                seat.deal(step, ceremony, me, secret);
+                seat.inspect(step, ceremony, me, secret);
+                seat.escrow(step, ceremony, me, secret);
+                seat.check_escrows(step, ceremony, me);
+                seat.give_verdict(step, ceremony, me);
                 seat.prove(step, ceremony, me, observation);
             }
         }
@@ -115,17 +138,35 @@ impl Ceremonies {
         }
     }
 
-    pub fn inspected(&mut self, ceremony: CeremonyId, complaints: Vec<Complaint>) {
+    pub fn inspected(&mut self, ceremony: CeremonyId, good: MemberSet, complaints: Vec<Complaint>) {
         if let Some(seat) = self.seats.get_mut(&ceremony) {
-            seat.complaints = Work::Done(complaints);
+            seat.is_inspecting = false;
+            seat.verdict.findings.good_shares.insert_all(good);
+            seat.verdict.complaints.extend(complaints);
         }
     }
 
-    pub fn derived(&mut self, ceremony: CeremonyId, key: &GroupKey, share: Option<Arc<Share>>) {
-        if let Some(seat) = self.seats.get_mut(&ceremony).filter(|seat| seat.is_for(key)) {
+    pub fn escrowed(&mut self, ceremony: CeremonyId, escrow: Option<Vec<u8>>) {
+        if let Some(seat) = self.seats.get_mut(&ceremony) {
+            seat.escrow = Work::Done(escrow);
+        }
+    }
+
+    pub fn checked_escrow(&mut self, ceremony: CeremonyId, dealer: MemberIndex, is_valid: bool) {
+        if let Some(Seat { checking, verdict: Verdict { findings, .. }, .. }) = self.seats.get_mut(&ceremony)
+        {
+            checking.remove(&dealer);
+            if is_valid { &mut findings.valid_escrows } else { &mut findings.invalid_escrows }.insert(dealer);
+        }
+    }
+
+    pub fn derived(&mut self, ceremony: CeremonyId, share: Option<Arc<Share>>) {
+        if let Some(seat) = self.seats.get_mut(&ceremony) {
             match share {
                 Some(_) => tracing::info!(%ceremony, "we hold a share"),
-                None => tracing::warn!(%ceremony, "we were dealt a bad share"),
+                None => {
+                    tracing::warn!(%ceremony, "neither the dealings nor the escrows give us a good share")
+                }
             }
             seat.share = Work::Done(share);
         }
@@ -133,57 +174,81 @@ impl Ceremonies {
 }
 
 impl Seat {
-    fn is_for(&self, key: &GroupKey) -> bool {
-        self.key.as_ref().is_some_and(|ours| ours.transcript_hash() == key.transcript_hash())
-    }
-
-    /// A restart may make a second dealing. The first on the log counts, and nothing of either is needed later.
-    fn deal(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex) {
-        if step.caught_up
-            && ceremony.awaits(me)
-            && let Some(dealing) =
-                self.dealing.get_or_run(step, || Job::Deal { ceremony: ceremony.clone(), me })
+    /// A restart may make a second dealing. The first on the log counts, and nothing of either is kept.
+    fn deal(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
+        let job = || Job::Deal { ceremony: ceremony.clone(), me, secret: secret.clone() };
+        if ceremony.takes_dealing(me)
+            && let Some(dealing) = self.dealing.get_or_run(step, Lane::Urgent, job)
             && self.post_dealing.is_due(step.now, REPOST_AFTER)
         {
             step.act(Action::Post(Statement::Dealing { ceremony: ceremony.id, dealing: dealing.clone() }));
         }
     }
 
-    fn derive(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
-        let Some(key) = ceremony.key() else { return };
-        if !self.is_for(key) {
-            (self.key, self.share, self.post_proof) = (Some(key.clone()), Work::Due, Retry::default());
+    /// Late dealings are inspected as they come. So are all, by a member that slept through the ceremony.
+    fn inspect(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
+        if self.is_inspecting || matches!(ceremony.phase, Phase::Dealing { .. }) {
+            return;
         }
-        let job = || Job::Derive { ceremony: ceremony.clone(), key: key.clone(), me, secret: secret.clone() };
-        self.share.get_or_run(step, job);
+        let dealers: MemberSet =
+            ceremony.dealings.keys().copied().filter(|it| !self.inspected.contains(*it)).collect();
+        if !dealers.is_empty() {
+            self.inspected.insert_all(dealers);
+            self.is_inspecting = true;
+            let job = Job::Inspect { ceremony: ceremony.clone(), dealers, me, secret: secret.clone() };
+            step.act(Action::Run(Lane::Urgent, job));
+        }
     }
 
-    /// A member that slept through the verdicts still inspects, and complains late if it has cause.
-    fn give_verdict(
-        &mut self,
-        step: &mut Step,
-        ceremony: &Arc<Ceremony>,
-        me: MemberIndex,
-        secret: &Arc<Secret>,
-    ) {
-        if let Phase::Activated { without_share, .. } = &ceremony.phase {
-            // The dealers are final now, so errors that cancel will stay cancelled.
-            if !matches!(self.share, Work::Done(None)) || without_share.contains(&me) {
-                return;
+    /// An escrow may be for n − t members at most, so we may have to wait for more verdicts first.
+    fn escrow(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
+        let job = || Job::Escrow { ceremony: ceremony.clone(), me, secret: secret.clone() };
+        if matches!(ceremony.phase, Phase::Escrow { .. })
+            && ceremony.lacks_escrow(me)
+            && ceremony.unconfirmed(me).len() <= ceremony.committee.max_faulty()
+            && let Some(Some(escrow)) = self.escrow.get_or_run(step, Lane::Background, job)
+            && self.post_escrow.is_due(step.now, REPOST_AFTER)
+        {
+            step.act(Action::Post(Statement::Escrow { ceremony: ceremony.id, escrow: escrow.clone() }));
+        }
+    }
+
+    /// Each member starts at the dealer after itself, and skips the escrows that enough others have vouched for. So
+    /// the members share the work, with no list of who checks what that an absentee could leave a hole in.
+    fn check_escrows(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex) {
+        if !matches!(ceremony.phase, Phase::Escrow { .. }) {
+            return;
+        }
+        let known = self.verdict.findings.with(ceremony.findings_of(me));
+        for (&dealer, _) in ceremony.escrows.range(me..).chain(ceremony.escrows.range(..me)) {
+            let is_due = self.checking.len() < CHECKS_AT_ONCE && dealer != me && !known.covers_escrow(dealer);
+            if is_due && !ceremony.is_sound(dealer) && self.checking.insert(dealer) {
+                step.act(Action::Run(
+                    Lane::Background,
+                    Job::CheckEscrow { ceremony: ceremony.clone(), dealer },
+                ));
             }
         }
-        let job = || Job::Inspect { ceremony: ceremony.clone(), me, secret: secret.clone() };
-        let Some(complaints) = self.complaints.get_or_run(step, job) else { return };
-        let standing =
-            complaints.iter().filter(|complaint| ceremony.dealings.contains_key(&complaint.dealer()));
-        let complaints: Vec<Complaint> = standing.cloned().collect();
-        let awaited = matches!(ceremony.phase, Phase::Verdicts { .. }) && ceremony.awaits(me);
-        if step.caught_up
-            && (awaited || !complaints.is_empty())
-            && self.post_verdict.is_due(step.now, REPOST_AFTER)
-        {
-            step.act(Action::Post(Statement::Verdict { ceremony: ceremony.id, complaints }));
+    }
+
+    fn give_verdict(&mut self, step: &mut Step, ceremony: &Ceremony, me: MemberIndex) {
+        let is_news = |verdict: &Verdict| ceremony.takes_verdict(me, verdict.findings, &verdict.complaints);
+        self.posted.take_if(|(posted, _)| !is_news(posted));
+        if self.inspected.is_empty() || self.is_inspecting || !is_news(&self.verdict) {
+            return;
         }
+        let (verdict, retry) = self.posted.get_or_insert_with(|| (self.verdict.clone(), Retry::default()));
+        if retry.is_due(step.now, REPOST_AFTER) {
+            let Verdict { findings, mut complaints } = verdict.clone();
+            complaints.retain(|complaint| ceremony.dealings.contains_key(&complaint.dealer()));
+            step.act(Action::Post(Statement::Verdict { ceremony: ceremony.id, findings, complaints }));
+        }
+    }
+
+    fn derive(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
+        let Some(key) = ceremony.key() else { return };
+        let job = || Job::Derive { ceremony: ceremony.clone(), key: key.clone(), me, secret: secret.clone() };
+        self.share.get_or_run(step, Lane::Urgent, job);
     }
 
     fn prove(
@@ -193,10 +258,9 @@ impl Seat {
         me: MemberIndex,
         observation: Option<Observation>,
     ) {
-        if let (Some(key), Work::Done(Some(share)), Some(observation)) = (&self.key, &self.share, observation)
-            && step.caught_up
+        if let (Some(key), Work::Done(Some(share)), Some(observation)) =
+            (ceremony.key(), &self.share, observation)
             && !ceremony.ready.contains_key(&me)
-            && step.state.is_serving(&step.me)
             && self.post_proof.is_due(step.now, REPOST_AFTER)
         {
             let job =

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{
-    CeremonyId, MemberIndex, PlanNumber, Statement, ceremony::Ceremony, settlement::Observation,
+    CeremonyId, MemberIndex, MemberSet, PlanNumber, Statement, ceremony::Ceremony, settlement::Observation,
 };
 use rand::{CryptoRng, RngCore};
 use threshold::{
     Secret,
-    keygen::{Complaint, Dealing, GroupKey, Share},
+    keygen::{Complaint, Dealing, Escrow, GroupKey, Share},
     signing::{self, Answer, PublicNonce, Request, SecretNonce, Session},
 };
 
@@ -19,9 +19,13 @@ use crate::{LinkId, Mandate, Refusal, SessionId};
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Job {
     /// Makes our dealing.
-    Deal { ceremony: Arc<Ceremony>, me: MemberIndex },
-    /// Checks our share of each counted dealing.
-    Inspect { ceremony: Arc<Ceremony>, me: MemberIndex, secret: Arc<Secret> },
+    Deal { ceremony: Arc<Ceremony>, me: MemberIndex, secret: Arc<Secret> },
+    /// Checks our share from each of these dealers.
+    Inspect { ceremony: Arc<Ceremony>, dealers: MemberSet, me: MemberIndex, secret: Arc<Secret> },
+    /// Makes the escrow of our dealing.
+    Escrow { ceremony: Arc<Ceremony>, me: MemberIndex, secret: Arc<Secret> },
+    /// Checks this dealer's escrow.
+    CheckEscrow { ceremony: Arc<Ceremony>, dealer: MemberIndex },
     /// Derives our share of `key`.
     Derive { ceremony: Arc<Ceremony>, key: Arc<GroupKey>, me: MemberIndex, secret: Arc<Secret> },
     /// Proves that we hold it.
@@ -51,7 +55,9 @@ pub enum Job {
 #[allow(missing_docs, reason = "the fields are those of the job")]
 pub enum Done {
     Dealt { ceremony: CeremonyId, dealing: Vec<u8> },
-    Inspected { ceremony: CeremonyId, complaints: Vec<Complaint> },
+    Inspected { ceremony: CeremonyId, good: MemberSet, complaints: Vec<Complaint> },
+    Escrowed { ceremony: CeremonyId, escrow: Option<Vec<u8>> },
+    CheckedEscrow { ceremony: CeremonyId, dealer: MemberIndex, is_valid: bool },
     Derived { ceremony: CeremonyId, key: Arc<GroupKey>, share: Option<Arc<Share>> },
     Proved(Statement),
     Nonces { link: LinkId, secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
@@ -67,7 +73,11 @@ impl Job {
     pub fn weight(&self) -> usize {
         match self {
             Job::Deal { ceremony, .. } | Job::Derive { ceremony, .. } => 2 * ceremony.committee.members.len(),
-            Job::Inspect { ceremony, .. } => 10 * ceremony.dealings.len(),
+            Job::Inspect { dealers, .. } => 10 * dealers.len(),
+            Job::Escrow { ceremony, me, .. } => Escrow::WEIGHT_PER_MEMBER * ceremony.unconfirmed(*me).len(),
+            Job::CheckEscrow { ceremony, dealer } => {
+                Escrow::WEIGHT_PER_MEMBER * ceremony.escrows[dealer].members().len()
+            }
             Job::Prove { .. } => 2,
             Job::Nonces { count, .. } | Job::Stockpile { count } => *count,
             Job::Sign { mandate, .. } | Job::Verify { mandate, .. } => mandate.message_count(),
@@ -79,18 +89,29 @@ impl Job {
     /// Runs it. `rng` must never repeat itself, in this process or any other.
     pub fn run(self, rng: &mut (impl RngCore + CryptoRng)) -> Done {
         match self {
-            Job::Deal { ceremony, me } => Done::Dealt {
+            Job::Deal { ceremony, me, secret } => Done::Dealt {
                 ceremony: ceremony.id,
-                dealing: Dealing::deal(&ceremony.context, me, rng).to_bytes(),
+                dealing: Dealing::deal(&ceremony.context, me, &secret, rng).to_bytes(),
             },
-            Job::Inspect { ceremony, me, secret } => {
-                let dealings = ceremony.dealings.values();
-                let complaints =
-                    dealings.filter_map(|d| d.inspect(&ceremony.context, me, &secret, rng).err());
-                Done::Inspected { ceremony: ceremony.id, complaints: complaints.collect() }
+            Job::Inspect { ceremony, dealers, me, secret } => {
+                let dealing = |dealer| &ceremony.dealings[&dealer];
+                let good: MemberSet =
+                    dealers.iter().filter(|it| dealing(*it).is_good_for(me, &secret)).collect();
+                let bad = dealers.iter().filter(|dealer| !good.contains(*dealer)).map(dealing);
+                let complaints = bad.filter_map(|it| it.inspect(&ceremony.context, me, &secret, rng).err());
+                Done::Inspected { ceremony: ceremony.id, good, complaints: complaints.collect() }
+            }
+            Job::Escrow { ceremony, me, secret } => {
+                let (dealing, members) = (&ceremony.dealings[&me], ceremony.unconfirmed(me));
+                let escrow = Escrow::new(&ceremony.context, dealing, members, &secret, rng);
+                Done::Escrowed { ceremony: ceremony.id, escrow: escrow.as_ref().map(Escrow::to_bytes) }
+            }
+            Job::CheckEscrow { ceremony, dealer } => {
+                let is_valid = ceremony.is_escrow_valid(dealer);
+                Done::CheckedEscrow { ceremony: ceremony.id, dealer, is_valid }
             }
             Job::Derive { ceremony, key, me, secret } => {
-                let share = Share::derive(&ceremony.context, &ceremony.counted(), me, &secret);
+                let share = ceremony.share(me, &secret);
                 Done::Derived { ceremony: ceremony.id, key, share: share.ok().map(Arc::new) }
             }
             Job::Prove { ceremony, key, share, observation } => {

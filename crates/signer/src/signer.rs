@@ -266,8 +266,14 @@ impl Duties {
     fn take_result(&mut self, step: &mut Step, done: Done) {
         match done {
             Done::Dealt { ceremony, dealing } => self.ceremonies.dealt(ceremony, dealing),
-            Done::Inspected { ceremony, complaints } => self.ceremonies.inspected(ceremony, complaints),
-            Done::Derived { ceremony, key, share } => self.ceremonies.derived(ceremony, &key, share),
+            Done::Inspected { ceremony, good, complaints } => {
+                self.ceremonies.inspected(ceremony, good, complaints)
+            }
+            Done::Escrowed { ceremony, escrow } => self.ceremonies.escrowed(ceremony, escrow),
+            Done::CheckedEscrow { ceremony, dealer, is_valid } => {
+                self.ceremonies.checked_escrow(ceremony, dealer, is_valid)
+            }
+            Done::Derived { ceremony, share, .. } => self.ceremonies.derived(ceremony, share),
             Done::Proved(proof) => step.act(Action::Post(proof)),
             Done::Nonces { link, secret, public } => self.signing.nonces_made(step, link, secret, public),
             Done::Stockpiled { secret, public } => self.stockpile.made(secret, public),

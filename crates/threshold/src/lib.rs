@@ -9,6 +9,7 @@ mod curve;
 mod dleq;
 mod hash;
 pub mod keygen;
+mod member_set;
 mod multiscalar;
 mod secret;
 pub mod signing;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::batch::{Claim, Hints, verify_all};
 pub use crate::hash::tagged_hash;
+pub use crate::member_set::MemberSet;
 pub use crate::secret::{Secret, verify};
 
 /// The largest committee. BIP 445 stops here, because of an adaptive attack on larger ones.

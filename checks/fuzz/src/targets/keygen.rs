@@ -25,7 +25,11 @@ static CEREMONY: LazyLock<Ceremony> = LazyLock::new(|| {
     let mut secrets: Vec<_> = (0..4).map(|_| Secret::generate(rng)).collect();
     let encryption_keys = secrets.iter().map(Secret::public).collect();
     let context = Context { federation: [7; 32], ceremony: 1, threshold: 3, encryption_keys };
-    let dealings: Vec<_> = context.members().map(|dealer| Dealing::deal(&context, dealer, rng)).collect();
+    let dealings: Vec<_> = context
+        .members()
+        .zip(&secrets)
+        .map(|(dealer, secret)| Dealing::deal(&context, dealer, secret, rng))
+        .collect();
     let key = GroupKey::derive(&context, &Vec::from_iter(&dealings)).unwrap();
     Ceremony { context, secret: secrets.remove(MEMBER.into()), dealings, key }
 });

@@ -15,6 +15,7 @@ macro_rules! targets {
 mod api;
 mod blocks;
 mod entries;
+mod escrows;
 mod files;
 mod keygen;
 mod ledger_rpc;
@@ -29,6 +30,7 @@ pub const ALL: &[Target] = targets![
     api,
     blocks,
     entries,
+    escrows,
     files,
     keygen,
     ledger_rpc,

@@ -151,13 +151,17 @@ fn play(world: &mut World, step: Step) -> Option<()> {
 fn lie(world: &mut World, basis: u8, changes: &[(u16, u8)]) -> Option<()> {
     let (honest, ceremony) = (world.outbox.len(), world.ceremony());
     let seat = ceremony.committee.member(&world.members[LIAR].card.identity).unwrap_or(MemberIndex(0));
-    match basis % 4 {
+    match basis % 5 {
         0 => world.say(LIAR, Statement::Report(world.honest_report())),
         1 => world.deal(seat, LIAR),
-        2 => world.say(LIAR, Statement::Verdict { ceremony: ceremony.id, complaints: Vec::new() }),
+        2 => {
+            let findings = ceremony.findings_of(seat);
+            world.say(LIAR, Statement::Verdict { ceremony: ceremony.id, findings, complaints: Vec::new() });
+        }
+        3 => ceremony.dealings.contains_key(&seat).then(|| world.escrow(seat, LIAR))?,
         _ => world.say(LIAR, Statement::Propose(world.motion(world.rotation(0..1)))),
     }
-    let mut body = world.outbox.remove(honest).split_off(1 + 32 + 64);
+    let mut body = world.outbox.drain(honest..).next()?.split_off(1 + 32 + 64);
     for (place, byte) in changes {
         let place = usize::from(*place) % body.len();
         body[place] = *byte;

@@ -55,7 +55,7 @@ async fn hand_over(coins: u64, lies: &[&[&str]]) -> Result<(Ceremony, History)> 
     eprintln!("activated after {keygen_ms} ms, retired {retired_ms} ms later, longest wait {longest_ms} ms");
     assert!(keygen_ms <= 3 * history.genesis.charter.params.phase_deadline_ms);
 
-    assert!(matches!(&ceremony.phase, Phase::Activated { without_share, .. } if without_share.is_empty()));
+    assert!(matches!(&ceremony.phase, Phase::Activated { .. }));
     for (member, card) in ceremony.committee.iter().skip(LIARS) {
         assert!(ceremony.ready.contains_key(&member), "{} has not proven a share", card.name);
         assert!(!ceremony.excluded.contains_key(&member), "{} was blamed", card.name);

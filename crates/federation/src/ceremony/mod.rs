@@ -1,9 +1,12 @@
-//! Key generation on the log: `dealing → verdicts → proving → activated`, or `aborted`. It keeps P2.
+//! Key generation on the log: `dealing → verdicts → (escrow →) proving → activated`, or `aborted`. It keeps P2.
 //!
-//! This file holds a ceremony's record. `phases` moves it along, and `activate_if_proven` there is the only way
-//! for a key to become active. Everything is public, so anyone who replays the log derives the same key.
+//! This file holds a ceremony's record. `statements` adds what members say to it, `soundness` says which dealings may
+//! go into the key, and `phases` moves it along. `activate_if_proven` there is the only way for a key to become
+//! active. Everything is public, so anyone who replays the log derives the same key.
 
 mod phases;
+mod soundness;
+mod statements;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,11 +14,15 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use threshold::keygen::{Context, Dealing, GroupKey};
+use threshold::{
+    Secret,
+    keygen::{Context, Dealing, DeriveError, Escrow, GroupKey, Share},
+};
 use utoipa::ToSchema;
 
+pub use self::soundness::Findings;
 use crate::{
-    CeremonyId, Committee, Epoch, Key, KeyId, MemberIndex, Position, State, Statement, Uptime,
+    CeremonyId, Committee, Epoch, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
     settlement::Observation,
 };
 
@@ -32,13 +39,22 @@ pub struct Ceremony {
     pub context: Arc<Context>,
     /// Where on the log it started.
     pub started_at: Position,
-    /// The dealings that count. Members derive their shares from these, so they are kept for ever.
+    /// What its cut-offs are counted from. A founding ceremony has none until a threshold of members has come up.
+    pub began: Option<Uptime>,
+    /// The dealings that may still count, and from proving on those that do. Members derive their shares from these,
+    /// so they are kept for ever.
     pub dealings: BTreeMap<MemberIndex, Arc<Dealing>>,
-    /// The dealers that do not count.
+    /// Their dealers' escrows. Each is kept until every member has found its share of that dealing good.
+    pub escrows: BTreeMap<MemberIndex, Arc<Escrow>>,
+    /// All that each member's verdicts have said.
+    pub findings: BTreeMap<MemberIndex, Findings>,
+    /// The dealers that were left out for what they did, or failed to do.
     pub excluded: BTreeMap<MemberIndex, Exclusion>,
-    /// Members that complained of a good share. They are not heard again.
+    /// Counted dealers that were proven, once the key was fixed, to have dealt a bad share.
+    pub cheats: BTreeSet<MemberIndex>,
+    /// Members that complained of a good share. Their complaints are not heard again.
     pub false_complainers: BTreeSet<MemberIndex>,
-    /// Members that have proven their share of the current key, and what they saw of the ledger.
+    /// Members that have proven their share, and what they saw of the ledger.
     pub ready: BTreeMap<MemberIndex, Observation>,
     /// How far it has come.
     pub phase: Phase,
@@ -50,19 +66,14 @@ pub struct Ceremony {
 pub enum Phase {
     /// Waits for dealings. A founding ceremony has no deadline until a threshold of members has come up.
     Dealing { deadline: Option<Uptime> },
-    /// Waits for each member's verdict on its shares.
-    Verdicts { deadline: Uptime, answered: BTreeSet<MemberIndex> },
-    /// Waits for members' proofs, and until the committee has `signed` with the key. The `excused` proved an
-    /// earlier key, which a late complaint undid.
-    Proving {
-        deadline: Uptime,
-        key_id: KeyId,
-        key: Arc<GroupKey>,
-        signed: bool,
-        excused: BTreeSet<MemberIndex>,
-    },
-    /// Its key was activated. Members `without_share` proved afterwards that they were dealt a bad one.
-    Activated { key: Arc<GroupKey>, without_share: BTreeSet<MemberIndex> },
+    /// Waits for each member's verdict on its shares, as it has since it was `opened`.
+    Verdicts { opened: Uptime, deadline: Uptime },
+    /// Waits until a threshold of dealings is sound, by escrows or by late dealings and verdicts.
+    Escrow { deadline: Uptime },
+    /// Waits for members' proofs, and until the committee has `signed` with the key.
+    Proving { deadline: Uptime, key_id: KeyId, key: Arc<GroupKey>, signed: bool },
+    /// Its key was activated.
+    Activated { key: Arc<GroupKey> },
     /// It ended without a key, because of the members that `failed`.
     Aborted { reason: AbortReason, failed: Vec<MemberIndex> },
 }
@@ -71,12 +82,16 @@ pub enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Exclusion {
-    /// It did not deal in time.
+    /// It had not dealt by the deadline, or by the time that the key was made without it.
     Silent,
     /// Its first dealing was malformed, or lacked a valid proof.
     InvalidDealing,
     /// A member proved that its share was wrong.
     BadShare,
+    /// It had to post an escrow, and did not in time.
+    NoEscrow,
+    /// Its first escrow was malformed, left a member out, or was found invalid by more members than may lie.
+    InvalidEscrow,
 }
 
 /// Why a ceremony ended without a key.
@@ -87,7 +102,7 @@ pub enum AbortReason {
     Vote,
     /// Fewer than a threshold of dealers could be counted.
     TooFewDealers,
-    /// Fewer than `min_ready` members proved their share in time.
+    /// Too few members checked their shares, checked the escrows or proved their share in time.
     TooFewReady,
     /// The committee did not sign with the key in time.
     Unsigned,
@@ -105,7 +120,9 @@ impl Ceremony {
     pub fn deadline(&self) -> Option<Uptime> {
         match self.phase {
             Phase::Dealing { deadline } => deadline,
-            Phase::Verdicts { deadline, .. } | Phase::Proving { deadline, .. } => Some(deadline),
+            Phase::Verdicts { deadline, .. }
+            | Phase::Escrow { deadline }
+            | Phase::Proving { deadline, .. } => Some(deadline),
             Phase::Activated { .. } | Phase::Aborted { .. } => None,
         }
     }
@@ -123,37 +140,51 @@ impl Ceremony {
         self.dealings.values().map(|dealing| &**dealing).collect()
     }
 
+    /// A member's share of the key, from its encryption key and what the log holds for it.
+    pub fn share(&self, me: MemberIndex, secret: &Secret) -> Result<Share, DeriveError> {
+        let escrow_of = |dealer| self.escrows.get(&dealer).map(|escrow| &**escrow);
+        Share::derive_with_escrows(&self.context, &self.counted(), escrow_of, me, secret)
+    }
+
+    /// Whether its dealers are yet to be fixed.
+    pub fn is_gathering(&self) -> bool {
+        matches!(self.phase, Phase::Dealing { .. } | Phase::Verdicts { .. } | Phase::Escrow { .. })
+    }
+
+    /// Whether it would take this member's dealing, as it does after the dealing phase too.
+    pub fn takes_dealing(&self, member: MemberIndex) -> bool {
+        let is_member = usize::from(member) < self.committee.members.len();
+        is_member
+            && self.is_gathering()
+            && !self.dealings.contains_key(&member)
+            && !self.excluded.contains_key(&member)
+    }
+
     /// Whether the current phase still waits for this member.
     pub fn awaits(&self, member: MemberIndex) -> bool {
         match &self.phase {
-            Phase::Dealing { .. } => {
-                !self.dealings.contains_key(&member) && !self.excluded.contains_key(&member)
+            Phase::Dealing { .. } => self.takes_dealing(member),
+            Phase::Verdicts { .. } => !self.findings.contains_key(&member),
+            Phase::Escrow { .. } => {
+                self.takes_dealing(member) || self.lacks_escrow(member) || self.has_unchecked(member)
             }
-            Phase::Verdicts { answered, .. } => !answered.contains(&member),
             Phase::Proving { .. } => !self.ready.contains_key(&member),
             Phase::Activated { .. } | Phase::Aborted { .. } => false,
         }
     }
 
     /// The members that the current phase still waits for.
-    pub fn awaited(&self) -> impl Iterator<Item = MemberIndex> {
-        self.committee.iter().map(|(member, _)| member).filter(|member| self.awaits(*member))
+    pub fn awaited(&self) -> MemberSet {
+        self.members_that(|member| self.awaits(member))
+    }
+
+    fn members_that(&self, test: impl Fn(MemberIndex) -> bool) -> MemberSet {
+        self.context.members().filter(|member| test(*member)).collect()
     }
 
     /// A member's name.
     pub fn name(&self, member: MemberIndex) -> String {
         self.committee.card(member).name.clone()
-    }
-
-    /// Whether this member's complaint of this dealer could still change anything. This bounds the work that
-    /// complaints cause: each one that is judged uses up a dealer or its author.
-    fn would_judge(&self, author: MemberIndex, dealer: MemberIndex) -> bool {
-        let heard = match &self.phase {
-            Phase::Verdicts { .. } | Phase::Proving { .. } => true,
-            Phase::Activated { without_share, .. } => !without_share.contains(&author),
-            Phase::Dealing { .. } | Phase::Aborted { .. } => false,
-        };
-        heard && self.dealings.contains_key(&dealer) && !self.false_complainers.contains(&author)
     }
 }
 
@@ -178,35 +209,7 @@ impl State {
         Some(self.newest_ceremony()).filter(|ceremony| ceremony.is_running())
     }
 
-    /// The ceremony that an entry names, and its author's place there.
-    fn seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
-        let ceremony = self.ceremony(id)?;
-        Some((ceremony, ceremony.committee.member(author)?))
-    }
-
-    pub(crate) fn is_stale_in_ceremony(&self, author: &Key, statement: &Statement) -> bool {
-        let stale =
-            |id: &CeremonyId, test: &dyn Fn(&Ceremony, MemberIndex) -> bool| match self.seat(author, *id) {
-                Some((ceremony, member)) => {
-                    matches!(ceremony.phase, Phase::Aborted { .. }) || test(ceremony, member)
-                }
-                None => self.ceremony(*id).is_some(),
-            };
-        match statement {
-            Statement::Dealing { ceremony, .. } => {
-                stale(ceremony, &|c, member| !matches!(c.phase, Phase::Dealing { .. }) || !c.awaits(member))
-            }
-            Statement::Verdict { ceremony, complaints } => stale(ceremony, &|c, member| match c.phase {
-                Phase::Dealing { .. } => false,
-                Phase::Verdicts { .. } if c.awaits(member) => false,
-                _ => !complaints.iter().any(|complaint| c.would_judge(member, complaint.dealer())),
-            }),
-            // While proving, a restart can call for a second proof.
-            Statement::ShareProof { ceremony, .. } => {
-                stale(ceremony, &|c, member| !c.is_running() && c.ready.contains_key(&member))
-            }
-            Statement::KeyProof { ceremony, .. } => stale(ceremony, &|c, _| !c.is_running()),
-            _ => false,
-        }
+    fn ceremony_mut(&mut self, id: CeremonyId) -> &mut Ceremony {
+        Arc::make_mut(&mut self.ceremonies[id.0 as usize])
     }
 }

@@ -1,15 +1,25 @@
-//! How entries and deadlines move a ceremony along.
+//! How a ceremony moves along, at the end of each block.
+//!
+//! It has two kinds of time limit. A phase's **deadline** says how long to wait for stragglers before going on
+//! without them. It comes forward once `min_ready` members have answered, and it shuts nobody out. A **cut-off** is
+//! when the ceremony gives up on members. Cut-offs never come forward, so going on early cannot cause an abort.
+//!
+//! There are four cut-offs, `phase_deadline_ms` apart: for dealings, verdicts, escrows, and the checks of escrows. Each
+//! duty can be done once the one before is, so whoever misses a cut-off has had that long.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use bitcoin::secp256k1::schnorr::Signature;
-use threshold::keygen::{Complaint, Context, Dealing, GroupKey};
+use threshold::keygen::{Context, GroupKey};
 
 use super::{AbortReason, Ceremony, Exclusion, Phase};
-use crate::{CeremonyId, Committee, Epoch, Event, Key, MemberIndex, State, Uptime, settlement::Observation};
+use crate::{CeremonyId, Committee, Epoch, Event, MemberIndex, MemberSet, State, Uptime};
+
+/// The least that a phase waits for stragglers. A healthy member on another continent needs about this long, and
+/// going on without it would cost everyone an escrow.
+const MIN_PATIENCE_MS: u64 = 500;
 
 impl State {
     /// The committee has been checked.
@@ -29,205 +39,165 @@ impl State {
             committee,
             context: Arc::new(context),
             started_at: self.position,
+            began: None,
             dealings: BTreeMap::new(),
+            escrows: BTreeMap::new(),
+            findings: BTreeMap::new(),
             excluded: BTreeMap::new(),
+            cheats: BTreeSet::new(),
             false_complainers: BTreeSet::new(),
             ready: BTreeMap::new(),
-            phase: Phase::Dealing { deadline: self.active().map(|_| self.next_deadline()) },
+            phase: Phase::Dealing { deadline: None },
         }));
         self.motions.void_all();
         self.emit(Event::CeremonyStarted { ceremony: id, epoch });
     }
 
-    /// A member's first dealing is the one that counts, for better or worse.
-    pub(crate) fn take_dealing(&mut self, author: &Key, id: CeremonyId, bytes: &[u8]) {
-        let Some((ceremony, dealer)) = self.seat(author, id) else { return };
-        if !matches!(ceremony.phase, Phase::Dealing { .. }) || !ceremony.awaits(dealer) {
-            return;
-        }
-        match Dealing::check(bytes, &ceremony.context, dealer) {
-            Ok(dealing) => {
-                let member = ceremony.name(dealer);
-                self.ceremony_mut(id).dealings.insert(dealer, Arc::new(dealing));
-                self.emit(Event::Dealt { ceremony: id, member });
-            }
-            Err(_) => self.exclude(id, dealer, Exclusion::InvalidDealing),
-        }
-        let deadline = self.next_deadline();
-        let ceremony = self.ceremony_mut(id);
-        if ceremony.awaited().next().is_none() {
-            self.end_dealing(id);
-        } else if ceremony.deadline().is_none() && ceremony.dealings.len() >= ceremony.committee.threshold() {
-            ceremony.phase = Phase::Dealing { deadline: Some(deadline) };
-        }
-    }
-
-    fn end_dealing(&mut self, id: CeremonyId) {
-        for silent in self.newest_ceremony().awaited().collect::<Vec<_>>() {
-            self.exclude(id, silent, Exclusion::Silent);
-        }
-        if self.lacks_dealers() {
-            return self.abort_ceremony(AbortReason::TooFewDealers);
-        }
-        self.ceremony_mut(id).phase =
-            Phase::Verdicts { deadline: self.next_deadline(), answered: BTreeSet::new() };
-        self.emit(Event::VerdictsOpened { ceremony: id });
-    }
-
-    /// Complaints are judged whenever they come: a member that slept through the verdicts may find a bad share.
-    pub(crate) fn take_verdict(&mut self, author: &Key, id: CeremonyId, complaints: &[Complaint]) {
-        let Some((ceremony, member)) = self.seat(author, id) else { return };
-        let dealers_before = ceremony.dealings.len();
-        for complaint in complaints {
-            self.judge(id, member, complaint);
-        }
-        let deadline = self.proving_deadline();
-        let ceremony = self.ceremony_mut(id);
-        match &mut ceremony.phase {
-            Phase::Verdicts { answered, .. } => {
-                answered.insert(member);
-                if ceremony.awaited().next().is_none() {
-                    self.open_proving(id, deadline);
-                }
-            }
-            // The key has changed, but the deadline stays: late complaints cannot stretch a ceremony.
-            &mut Phase::Proving { deadline, .. } if ceremony.dealings.len() < dealers_before => {
-                self.open_proving(id, deadline);
+    pub(crate) fn advance_ceremony(&mut self) {
+        let Some(ceremony) = self.running_ceremony().cloned() else { return };
+        match ceremony.phase {
+            Phase::Dealing { .. } => self.await_dealings(&ceremony),
+            Phase::Verdicts { opened, deadline } => self.await_verdicts(&ceremony, opened, deadline),
+            Phase::Escrow { deadline } => self.await_sound_dealings(ceremony.id, deadline),
+            Phase::Proving { deadline, .. } if self.uptime >= deadline => {
+                let all_ready = ceremony.ready.len() >= ceremony.committee.min_ready.into();
+                self.abort_ceremony(if all_ready { AbortReason::Unsigned } else { AbortReason::TooFewReady });
             }
             _ => {}
         }
     }
 
-    fn judge(&mut self, id: CeremonyId, author: MemberIndex, complaint: &Complaint) {
-        let (ceremony, dealer) = (self.ceremony_mut(id), complaint.dealer());
-        if !ceremony.would_judge(author, dealer) {
+    fn await_dealings(&mut self, ceremony: &Ceremony) {
+        let (id, now, all_dealt) = (ceremony.id, self.uptime, ceremony.awaited().is_empty());
+        // Founders start their signers by hand, one after another.
+        let has_quorum = all_dealt || ceremony.dealings.len() >= ceremony.committee.threshold();
+        if self.active().is_none() && ceremony.began.is_none() && !has_quorum {
             return;
         }
-        let member = ceremony.name(author);
-        if !complaint.is_true(&ceremony.context, author, &ceremony.dealings[&dealer]) {
-            ceremony.false_complainers.insert(author);
-            self.emit(Event::FalseComplaint { ceremony: id, member });
-        } else if let Phase::Activated { without_share, .. } = &mut ceremony.phase {
-            without_share.insert(author);
-            let alarm = Event::RotateNow { epoch: ceremony.epoch, member, dealer: ceremony.name(dealer) };
-            self.emit(alarm);
-        } else {
-            self.exclude(id, dealer, Exclusion::BadShare);
+        let began = *self.ceremony_mut(id).began.get_or_insert(now);
+        self.exclude_overdue_dealers(id);
+        let deadline = self.hastened(ceremony, began, ceremony.deadline().unwrap_or(self.next_deadline()));
+        if now < deadline && !all_dealt {
+            self.ceremony_mut(id).phase = Phase::Dealing { deadline: Some(deadline) };
+            return;
         }
-    }
-
-    fn exclude(&mut self, id: CeremonyId, dealer: MemberIndex, reason: Exclusion) {
-        let ceremony = self.ceremony_mut(id);
-        ceremony.dealings.remove(&dealer);
-        ceremony.excluded.insert(dealer, reason.clone());
-        let member = ceremony.name(dealer);
-        self.emit(Event::DealerExcluded { ceremony: id, member, reason });
-    }
-
-    /// The counted dealers together know the key, so there must be a threshold of them.
-    fn lacks_dealers(&self) -> bool {
-        let ceremony = self.newest_ceremony();
-        ceremony.dealings.len() < ceremony.committee.threshold()
-    }
-
-    fn open_proving(&mut self, id: CeremonyId, deadline: Uptime) {
-        if self.lacks_dealers() {
+        if self.newest_ceremony().lacks_dealers() {
             return self.abort_ceremony(AbortReason::TooFewDealers);
         }
+        self.ceremony_mut(id).phase = Phase::Verdicts { opened: now, deadline: self.next_deadline() };
+        self.emit(Event::VerdictsOpened { ceremony: id });
+    }
+
+    fn await_verdicts(&mut self, ceremony: &Ceremony, opened: Uptime, deadline: Uptime) {
+        let (id, deadline) = (ceremony.id, self.hastened(ceremony, opened, deadline));
+        if self.uptime < deadline && !ceremony.awaited().is_empty() {
+            self.ceremony_mut(id).phase = Phase::Verdicts { opened, deadline };
+            return self.exclude_overdue_dealers(id);
+        }
+        let deadline = self.escrow_deadline(self.verdicts_cut_off());
+        self.ceremony_mut(id).phase = Phase::Escrow { deadline };
+        self.await_sound_dealings(id, deadline);
+        if self.ceremony(id).is_some_and(|ceremony| matches!(ceremony.phase, Phase::Escrow { .. })) {
+            self.emit(Event::EscrowOpened { ceremony: id });
+        }
+    }
+
+    /// Once `min_ready` members have answered, the others get as long again as that took. Founding has no payouts or
+    /// old committee to hurry for.
+    fn hastened(&self, ceremony: &Ceremony, opened: Uptime, deadline: Uptime) -> Uptime {
+        let answered = ceremony.committee.members.len() - ceremony.awaited().len();
+        if self.active().is_none() || answered < ceremony.committee.min_ready.into() {
+            return deadline;
+        }
+        deadline.min(self.uptime + self.uptime.since(opened).max(MIN_PATIENCE_MS))
+    }
+
+    /// The first threshold of sound dealings is enough, so no dealer can hold this up.
+    fn await_sound_dealings(&mut self, id: CeremonyId, deadline: Uptime) {
+        self.exclude_overdue_dealers(id);
+        self.exclude_all(id, Ceremony::is_refuted, Exclusion::InvalidEscrow);
+        if self.uptime + self.patience_ms() >= deadline {
+            self.exclude_all(id, Ceremony::lacks_escrow, Exclusion::NoEscrow);
+        }
         let ceremony = self.newest_ceremony();
-        let Ok(key) = GroupKey::derive(&ceremony.context, &ceremony.counted()) else {
-            return self.abort_ceremony(AbortReason::NoKey);
-        };
-        let epoch = ceremony.epoch;
-        let key_id = self.epochs.watch(key.output_key().into(), epoch);
+        let sound = ceremony.members_that(|it| ceremony.dealings.contains_key(&it) && ceremony.is_sound(it));
+        if sound.len() >= ceremony.committee.threshold() {
+            return self.open_proving(id, sound);
+        }
+        // An escrow is for n − t members at most, so dealers cannot be expected to post one without t verdicts.
+        let unconfirmed = ceremony.members_that(|member| ceremony.has_unconfirmed(member));
+        let lacks_verdicts =
+            self.uptime >= self.verdicts_cut_off() && unconfirmed.len() > ceremony.committee.max_faulty();
+        // Even a ceremony that is lost sees each dealing through, so that it names all the liars and not just enough.
+        let is_over = sound.len() == ceremony.dealings.len() || lacks_verdicts || self.uptime >= deadline;
+        if ceremony.lacks_dealers() && is_over {
+            self.abort_ceremony(AbortReason::TooFewDealers);
+        } else if lacks_verdicts {
+            self.abort_because_of(AbortReason::TooFewReady, unconfirmed);
+        } else if self.uptime >= deadline {
+            self.abort_ceremony(AbortReason::TooFewReady);
+        }
+    }
+
+    fn exclude_overdue_dealers(&mut self, id: CeremonyId) {
+        if self.uptime >= self.dealings_cut_off() {
+            self.exclude_all(id, Ceremony::takes_dealing, Exclusion::Silent);
+        }
+    }
+
+    fn exclude_all(&mut self, id: CeremonyId, test: fn(&Ceremony, MemberIndex) -> bool, reason: Exclusion) {
+        let ceremony = self.newest_ceremony();
+        for dealer in ceremony.members_that(|dealer| test(ceremony, dealer)).iter() {
+            self.exclude(id, dealer, reason.clone());
+        }
+    }
+
+    /// Fixes the dealers for good. One whose dealing was not yet sound is left out, and not blamed.
+    fn open_proving(&mut self, id: CeremonyId, dealers: MemberSet) {
+        self.exclude_all(id, Ceremony::takes_dealing, Exclusion::Silent);
+        let deadline = self.proving_deadline();
         let ceremony = self.ceremony_mut(id);
-        let mut excused: BTreeSet<_> = std::mem::take(&mut ceremony.ready).into_keys().collect();
-        if let Phase::Proving { excused: earlier, .. } = &mut ceremony.phase {
-            excused.append(earlier);
-        }
-        ceremony.phase = Phase::Proving { deadline, key_id, key: Arc::new(key), signed: false, excused };
-        self.emit(Event::ProvingOpened { ceremony: id });
-    }
-
-    /// Proofs are taken after activation too, since only proven members count toward a key's margin.
-    pub(crate) fn take_share_proof(
-        &mut self,
-        author: &Key,
-        id: CeremonyId,
-        seen: Observation,
-        proof: &Signature,
-    ) {
-        let Some((ceremony, member)) = self.seat(author, id) else { return };
-        let Some(key) = ceremony.key() else { return };
-        if ceremony.ready.contains_key(&member) || !key.verify_share_proof(member, &seen.to_bytes(), proof) {
-            return;
-        }
-        let name = ceremony.name(member);
-        self.ceremony_mut(id).ready.insert(member, seen);
-        self.emit(Event::MemberReady { ceremony: id, member: name });
-        self.activate_if_proven();
-    }
-
-    pub(crate) fn take_key_proof(&mut self, author: &Key, id: CeremonyId, signature: &Signature) {
-        if self.seat(author, id).is_none() {
-            return;
-        }
-        let Phase::Proving { key, signed: signed @ false, .. } = &mut self.ceremony_mut(id).phase else {
-            return;
+        ceremony.dealings.retain(|dealer, _| dealers.contains(*dealer));
+        ceremony.escrows.retain(|dealer, _| dealers.contains(*dealer));
+        let Ok(key) = GroupKey::derive(&ceremony.context, &ceremony.counted()) else {
+            return self.abort_because_of(AbortReason::NoKey, MemberSet::default());
         };
-        if threshold::verify(&key.output_key(), &key.proving_message(), signature) {
-            *signed = true;
-            self.emit(Event::KeyProven { ceremony: id });
-            self.activate_if_proven();
-        }
+        let (epoch, dealers) = (ceremony.epoch, dealers.iter().map(|dealer| ceremony.name(dealer)).collect());
+        let key_id = self.epochs.watch(key.output_key().into(), epoch);
+        self.ceremony_mut(id).phase = Phase::Proving { deadline, key_id, key: Arc::new(key), signed: false };
+        self.emit(Event::ProvingOpened { ceremony: id, dealers });
     }
 
     /// P2: the committee has signed with the key, and `min_ready` members have each proven their share.
-    fn activate_if_proven(&mut self) {
+    pub(super) fn activate_if_proven(&mut self) {
         let ceremony = Arc::clone(self.newest_ceremony());
         let Phase::Proving { key_id, key, signed: true, .. } = &ceremony.phase else { return };
         if ceremony.ready.len() < ceremony.committee.min_ready.into() {
             return;
         }
-        self.ceremony_mut(ceremony.id).phase =
-            Phase::Activated { key: Arc::clone(key), without_share: BTreeSet::new() };
+        self.ceremony_mut(ceremony.id).phase = Phase::Activated { key: Arc::clone(key) };
         self.activate(&ceremony, *key_id);
     }
 
-    pub(crate) fn check_ceremony_deadline(&mut self) {
+    pub(crate) fn abort_ceremony(&mut self, reason: AbortReason) {
         let ceremony = self.newest_ceremony();
-        if ceremony.deadline().is_none_or(|deadline| self.uptime < deadline) {
-            return;
-        }
-        let all_ready = ceremony.ready.len() >= ceremony.committee.min_ready.into();
-        match ceremony.phase {
-            Phase::Dealing { .. } => self.end_dealing(ceremony.id),
-            Phase::Verdicts { .. } => self.open_proving(ceremony.id, self.proving_deadline()),
-            _ if all_ready => self.abort_ceremony(AbortReason::Unsigned),
-            _ => self.abort_ceremony(AbortReason::TooFewReady),
-        }
+        let failed = match reason {
+            AbortReason::TooFewDealers => ceremony.excluded.keys().copied().collect(),
+            _ => ceremony.awaited(),
+        };
+        self.abort_because_of(reason, failed);
     }
 
-    pub(crate) fn abort_ceremony(&mut self, reason: AbortReason) {
-        let ceremony = Arc::clone(self.newest_ceremony());
-        let failed: Vec<MemberIndex> = match (reason, &ceremony.phase) {
-            (AbortReason::TooFewDealers, _) => ceremony.excluded.keys().copied().collect(),
-            // A complaint at the last moment leaves nobody the time to prove again. Its dealer is to blame for that.
-            (_, Phase::Proving { excused, .. }) if !excused.is_empty() => {
-                let cheated = |member| ceremony.excluded.get(&member) == Some(&Exclusion::BadShare);
-                let withheld = |member| ceremony.awaits(member) && !excused.contains(&member);
-                let members = ceremony.committee.iter().map(|(member, _)| member);
-                members.filter(|member| cheated(*member) || withheld(*member)).collect()
-            }
-            _ => ceremony.awaited().collect(),
-        };
-        let names = failed.iter().map(|member| ceremony.name(*member)).collect();
-        let record = self.ceremony_mut(ceremony.id);
-        record.phase = Phase::Aborted { reason, failed };
-        self.emit(Event::CeremonyAborted { ceremony: ceremony.id, reason, failed: names });
+    fn abort_because_of(&mut self, reason: AbortReason, failed: MemberSet) {
+        let ceremony = self.ceremony_mut(self.newest_ceremony().id);
+        ceremony.phase = Phase::Aborted { reason, failed: failed.iter().collect() };
+        ceremony.escrows.clear();
+        let (id, committee) = (ceremony.id, Arc::clone(&ceremony.committee));
+        let failed = failed.iter().map(|member| ceremony.name(member)).collect();
+        self.emit(Event::CeremonyAborted { ceremony: id, reason, failed });
         // There is no older committee to carry on, or to vote for another attempt.
         if self.active().is_none() {
-            self.start_ceremony(Arc::clone(&ceremony.committee));
+            self.start_ceremony(committee);
         }
     }
 
@@ -235,14 +205,40 @@ impl State {
         self.uptime + self.params.phase_deadline_ms
     }
 
-    /// Founding starts again by itself, and every attempt is kept. So each waits twice as long for its proofs,
-    /// which delays nothing: the last proof activates the key at once.
-    fn proving_deadline(&self) -> Uptime {
-        let failed_foundings = if self.active().is_none() { self.newest_ceremony().id.0 } else { 0 };
-        self.uptime + (self.params.phase_deadline_ms << failed_foundings.min(20))
+    fn dealings_cut_off(&self) -> Uptime {
+        self.newest_ceremony().began.expect("it has begun before any phase ends")
+            + self.params.phase_deadline_ms
     }
 
-    fn ceremony_mut(&mut self, id: CeremonyId) -> &mut Ceremony {
-        Arc::make_mut(&mut self.ceremonies[id.0 as usize])
+    fn verdicts_cut_off(&self) -> Uptime {
+        self.dealings_cut_off() + self.patience_ms()
+    }
+
+    /// The cut-off for checks, if escrows are awaited from this time on. That for escrows lies half way.
+    pub(super) fn escrow_deadline(&self, from: Uptime) -> Uptime {
+        from + 2 * self.patience_ms()
+    }
+
+    /// A member that the ceremony did not wait for may be needed after all, so the time that was saved is added here.
+    fn proving_deadline(&self) -> Uptime {
+        let ceremony = self.newest_ceremony();
+        let all_answered = ceremony.findings.len() == ceremony.committee.members.len();
+        let saved_time = self.active().is_some() && !all_answered;
+        let from = if saved_time { self.uptime.max(self.verdicts_cut_off()) } else { self.uptime };
+        from + self.patience_ms()
+    }
+
+    /// Founding starts again by itself, and every attempt is kept. So each waits twice as long before it aborts,
+    /// which delays nothing: the last proof activates the key at once.
+    fn patience_ms(&self) -> u64 {
+        let failed_foundings = if self.active().is_none() { self.newest_ceremony().id.0 } else { 0 };
+        self.params.phase_deadline_ms << failed_foundings.min(20)
+    }
+}
+
+impl Ceremony {
+    /// The counted dealers together know the key, so there must be a threshold of them.
+    fn lacks_dealers(&self) -> bool {
+        self.excluded.len() > self.committee.max_faulty()
     }
 }

@@ -2,7 +2,7 @@
 
 use federation::{
     CeremonyId, Epoch, Event, MemberIndex, Params, Statement,
-    ceremony::{AbortReason, Exclusion, Phase},
+    ceremony::{AbortReason, Exclusion, Findings, Phase},
 };
 use threshold::keygen::{Dealing, misbehave};
 
@@ -125,46 +125,12 @@ fn a_false_complaint_is_recorded_against_its_author() {
     let ceremony = world.ceremony();
     let (target, secret) = (&ceremony.dealings[&MemberIndex(0)], &world.members[3].encryption);
     let complaint = misbehave::false_complaint(target, MemberIndex(3), secret, &mut world.rng);
-    world.say(3, Statement::Verdict { ceremony: ceremony.id, complaints: vec![complaint] });
+    world.say_verdict(3, Findings::default(), vec![complaint]);
     world.finish_ceremony();
     assert_eq!(
         (world.ceremony().dealings.len(), &world.ceremony().false_complainers),
         (7, &[MemberIndex(3)].into())
     );
-}
-
-#[test]
-fn a_late_complaint_restarts_proving_under_the_same_deadline() {
-    let mut world = dealing();
-    deal_bad_share(&mut world, 1, 6);
-    world.play_phase();
-    world.members[6].up = false;
-    world.play_phase();
-    let first = world.ceremony();
-    world.prove(MemberIndex(0), 0);
-    world.wait(2_000);
-    world.give_verdict(MemberIndex(6), 6);
-    world.step();
-    let second = world.ceremony();
-    assert_ne!(first.key().unwrap().output_key(), second.key().unwrap().output_key());
-    assert_eq!((second.deadline(), second.ready.len()), (first.deadline(), 0));
-    assert_eq!(world.state.watched_keys().len(), 3, "the abandoned key is watched too");
-    world.finish_ceremony();
-    assert_eq!(active(&world), Epoch(1));
-}
-
-#[test]
-fn a_true_complaint_after_activation_raises_the_alarm_once() {
-    let mut world = dealing();
-    deal_bad_share(&mut world, 1, 6);
-    world.members[6].up = false;
-    world.finish_ceremony();
-    let key = world.state.active().unwrap().group_key;
-    world.give_verdict(MemberIndex(6), 6);
-    world.give_verdict(MemberIndex(6), 6);
-    world.step();
-    assert_eq!(world.count(|event| matches!(event, Event::RotateNow { .. })), 1);
-    assert_eq!(world.state.active().unwrap().group_key, key);
 }
 
 #[test]
@@ -177,7 +143,13 @@ fn no_deadline_passes_because_the_log_was_down() {
 #[test]
 fn outsiders_and_old_ceremonies_have_no_say() {
     let mut world = dealing();
-    let dealing = Dealing::deal(&world.ceremony().context, MemberIndex(0), &mut world.rng).to_bytes();
+    let dealing = Dealing::deal(
+        &world.ceremony().context,
+        MemberIndex(0),
+        &world.members[0].encryption,
+        &mut world.rng,
+    )
+    .to_bytes();
     world.say(9, Statement::Dealing { ceremony: CeremonyId(1), dealing: dealing.clone() });
     world.say(0, Statement::Dealing { ceremony: CeremonyId(0), dealing });
     assert!(world.step().is_empty());
@@ -205,19 +177,4 @@ fn a_founder_that_withholds_its_proof_causes_ever_fewer_attempts() {
         world.finish_ceremony();
     }
     assert!(world.state.ceremonies().count() < 12, "{}", world.state.ceremonies().count());
-}
-
-#[test]
-fn a_complaint_at_the_last_moment_does_not_hide_who_withheld_a_proof() {
-    let mut world = dealing();
-    deal_bad_share(&mut world, 1, 6);
-    world.play_phase();
-    world.members[6].up = false;
-    world.play_phase();
-    (0..5).for_each(|seat| world.prove(MemberIndex(seat), seat.into()));
-    world.wait(9_500);
-    world.give_verdict(MemberIndex(6), 6);
-    world.wait(1_000);
-    let Phase::Aborted { failed, .. } = &world.ceremony().phase else { panic!("nobody had the time") };
-    assert_eq!(failed[..], [1, 5, 6].map(MemberIndex));
 }

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use bitcoin::{ScriptBuf, secp256k1::schnorr::Signature};
 use federation::{
-    Card, Committee, Digest, Height, Key, MemberIndex, Statement,
-    ceremony::{Ceremony, Phase},
+    Card, Committee, Digest, Height, Key, MemberIndex, MemberSet, Statement,
+    ceremony::{Ceremony, Findings, Phase},
     governance::{Action, Motion},
     settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Summary, scan},
 };
 use rand_chacha::ChaCha20Rng;
 use threshold::{
     Secret,
-    keygen::{Dealing, GroupKey, Share},
+    keygen::{Complaint, Dealing, Escrow, GroupKey, Share},
     signing::{self, Session},
 };
 
@@ -92,6 +92,9 @@ impl World {
     /// Every member that is up does its part of the current phase. If that does not end it, the deadline does.
     pub fn play_phase(&mut self) {
         let ceremony = self.ceremony();
+        if matches!(ceremony.phase, Phase::Escrow { .. }) {
+            return self.play_escrows();
+        }
         for (seat, member) in
             self.seats(&ceremony.committee).into_iter().filter(|(seat, _)| ceremony.awaits(*seat))
         {
@@ -111,9 +114,70 @@ impl World {
         }
     }
 
+    /// Members that are up make up for whatever the ceremony lacks of them, until it goes on or aborts.
+    fn play_escrows(&mut self) {
+        while let ceremony = self.ceremony()
+            && matches!(ceremony.phase, Phase::Escrow { .. })
+        {
+            let valid =
+                ceremony.escrows.keys().copied().filter(|dealer| ceremony.is_escrow_valid(*dealer)).collect();
+            for (seat, member) in
+                self.seats(&ceremony.committee).into_iter().filter(|it| ceremony.awaits(it.0))
+            {
+                if ceremony.takes_dealing(seat) {
+                    self.deal(seat, member);
+                } else if ceremony.lacks_escrow(seat)
+                    && ceremony.unconfirmed(seat).len() <= ceremony.committee.max_faulty()
+                {
+                    self.escrow(seat, member);
+                }
+                self.give_verdict(seat, member);
+                self.vouch(member, valid);
+            }
+            if self.outbox.is_empty() {
+                self.step_by(250)
+            } else {
+                self.step()
+            };
+            // Nobody has anything new to say until something happens.
+            while Arc::ptr_eq(&ceremony, &self.ceremony()) {
+                self.step_by(250);
+            }
+        }
+    }
+
+    pub fn escrow(&mut self, seat: MemberIndex, member: usize) {
+        let (ceremony, secret) = (self.ceremony(), &self.members[member].encryption);
+        let (dealing, members) = (&ceremony.dealings[&seat], ceremony.unconfirmed(seat));
+        if let Some(escrow) = Escrow::new(&ceremony.context, dealing, members, secret, &mut self.rng) {
+            self.say(member, Statement::Escrow { ceremony: ceremony.id, escrow: escrow.to_bytes() });
+        }
+    }
+
+    /// The member says that these dealers' escrows are valid, and that all others on the log are not.
+    pub fn vouch(&mut self, member: usize, valid_escrows: MemberSet) {
+        let invalid_escrows =
+            self.ceremony().escrows.keys().copied().filter(|it| !valid_escrows.contains(*it)).collect();
+        self.say_verdict(
+            member,
+            Findings { valid_escrows, invalid_escrows, ..Findings::default() },
+            Vec::new(),
+        );
+    }
+
+    /// Like a replica, this drops a verdict that says nothing new.
+    pub fn say_verdict(&mut self, member: usize, findings: Findings, complaints: Vec<Complaint>) {
+        let ceremony = self.ceremony();
+        let seat = ceremony.committee.member(&self.members[member].card.identity);
+        if seat.is_none_or(|seat| ceremony.takes_verdict(seat, findings, &complaints)) {
+            self.say(member, Statement::Verdict { ceremony: ceremony.id, findings, complaints });
+        }
+    }
+
     pub fn deal(&mut self, seat: MemberIndex, member: usize) {
         let ceremony = self.ceremony();
-        let dealing = Dealing::deal(&ceremony.context, seat, &mut self.rng).to_bytes();
+        let dealing = Dealing::deal(&ceremony.context, seat, &self.members[member].encryption, &mut self.rng)
+            .to_bytes();
         self.say(member, Statement::Dealing { ceremony: ceremony.id, dealing });
     }
 
@@ -122,12 +186,13 @@ impl World {
         let inspect =
             |dealing: &Dealing| dealing.inspect(&ceremony.context, seat, secret, &mut self.rng).err();
         let complaints = ceremony.counted().into_iter().filter_map(inspect).collect();
-        self.say(member, Statement::Verdict { ceremony: ceremony.id, complaints });
+        let good = ceremony.counted().into_iter().filter(|dealing| dealing.is_good_for(seat, secret));
+        let findings = Findings { good_shares: good.map(Dealing::dealer).collect(), ..Findings::default() };
+        self.say_verdict(member, findings, complaints);
     }
 
     fn share(&self, seat: MemberIndex, member: usize) -> Share {
-        let ceremony = self.ceremony();
-        Share::derive(&ceremony.context, &ceremony.counted(), seat, &self.members[member].encryption).unwrap()
+        self.ceremony().share(seat, &self.members[member].encryption).unwrap()
     }
 
     pub fn prove(&mut self, seat: MemberIndex, member: usize) {

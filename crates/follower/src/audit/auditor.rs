@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bulletin::Block;
-use federation::{Checkpoint, Entry, Epoch, Event, Key, Position, State, Timestamp, transaction::Payment};
+use federation::{
+    CeremonyId, Checkpoint, Entry, Epoch, Event, Key, Position, State, Timestamp, transaction::Payment,
+};
 use serde::Serialize;
 use threshold::keygen::GroupKey;
 
@@ -99,6 +101,7 @@ impl Auditor {
         for event in events {
             match event {
                 Event::Activated { epoch, group_key, .. } => self.check_key(*epoch, group_key)?,
+                Event::ProvingOpened { ceremony, .. } => self.check_escrows(*ceremony)?,
                 Event::DepositCredited { .. } => self.counts.deposits += 1,
                 Event::Accepted { request, sequence } => {
                     let (amount, script) = (request.amount, request.script.clone());
@@ -121,6 +124,19 @@ impl Auditor {
         }
         // Money never moves without an event.
         require(events.is_empty() || self.state.books().is_balanced(), || "the books do not balance".into())
+    }
+
+    /// The state machine takes members' word for the escrows, which holds only while at most n − t of them lie.
+    fn check_escrows(&self, id: CeremonyId) -> Check {
+        let Some(ceremony) = self.state.ceremony(id) else { return Ok(()) };
+        ceremony.dealings.keys().try_for_each(|&dealer| {
+            let unconfirmed = ceremony.unconfirmed(dealer);
+            let holds_all =
+                ceremony.escrows.get(&dealer).is_some_and(|it| it.members().includes(unconfirmed));
+            require(unconfirmed.is_empty() || holds_all && ceremony.is_escrow_valid(dealer), || {
+                format!("ceremony {id} counts {} without a valid escrow", ceremony.name(dealer))
+            })
+        })
     }
 
     /// P2: the key follows from a threshold of dealings, and a threshold of members has proven its share.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use federation::{
     Card, Committee, FeeRate, Height, MemberIndex, Statement,
-    ceremony::{Ceremony, Phase},
+    ceremony::{Ceremony, Findings, Phase},
     settlement::Observation,
 };
 use rand::thread_rng;
@@ -39,10 +39,11 @@ impl Member {
     pub fn statements(&self, ceremony: &Ceremony) -> Vec<Statement> {
         let (id, rng) = (ceremony.id, &mut thread_rng());
         let Phase::Proving { key, .. } = &ceremony.phase else {
-            let dealing = Dealing::deal(&ceremony.context, SEAT, rng).to_bytes();
+            let dealing = Dealing::deal(&ceremony.context, SEAT, &self.encryption, rng).to_bytes();
+            let findings = Findings { good_shares: [SEAT].into_iter().collect(), ..Findings::default() };
             return vec![match ceremony.phase {
                 Phase::Dealing { .. } => Statement::Dealing { ceremony: id, dealing },
-                _ => Statement::Verdict { ceremony: id, complaints: Vec::new() },
+                _ => Statement::Verdict { ceremony: id, findings, complaints: Vec::new() },
             }];
         };
         let share = Share::derive(&ceremony.context, &ceremony.counted(), SEAT, &self.encryption).unwrap();

@@ -49,7 +49,6 @@ pub(crate) fn check(
         ),
         ("state_differs", Critical, differing(state)),
         ("key_frozen", Critical, each_key(|key| key.margin < 0, "cannot sign: it lacks")),
-        ("rotate_now", Critical, bad_shares(state)),
         ("false_complaint", Critical, false_complaints(state)),
         (
             "reserve_low",
@@ -92,6 +91,7 @@ pub(crate) fn check(
             Warning,
             when(lag > MAX_SETTLEMENT_LAG_BLOCKS, &format!("{lag} blocks are deep enough, but not settled.")),
         ),
+        ("dealer_cheated", Warning, bad_shares(state)),
         ("ceremony_aborted", Warning, aborted(state)),
         ("members_absent", Warning, each_key(|key| key.margin > 0, "lacks")),
         (
@@ -114,18 +114,17 @@ pub(crate) fn settlement_lag_blocks(state: &State) -> u64 {
     (state.tip() + 1).since(state.settled_height() + state.params().confirmation_depth)
 }
 
-/// The active key's members that have proven that they were dealt a bad share.
-pub(crate) fn without_share(state: &State) -> Vec<String> {
+/// The active key's dealers that were proven to have dealt a bad share.
+pub(crate) fn cheats(state: &State) -> Vec<String> {
     let Some(ceremony) = state.active().and_then(|active| state.ceremony(active.ceremony)) else {
         return Vec::new();
     };
-    let Phase::Activated { without_share, .. } = &ceremony.phase else { return Vec::new() };
-    names(&ceremony.committee, |member| without_share.contains(&member))
+    names(&ceremony.committee, |member| ceremony.cheats.contains(&member))
 }
 
 fn bad_shares(state: &State) -> Option<String> {
     sentences(
-        without_share(state).iter().map(|name| format!("{name} was dealt a bad share of the active key.")),
+        cheats(state).iter().map(|name| format!("{name} dealt a bad share of the active key. Replace it.")),
     )
 }
 

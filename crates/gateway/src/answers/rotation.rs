@@ -24,6 +24,7 @@ fn started_rotation(state: &State) -> Option<Rotation> {
     let (phase, awaited) = match ceremony.phase {
         Phase::Dealing { .. } => (RotationPhase::Dealing, awaited),
         Phase::Verdicts { .. } => (RotationPhase::Verdicts, awaited),
+        Phase::Escrow { .. } => (RotationPhase::Escrow, awaited),
         Phase::Proving { .. } => (RotationPhase::Proving, awaited),
         Phase::Activated { .. } => {
             let newest = outgoing(state).last()?;
@@ -113,7 +114,11 @@ pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
             .collect(),
         false_complainers: names(committee, |member| record.false_complainers.contains(&member)),
         ready: names(committee, |member| record.ready.contains_key(&member)),
-        without_share: Vec::new(),
+        cheats: names(committee, |member| record.cheats.contains(&member)),
+        escrowed: names(committee, |member| record.escrows.contains_key(&member)),
+        in_escrow: names(committee, |member| {
+            record.escrows.keys().any(|it| record.unconfirmed(*it).contains(member))
+        }),
         awaited: names(committee, |member| record.awaits(member)),
         deadline_in_ms: deadline_in_ms(state, record),
         key_proven: false,
@@ -125,10 +130,10 @@ pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
     match &record.phase {
         Phase::Dealing { .. } => {}
         Phase::Verdicts { .. } => shown.phase = CeremonyPhase::Verdicts,
+        Phase::Escrow { .. } => shown.phase = CeremonyPhase::Escrow,
         Phase::Proving { signed, .. } => (shown.phase, shown.key_proven) = (CeremonyPhase::Proving, *signed),
-        Phase::Activated { key, without_share } => {
+        Phase::Activated { key } => {
             (shown.phase, shown.key_proven) = (CeremonyPhase::Activated, true);
-            shown.without_share = names(committee, |member| without_share.contains(&member));
             shown.group_key = Some(key.output_key().into());
             shown.verification_shares = key.verification_shares().iter().map(ToString::to_string).collect();
         }

@@ -19,6 +19,8 @@ pub enum RotationPhase {
     Dealing,
     /// Members check their shares.
     Verdicts,
+    /// Dealers escrow the shares of members that have not answered, and members check the escrows. It is skipped if all have.
+    Escrow,
     /// Members prove their shares, and sign with the key.
     Proving,
     /// The key is active. The sweep has begun, and deposits to an old address are still credited.
@@ -77,6 +79,8 @@ pub enum CeremonyPhase {
     Dealing,
     /// Members check their shares.
     Verdicts,
+    /// Dealers escrow the shares of members that have not answered, and members check the escrows. It is skipped if all have.
+    Escrow,
     /// Members prove their shares, and sign with the key.
     Proving,
     /// Its key was activated.
@@ -102,16 +106,21 @@ pub struct Ceremony {
     pub threshold: u16,
     /// How many must prove their share before the key activates.
     pub min_ready: u16,
-    /// The dealers that count.
+    /// The dealers that count. Until proving begins, those that still may.
     pub counted: Vec<String>,
-    /// The dealers that do not.
+    /// The dealers that were left out for what they did, or failed to do. A member that is in neither list had dealt,
+    /// but there were enough dealers without it.
     pub excluded: Vec<Excluded>,
     /// Members that complained of a good share.
     pub false_complainers: Vec<String>,
     /// Members that have proven their share.
     pub ready: Vec<String>,
-    /// Members that proved, after activation, that they were dealt a bad share.
-    pub without_share: Vec<String>,
+    /// Counted dealers that were proven, once the key was fixed, to have dealt a bad share. Their escrows make up for it.
+    pub cheats: Vec<String>,
+    /// Dealers whose escrows are kept.
+    pub escrowed: Vec<String>,
+    /// Members whose shares those hold, because they have not said that they got good ones.
+    pub in_escrow: Vec<String>,
     /// Members that the phase still waits for.
     pub awaited: Vec<String>,
     /// How long the phase may still last.

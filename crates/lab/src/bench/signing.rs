@@ -43,8 +43,8 @@ impl Committee {
         let context = Context { federation: rand::random(), ceremony: 0, threshold, encryption_keys };
 
         let start = ThreadTime::now();
-        let deal = |dealer| Dealing::deal(&context, dealer, &mut thread_rng()).to_bytes();
-        let log: Vec<_> = context.members().map(deal).collect();
+        let deal = |(dealer, secret)| Dealing::deal(&context, dealer, secret, &mut thread_rng()).to_bytes();
+        let log: Vec<_> = context.members().zip(&secrets).map(deal).collect();
         let members = context.members().zip(&secrets).map(|(me, secret)| follow(&context, &log, me, secret));
         Ok((Self(members.collect::<Result<_>>()?), start.elapsed()))
     }

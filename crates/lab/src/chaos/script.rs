@@ -55,7 +55,7 @@ impl Phase {
             Some(EpochState::Retired) => Self::Retired,
             Some(EpochState::Active) | None => match state.newest_ceremony().phase {
                 ceremony::Phase::Dealing { .. } => Self::Dealing,
-                ceremony::Phase::Verdicts { .. } => Self::Verdicts,
+                ceremony::Phase::Verdicts { .. } | ceremony::Phase::Escrow { .. } => Self::Verdicts,
                 ceremony::Phase::Proving { .. } => Self::Proving,
                 ceremony::Phase::Activated { .. } | ceremony::Phase::Aborted { .. } => Self::Voting,
             },

@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use federation::{
-    Body, CeremonyId, Committee, Epoch, Event, Key, MemberIndex, Position, Statement,
+    Body, CeremonyId, Committee, Epoch, Event, Key, MemberIndex, MemberSet, Position, Statement,
     governance::{Action, Motion},
 };
-use threshold::keygen::{Complaint, Context, Dealing, GroupKey};
+use threshold::keygen::{Complaint, Context, Dealing, Escrow, GroupKey};
 
 use crate::{History, history::LogBlock};
 
@@ -21,6 +21,8 @@ pub(super) struct Activation<'a> {
     motion: Option<&'a Motion>,
     pub(super) dealers: BTreeSet<&'a str>,
     started: Position,
+    /// Where its dealers were fixed.
+    fixed: Position,
     activated: Position,
 }
 
@@ -31,7 +33,7 @@ pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
                 if let Statement::Propose(motion) = said { Some((motion.id(), motion)) } else { None }
             })
             .collect();
-    let (mut all, mut carried) = (Vec::new(), None);
+    let (mut all, mut carried, mut fixed) = (Vec::new(), None, Position(0));
     let (mut id, mut motion, mut started, mut dealers) = (CeremonyId(0), None, Position(0), BTreeSet::new());
     for (block, event) in history.events() {
         match event {
@@ -39,8 +41,9 @@ pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
             Event::CeremonyStarted { ceremony, .. } => {
                 (id, motion, started, dealers) = (*ceremony, carried.take(), block.position, BTreeSet::new());
             }
-            Event::Dealt { member, .. } => drop(dealers.insert(member.as_str())),
-            Event::DealerExcluded { member, .. } => drop(dealers.remove(member.as_str())),
+            Event::ProvingOpened { dealers: counted, .. } => {
+                (dealers, fixed) = (counted.iter().map(String::as_str).collect(), block.position);
+            }
             &Event::Activated { epoch, group_key: key, .. } => {
                 let committee = match motion.map(|motion| &motion.action) {
                     Some(Action::Rotate { committee, .. }) => Some(&**committee),
@@ -55,6 +58,7 @@ pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
                     motion,
                     dealers,
                     started,
+                    fixed,
                     activated,
                 });
             }
@@ -106,10 +110,12 @@ fn check_transcript(history: &History, activation: &Activation, committee: &Comm
         threshold: committee.threshold,
         encryption_keys: committee.members.iter().filter_map(|card| card.encryption.point()).collect(),
     };
-    let said: Vec<(MemberIndex, &Statement)> =
-        statements(between(history, activation.started, activation.activated))
+    let said_until = |last| -> Vec<(MemberIndex, &Statement)> {
+        statements(between(history, activation.started, last))
             .filter_map(|(author, statement)| Some((committee.member(author)?, statement)))
-            .collect();
+            .collect()
+    };
+    let (said, said_in_time) = (said_until(activation.activated), said_until(activation.fixed));
 
     let mut dealings = BTreeMap::new();
     for (dealer, _) in committee.iter().filter(|(_, card)| activation.dealers.contains(card.name.as_str())) {
@@ -124,20 +130,13 @@ fn check_transcript(history: &History, activation: &Activation, committee: &Comm
     let key = key.ok().filter(|key| Key::from(key.output_key()) == activation.key);
     let key = key.ok_or("its transcript gives another key")?;
 
-    // Whatever is said once the key is proven is said of an active key, even in the same block.
+    for dealing in dealings.values() {
+        check_dealer(history, &context, committee, dealing, &said_in_time)?;
+    }
+
     let (mut signed, mut ready) = (false, BTreeSet::new());
     for &(member, statement) in &said {
         match statement {
-            Statement::Verdict { ceremony, complaints } if *ceremony == id => {
-                let is_true = |complaint: &Complaint| {
-                    dealings
-                        .get(&complaint.dealer())
-                        .is_some_and(|dealing| complaint.is_true(&context, member, dealing))
-                };
-                let unheard =
-                    complaints.iter().any(is_true) && !has_lied(history, id, &committee.card(member).name);
-                require(!unheard, "a dealer was counted against a true complaint")?;
-            }
             Statement::ShareProof { ceremony, observation, proof } if *ceremony == id => {
                 ready
                     .extend(key.verify_share_proof(member, &observation.to_bytes(), proof).then_some(member));
@@ -152,6 +151,42 @@ fn check_transcript(history: &History, activation: &Activation, committee: &Comm
         }
     }
     Err(if signed { "too few members proved their share" } else { "its committee never signed with it" })
+}
+
+/// Every member had said that its share from this dealer was good, or has it in a valid escrow.
+fn check_dealer(
+    history: &History,
+    context: &Context,
+    committee: &Committee,
+    dealing: &Dealing,
+    said: &[(MemberIndex, &Statement)],
+) -> Verdict {
+    let (id, dealer) = (CeremonyId(context.ceremony), dealing.dealer());
+    let (mut served, mut escrows, mut has_dealt) = (MemberSet::default(), Vec::new(), false);
+    for &(member, statement) in said {
+        match statement {
+            Statement::Dealing { ceremony, .. } if *ceremony == id => has_dealt |= member == dealer,
+            Statement::Verdict { ceremony, findings, complaints } if *ceremony == id => {
+                let is_true =
+                    |complaint: &Complaint| has_dealt && complaint.is_true(context, member, dealing);
+                let unheard =
+                    complaints.iter().any(is_true) && !has_lied(history, id, &committee.card(member).name);
+                require(!unheard, "a dealer was counted against a true complaint")?;
+                if findings.good_shares.contains(dealer) {
+                    served.insert(member);
+                }
+            }
+            Statement::Escrow { ceremony, escrow } if *ceremony == id && member == dealer => {
+                escrows.extend(Escrow::from_bytes(escrow));
+            }
+            _ => {}
+        }
+    }
+    let unserved: MemberSet = context.members().filter(|member| !served.contains(*member)).collect();
+    let serves_them =
+        |escrow: &Escrow| escrow.members().includes(unserved) && escrow.is_valid(context, dealing);
+    let all_served = unserved.is_empty() || escrows.iter().any(serves_them);
+    require(all_served, "a member has neither confirmed a counted dealer's share nor a valid escrow of it")
 }
 
 /// A member that has complained falsely is not heard again.

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use federation::{Key, MemberIndex, State, Statement, ceremony::Ceremony};
+use federation::{
+    Key, MemberIndex, State, Statement,
+    ceremony::{Ceremony, Findings},
+};
 use rand::{Rng, seq::IteratorRandom};
 use threshold::{
     Secret,
-    keygen::{Dealing, misbehave},
+    keygen::{Dealing, Escrow, misbehave},
 };
 
 use super::{Lie, Random};
@@ -32,18 +35,54 @@ pub(super) fn falsify(
     lies: &BTreeSet<Lie>,
     state: &State,
     me: &Key,
+    secret: &Secret,
     statement: Statement,
     rng: &mut impl Random,
 ) -> Vec<Statement> {
-    let Statement::Dealing { ceremony: id, dealing: honest } = statement else { return vec![statement] };
-    let Some((ceremony, me)) = state.ceremony(id).and_then(|c| Some((c, c.committee.member(me)?))) else {
-        return Vec::new();
-    };
-    let first = lies.iter().find_map(|lie| false_dealing(*lie, state, ceremony, me, &honest, rng));
-    let second =
-        lies.contains(&Lie::TwoDealings).then(|| Dealing::deal(&ceremony.context, me, rng).to_bytes());
-    let dealings = [first.unwrap_or(honest)].into_iter().chain(second);
-    dealings.map(|dealing| Statement::Dealing { ceremony: id, dealing }).collect()
+    let seat = |id| state.ceremony(id).and_then(|ceremony| Some((ceremony, ceremony.committee.member(me)?)));
+    match statement {
+        Statement::Dealing { ceremony: id, dealing: honest } => {
+            let Some((ceremony, me)) = seat(id) else { return Vec::new() };
+            let first =
+                lies.iter().find_map(|lie| false_dealing(*lie, state, ceremony, me, secret, &honest, rng));
+            let second =
+                lies.contains(&Lie::TwoDealings).then(|| Dealing::deal(&ceremony.context, me, secret, rng));
+            let dealings = [first.unwrap_or(honest)].into_iter().chain(second.map(|it| it.to_bytes()));
+            dealings.map(|dealing| Statement::Dealing { ceremony: id, dealing }).collect()
+        }
+        Statement::Verdict { ceremony: id, mut findings, mut complaints } => {
+            let Some((ceremony, me)) = seat(id) else { return Vec::new() };
+            if lies.contains(&Lie::SelfAccusation) {
+                findings.good_shares.insert(me);
+                complaints.retain(|complaint| complaint.dealer() != me);
+            }
+            if lies.contains(&Lie::FalseFindings) {
+                findings.valid_escrows = ceremony.context.members().collect();
+                findings.invalid_escrows = findings.valid_escrows;
+            }
+            vec![Statement::Verdict { ceremony: id, findings, complaints }]
+        }
+        Statement::Escrow { ceremony: id, .. } if lies.contains(&Lie::InvalidEscrow) => {
+            let escrow = seat(id).and_then(|(ceremony, me)| invalid_escrow(ceremony, me, secret, rng));
+            Vec::from_iter(escrow.map(|escrow| Statement::Escrow { ceremony: id, escrow: escrow.to_bytes() }))
+        }
+        statement => vec![statement],
+    }
+}
+
+fn invalid_escrow(
+    ceremony: &Ceremony,
+    me: MemberIndex,
+    secret: &Secret,
+    rng: &mut impl Random,
+) -> Option<Escrow> {
+    let (context, dealing, members) =
+        (&*ceremony.context, ceremony.dealings.get(&me)?, ceremony.unconfirmed(me));
+    if rng.gen_bool(0.5) {
+        misbehave::spoilt_escrow(context, dealing, members, secret, usize::MAX, rng)
+    } else {
+        misbehave::escrow_of_wrong_shares(context, dealing, members, rng)
+    }
 }
 
 fn false_dealing(
@@ -51,6 +90,7 @@ fn false_dealing(
     state: &State,
     ceremony: &Ceremony,
     me: MemberIndex,
+    secret: &Secret,
     honest: &[u8],
     rng: &mut impl Random,
 ) -> Option<Vec<u8>> {
@@ -72,6 +112,13 @@ fn false_dealing(
             earlier.next_back().or(ceremony.dealings.values().next())?.to_bytes()
         }
         Lie::MalformedEntries => honest[..rng.gen_range(0..honest.len())].to_vec(),
+        Lie::CheatTheAbsent => {
+            let victims = context.members().skip(ceremony.committee.min_ready.into()).filter(|it| *it != me);
+            misbehave::bad_shares_with_escrow(context, me, secret, victims.collect(), rng)
+        }
+        Lie::SelfAccusation => {
+            misbehave::bad_shares_with_escrow(context, me, secret, [me].into_iter().collect(), rng)
+        }
         _ => return None,
     })
 }
@@ -85,5 +132,20 @@ pub(super) fn false_verdict(
 ) -> Statement {
     let complain = if rng.gen_bool(0.5) { misbehave::false_complaint } else { misbehave::forged_complaint };
     let complaints = ceremony.dealings.values().map(|dealing| complain(dealing, me, secret, rng)).collect();
-    Statement::Verdict { ceremony: ceremony.id, complaints }
+    Statement::Verdict { ceremony: ceremony.id, findings: Findings::default(), complaints }
+}
+
+/// A true complaint of the author's own dealing, if that is counted and gave it a bad share.
+pub(super) fn self_accusation(
+    ceremony: &Ceremony,
+    me: MemberIndex,
+    secret: &Secret,
+    rng: &mut impl Random,
+) -> Option<Statement> {
+    let complaint = ceremony.dealings.get(&me)?.inspect(&ceremony.context, me, secret, rng).err()?;
+    Some(Statement::Verdict {
+        ceremony: ceremony.id,
+        findings: Findings::default(),
+        complaints: vec![complaint],
+    })
 }

@@ -79,10 +79,29 @@ pub enum Lie {
     UnplannedSpends,
     /// Instead of coordinating, asks for two signatures with each nonce.
     ReusedNonces,
+    /// Deals wrong shares to the last n − `min_ready` members, whom a test keeps away, and escrows the right ones.
+    CheatTheAbsent,
+    /// Deals itself a wrong share, says that it is good, and complains of it once proving has begun.
+    SelfAccusation,
+    /// Posts an escrow from which a member cannot get its share.
+    InvalidEscrow,
+    /// Posts no escrow.
+    WithheldEscrow,
+    /// Says of every escrow both that it is valid and that it is not.
+    FalseFindings,
 }
 
 impl Lie {
-    /// Every lie.
+    /// The lies about absent members and their escrows.
+    pub const ABOUT_ESCROWS: [Lie; 5] = [
+        Lie::CheatTheAbsent,
+        Lie::SelfAccusation,
+        Lie::InvalidEscrow,
+        Lie::WithheldEscrow,
+        Lie::FalseFindings,
+    ];
+
+    /// Every other lie. Seeds draw from this list, so adding to it would change what each of them means.
     pub const ALL: [Lie; 19] = [
         Lie::Silent,
         Lie::LastMoment,
@@ -133,6 +152,8 @@ pub struct Bait {
 pub struct Liar {
     lies: BTreeSet<Lie>,
     identity: Arc<Secret>,
+    /// The encryption key that the honest duty last used in a ceremony.
+    encryption: Option<Arc<Secret>>,
     state: Option<Arc<State>>,
     /// Ceremony statements that wait for their moment.
     held: Vec<Statement>,
@@ -144,7 +165,7 @@ impl Liar {
     /// A liar with this identity.
     pub fn new(lies: BTreeSet<Lie>, identity: Arc<Secret>) -> Self {
         let rogue = coordinator::Rogue::new(&lies);
-        Self { lies, identity, state: None, held: Vec::new(), stalled: Vec::new(), rogue }
+        Self { lies, identity, encryption: None, state: None, held: Vec::new(), stalled: Vec::new(), rogue }
     }
 
     /// Makes [`Lie::UnplannedSpends`] lie about `first_message` too. The simulator does without, since one more call
@@ -192,10 +213,21 @@ impl Liar {
 
     fn twist(&mut self, now: Time, state: &State, action: Action, deeds: &mut Deeds, rng: &mut impl Random) {
         let is_idle = self.tells(Lie::IdleCoordinator) || self.tells(Lie::Silent) || self.rogue.is_active();
+        if let Action::Run(_, Job::Deal { secret, .. } | Job::Inspect { secret, .. }) = &action {
+            self.encryption = Some(Arc::clone(secret));
+        }
         match action {
             Action::Post(statement) => self.twist_statement(state, statement, deeds, rng),
-            Action::Run(_, Job::Inspect { ceremony, me, secret }) if self.tells(Lie::FalseComplaints) => {
+            Action::Run(_, Job::Inspect { ceremony, me, secret, .. }) if self.tells(Lie::FalseComplaints) => {
                 self.held.push(ceremony::false_verdict(&ceremony, me, &secret, rng));
+            }
+            Action::Run(lane, Job::Derive { ceremony, key, me, secret })
+                if self.tells(Lie::SelfAccusation) =>
+            {
+                deeds
+                    .actions
+                    .extend(ceremony::self_accusation(&ceremony, me, &secret, rng).map(Action::Post));
+                deeds.actions.push(Action::Run(lane, Job::Derive { ceremony, key, me, secret }));
             }
             Action::Run(lane, Job::Prove { ceremony, key, share, .. }) if self.tells(Lie::FalseReports) => {
                 let observation = log::false_observation(rng);
@@ -235,7 +267,11 @@ impl Liar {
                 self.held.push(Statement::KeyProof { ceremony, signature });
                 self.held.push(Statement::ShareProof { ceremony, observation, proof: signature });
             }
-            Statement::Dealing { .. } | Statement::Verdict { .. } | Statement::ShareProof { .. } => {
+            Statement::Escrow { .. } if self.tells(Lie::WithheldEscrow) => {}
+            Statement::Dealing { .. }
+            | Statement::Verdict { .. }
+            | Statement::Escrow { .. }
+            | Statement::ShareProof { .. } => {
                 // The honest duty posts again while the first is still held.
                 self.held.retain(|held| std::mem::discriminant(held) != std::mem::discriminant(&statement));
                 self.held.push(statement);
@@ -247,7 +283,10 @@ impl Liar {
     fn release_held(&mut self, state: &State, deeds: &mut Deeds, rng: &mut impl Random) {
         let me = self.identity.public().into();
         for statement in self.held.extract_if(.., |held| ceremony::is_due(&self.lies, state, held)) {
-            let statements = ceremony::falsify(&self.lies, state, &me, statement, rng);
+            let statements = match &self.encryption {
+                Some(secret) => ceremony::falsify(&self.lies, state, &me, secret, statement, rng),
+                None => vec![statement],
+            };
             deeds.actions.extend(statements.into_iter().map(Action::Post));
         }
     }

@@ -263,7 +263,10 @@ fn milestone(event: &Event) -> Option<&'static str> {
         }
         Event::DealerExcluded { reason: Exclusion::BadShare, .. } => "dealers excluded: bad share",
         Event::FalseComplaint { .. } => "false complaints",
-        Event::RotateNow { .. } => "bad shares found after activation",
+        Event::DealerExcluded { reason: Exclusion::NoEscrow, .. } => "dealers excluded: no escrow",
+        Event::DealerExcluded { reason: Exclusion::InvalidEscrow, .. } => "dealers excluded: invalid escrow",
+        Event::EscrowOpened { .. } => "ceremonies with escrows",
+        Event::DealerCheated { .. } => "bad shares found once the key was fixed",
         Event::Resumed { .. } => "halts ended by a vote",
         Event::Planned { transaction } if matches!(transaction.purpose, Purpose::Child { .. }) => {
             "fee-paying children"

@@ -45,7 +45,7 @@ impl Phase {
         match (oldest, &state.newest_ceremony().phase) {
             (None, _) => Self::Founding,
             (_, ceremony::Phase::Dealing { .. }) => Self::Dealing,
-            (_, ceremony::Phase::Verdicts { .. }) => Self::Verdicts,
+            (_, ceremony::Phase::Verdicts { .. } | ceremony::Phase::Escrow { .. }) => Self::Verdicts,
             (_, ceremony::Phase::Proving { .. }) => Self::Proving,
             (Some(EpochState::Grace), _) => Self::Grace,
             (Some(EpochState::Sweeping), _) => Self::Sweeping,

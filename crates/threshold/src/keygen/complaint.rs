@@ -37,7 +37,7 @@ impl Dealing {
     ) -> Result<(), Complaint> {
         let key = context.encryption_keys.get(usize::from(me));
         assert_eq!(key, Some(&secret.public()), "a member inspects with its own encryption key");
-        if self.has_good_share(me, self.shared_point(secret)) || !self.is_as_dealt(context) {
+        if self.is_good_for(me, secret) || !self.is_as_dealt(context) {
             return Ok(());
         }
         Err(Complaint::new(self, me, secret, rng))

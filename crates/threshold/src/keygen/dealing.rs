@@ -70,14 +70,18 @@ pub enum Flaw {
 }
 
 impl Dealing {
-    /// Deals a fresh random polynomial, and forgets it.
+    /// Deals a fresh polynomial, and forgets it. Only `secret`, the dealer's encryption key, brings it back.
     ///
     /// # Panics
     /// If the context is not [valid](Context::is_valid).
-    pub fn deal(context: &Context, dealer: MemberIndex, rng: &mut (impl RngCore + CryptoRng)) -> Self {
+    pub fn deal(
+        context: &Context,
+        dealer: MemberIndex,
+        secret: &Secret,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Self {
         assert!(context.is_valid(), "a ceremony needs 1 <= t <= n <= 128");
-        let polynomial = Polynomial::random(context.threshold.into(), rng);
-        let ephemeral = SecretScalar::random(rng);
+        let (polynomial, ephemeral) = Polynomial::fresh(context, dealer, secret, rng);
         Body::new(context, dealer, &polynomial, &ephemeral).prove(&polynomial.0[0], &ephemeral, rng)
     }
 
@@ -101,6 +105,21 @@ impl Dealing {
         self.body.dealer
     }
 
+    /// Whether `me`'s share matches the commitments, given its encryption key.
+    pub fn is_good_for(&self, me: MemberIndex, secret: &Secret) -> bool {
+        self.has_good_share(me, self.shared_point(secret))
+    }
+
+    /// The polynomial that was dealt, if `secret` is the key that it was dealt with.
+    pub(super) fn polynomial(&self, context: &Context, secret: &Secret) -> Option<Polynomial> {
+        let polynomial = Polynomial::derive(context, self.dealer(), secret, self.body.ephemeral_key);
+        (polynomial.commitments() == self.body.commitments).then_some(polynomial)
+    }
+
+    pub(super) fn commitments(&self) -> PublicPolynomial {
+        PublicPolynomial::new(self.body.commitments.iter().copied().map(Some))
+    }
+
     /// The Diffie-Hellman point of the dealer's ephemeral key and this encryption key.
     pub(super) fn shared_point(&self, secret: &Secret) -> Point {
         secret.scalar().times(self.body.ephemeral_key).expect("a key is not zero")
@@ -114,8 +133,7 @@ impl Dealing {
 
     /// The one test of a share, for its owner and for the judges of a complaint alike.
     pub(super) fn has_good_share(&self, member: MemberIndex, shared_point: Point) -> bool {
-        let committed = PublicPolynomial::new(self.body.commitments.iter().copied().map(Some));
-        self.decrypt(member, shared_point).is_some_and(|share| committed.commits_to(member, &share))
+        self.decrypt(member, shared_point).is_some_and(|share| self.commitments().commits_to(member, &share))
     }
 
     fn parse(mut bytes: &[u8], context: &Context, dealer: MemberIndex) -> Result<Self, Flaw> {

@@ -6,10 +6,11 @@ use k256::{ProjectivePoint, Scalar};
 use rand::{CryptoRng, RngCore};
 
 use super::dealing::Body;
+use super::escrow::Subject;
 use super::polynomial::Polynomial;
-use super::{Complaint, Context, Dealing, Share};
+use super::{Complaint, Context, Dealing, Escrow, Share};
 use crate::curve::{Point, SecretScalar};
-use crate::{MemberIndex, Secret};
+use crate::{MemberIndex, MemberSet, Secret};
 
 /// A dealing that passes the public check, but whose shares for `victims` are wrong.
 pub fn bad_shares(
@@ -19,6 +20,48 @@ pub fn bad_shares(
     rng: &mut (impl RngCore + CryptoRng),
 ) -> Vec<u8> {
     shifted_shares(context, dealer, victims, Scalar::ONE, rng)
+}
+
+/// Like [`bad_shares`], but its dealer can go on to make a valid escrow of the right shares.
+pub fn bad_shares_with_escrow(
+    context: &Context,
+    dealer: MemberIndex,
+    secret: &Secret,
+    victims: MemberSet,
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Vec<u8> {
+    let (polynomial, ephemeral) = Polynomial::fresh(context, dealer, secret, rng);
+    let mut body = Body::new(context, dealer, &polynomial, &ephemeral);
+    victims.iter().for_each(|victim| body.encrypted_shares[usize::from(victim)].0 += Scalar::ONE);
+    body.prove(&polynomial.0[0], &ephemeral, rng).to_bytes()
+}
+
+/// An escrow whose first `spoilt` rounds have, for the last of the `members`, a pad that it cannot derive.
+pub fn spoilt_escrow(
+    context: &Context,
+    dealing: &Dealing,
+    members: MemberSet,
+    secret: &Secret,
+    spoilt: usize,
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Option<Escrow> {
+    let subject = Subject::new(context, dealing, members)?;
+    let mut rounds = subject.draw_rounds(rng);
+    for round in rounds.iter_mut().take(spoilt) {
+        *round.pads.last_mut()? = SecretScalar::random(rng);
+    }
+    Some(subject.prove(&dealing.polynomial(context, secret)?, rounds))
+}
+
+/// An escrow whose rounds are all honest, but whose shares are those of another polynomial.
+pub fn escrow_of_wrong_shares(
+    context: &Context,
+    dealing: &Dealing,
+    members: MemberSet,
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Option<Escrow> {
+    let subject = Subject::new(context, dealing, members)?;
+    Some(subject.prove(&Polynomial::random(context.threshold.into(), rng), subject.draw_rounds(rng)))
 }
 
 /// Two dealings whose shares for `victim` are both wrong, and right in their sum.

@@ -3,14 +3,17 @@
 //! 1. Each member posts one [`Dealing`], which anyone can [check](Dealing::check).
 //! 2. Each member [inspects](Dealing::inspect) its share of every dealing, and posts a [`Complaint`] about a
 //!    bad one. Anyone can [judge](Complaint::is_true) that, with no reply from the dealer.
-//! 3. From the dealings that are counted, anyone derives the [`GroupKey`], and each member its [`Share`].
-//! 4. Each member [proves](Share::prove) that it holds its share.
+//! 3. For the members that have not said that their share is good, the dealer posts an [`Escrow`]. Anyone can
+//!    [check](Escrow::is_valid) that they will be able to open a good one from it.
+//! 4. From the dealings that are counted, anyone derives the [`GroupKey`], and each member its [`Share`].
+//! 5. Each member [proves](Share::prove) that it holds its share.
 //!
 //! No step keeps a secret for the next. A member that restarts needs only the log and its encryption key.
 
 mod complaint;
 mod context;
 mod dealing;
+mod escrow;
 mod group_key;
 #[cfg(feature = "misbehave")]
 pub mod misbehave;
@@ -20,5 +23,6 @@ mod share;
 pub use complaint::Complaint;
 pub use context::Context;
 pub use dealing::{Dealing, DealingError, Flaw};
+pub use escrow::Escrow;
 pub use group_key::{DeriveError, GroupKey};
 pub use share::Share;

@@ -3,12 +3,39 @@
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use rand::{CryptoRng, RngCore};
 
-use crate::MemberIndex;
+use super::Context;
 use crate::curve::{Point, SecretScalar};
+use crate::hash::Hasher;
+use crate::{MemberIndex, Secret};
 
 pub(super) struct Polynomial(pub Vec<SecretScalar>);
 
 impl Polynomial {
+    /// A new polynomial, and the ephemeral key to deal it under.
+    pub fn fresh(
+        context: &Context,
+        dealer: MemberIndex,
+        secret: &Secret,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> (Self, SecretScalar) {
+        let ephemeral = SecretScalar::random(rng);
+        let ephemeral_key = ephemeral.public().expect("random scalars are not zero");
+        (Self::derive(context, dealer, secret, ephemeral_key), ephemeral)
+    }
+
+    /// The coefficients are hashed from the dealer's encryption key, so that it can make an escrow after a restart.
+    /// The ephemeral key makes those of each dealing different.
+    pub fn derive(context: &Context, dealer: MemberIndex, secret: &Secret, ephemeral_key: Point) -> Self {
+        let seeded = Hasher::new("ledgerline/keygen/coefficient/v1")
+            .with(secret.scalar().to_bytes())
+            .with(context.hash())
+            .with(dealer.to_bytes())
+            .with(ephemeral_key.to_bytes());
+        let coefficient = |degree: u32| SecretScalar::new(seeded.clone().with(degree.to_be_bytes()).scalar());
+        Self((0..context.threshold.into()).map(coefficient).collect())
+    }
+
+    #[cfg(feature = "misbehave")]
     pub fn random(coefficients: usize, rng: &mut (impl RngCore + CryptoRng)) -> Self {
         Self((0..coefficients).map(|_| SecretScalar::random(rng)).collect())
     }

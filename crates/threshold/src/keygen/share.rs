@@ -6,7 +6,7 @@ use rand::{CryptoRng, RngCore};
 use secp256k1::schnorr;
 
 use super::group_key::Transcript;
-use super::{Context, Dealing, DeriveError, GroupKey};
+use super::{Context, Dealing, DeriveError, Escrow, GroupKey};
 use crate::curve::{Point, SecretScalar};
 use crate::{MemberIndex, Secret};
 
@@ -28,18 +28,37 @@ impl Share {
         me: MemberIndex,
         secret: &Secret,
     ) -> Result<Self, DeriveError> {
+        Self::derive_with_escrows(context, dealings, |_| None, me, secret)
+    }
+
+    /// Like [`Share::derive`], but it opens a dealer's escrow if that dealer's share is bad.
+    pub fn derive_with_escrows<'a>(
+        context: &Context,
+        dealings: &[&Dealing],
+        escrow_of: impl Fn(MemberIndex) -> Option<&'a Escrow>,
+        me: MemberIndex,
+        secret: &Secret,
+    ) -> Result<Self, DeriveError> {
         if context.encryption_keys.get(usize::from(me)) != Some(&secret.public()) {
             return Err(DeriveError::WrongKey(me));
         }
         let transcript = Transcript::new(context, dealings)?;
-        let parts = dealings.iter().filter_map(|dealing| dealing.decrypt(me, dealing.shared_point(secret)));
-        let sum = SecretScalar::new(parts.map(|part| *part.expose()).sum());
-        if !transcript.sum.commits_to(me, &sum) {
-            let bad =
-                dealings.iter().find(|dealing| !dealing.has_good_share(me, dealing.shared_point(secret)));
-            return Err(bad.map_or(DeriveError::Degenerate, |bad| DeriveError::BadShare(bad.dealer())));
+        let add_up = |parts: &[SecretScalar]| SecretScalar::new(parts.iter().map(SecretScalar::expose).sum());
+        let decrypt = |dealing: &&Dealing| {
+            dealing.decrypt(me, dealing.shared_point(secret)).ok_or(DeriveError::BadShare(dealing.dealer()))
+        };
+        let mut parts = dealings.iter().map(decrypt).collect::<Result<Vec<_>, _>>()?;
+        if !transcript.sum.commits_to(me, &add_up(&parts)) {
+            for (dealing, part) in dealings.iter().zip(&mut parts) {
+                if !dealing.commitments().commits_to(me, part) {
+                    let opened =
+                        escrow_of(dealing.dealer()).and_then(|it| it.open(context, dealing, me, secret));
+                    *part = opened.ok_or(DeriveError::BadShare(dealing.dealer()))?;
+                }
+            }
         }
-        Self::new(me, SecretScalar::new(transcript.offset + sum.expose())).ok_or(DeriveError::Degenerate)
+        let scalar = SecretScalar::new(transcript.offset + add_up(&parts).expose());
+        Self::new(me, scalar).ok_or(DeriveError::Degenerate)
     }
 
     pub(crate) fn new(member: MemberIndex, scalar: SecretScalar) -> Option<Self> {

@@ -28,7 +28,8 @@ impl Ceremony {
     /// Honest dealings, as a reader of the log gets them.
     pub fn deal(&mut self, dealers: &[MemberIndex]) -> Vec<Dealing> {
         let deal = |&dealer: &MemberIndex| {
-            let bytes = Dealing::deal(&self.context, dealer, &mut self.rng).to_bytes();
+            let secret = &self.secrets[usize::from(dealer)];
+            let bytes = Dealing::deal(&self.context, dealer, secret, &mut self.rng).to_bytes();
             Dealing::check(&bytes, &self.context, dealer).expect("an honest dealing")
         };
         dealers.iter().map(deal).collect()

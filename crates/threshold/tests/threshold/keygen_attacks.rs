@@ -66,7 +66,7 @@ fn a_dealing_replayed_from_another_ceremony() {
     for change in changes {
         let mut other = ceremony.context.clone();
         change(&mut other);
-        let old = Dealing::deal(&other, LIAR, &mut ceremony.rng);
+        let old = Dealing::deal(&other, LIAR, &ceremony.secrets[usize::from(LIAR)], &mut ceremony.rng);
         assert_eq!(ceremony.check(&old.to_bytes(), LIAR), caught(Flaw::ConstantTermProof));
         let key = GroupKey::derive(&ceremony.context, &[&honest[0], &honest[1], &old]);
         assert_eq!(key, Err(DeriveError::OtherCeremony(LIAR)));

@@ -1,6 +1,7 @@
 //! The crate as its callers see it.
 
 mod committee;
+mod escrows;
 mod keygen_attacks;
 mod properties;
 mod second_auditor;

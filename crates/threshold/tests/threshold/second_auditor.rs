@@ -1,11 +1,13 @@
 //! Follows `docs/cryptography.md` with none of this crate's code. If this fails, a format has changed, and
 //! with it every key that was ever derived.
 
+use std::collections::BTreeSet;
+
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::key::TapTweak;
 use secp256k1::{Message, Parity, PublicKey, SECP256K1, Scalar, SecretKey, schnorr};
 use threshold::MemberIndex;
-use threshold::keygen::{Context, misbehave};
+use threshold::keygen::{Context, Escrow, misbehave};
 
 use crate::committee::{Ceremony, members};
 
@@ -112,4 +114,46 @@ fn complaints_are_as_documented() {
         keygen_hash("pad", &[&context, &index(dealer), &index(author), &dealing[64 * T..][..64], shared]);
     let encrypted = &dealing[64 * (T + 1) + 32 * author..][..32];
     assert_eq!(times_g(encrypted), sum([image(&dealing, author), times_g(&pad)]));
+}
+
+#[test]
+fn escrows_are_as_documented() {
+    let (dealer, absent, mut ceremony) = (2, [0, 3], Ceremony::new(T as u16, N as u16, 0));
+    let dealing = ceremony.deal(&members([2])).remove(0);
+    let Ceremony { context, secrets, rng } = &mut ceremony;
+    let escrow = Escrow::new(context, &dealing, members([0, 3]).into_iter().collect(), &secrets[dealer], rng);
+    let (escrow, dealing) = (escrow.unwrap().to_bytes(), dealing.to_bytes());
+    assert_eq!((&escrow[..16], escrow.len()), (&0b1001u128.to_be_bytes()[..], 3_696 + 1_152 * absent.len()));
+
+    let challenge = &escrow[16..48];
+    let mut sealed = BTreeSet::new();
+    for byte in (0..8).flat_map(|counter| keygen_hash("escrow-choice", &[challenge, &index(counter)])) {
+        if byte < 192 && sealed.len() < 36 {
+            sealed.insert(usize::from(byte));
+        }
+    }
+    let subject = keygen_hash("escrow", &[&context_hash(context), &index(dealer), &dealing, &escrow[..16]]);
+    let (mut seeds, mut words) = (escrow[48..2_544].chunks(16), escrow[2_544..].chunks(32));
+    let mut committed = subject.to_vec();
+    for round in 0..192 {
+        let pads = if sealed.contains(&round) {
+            committed.extend(words.next().unwrap());
+            absent.map(|member| {
+                sum([times_g(words.next().unwrap()), image(&dealing, member).negate(SECP256K1)])
+            })
+        } else {
+            let e = keygen_hash("escrow-key", &[&subject, &index(round), seeds.next().unwrap()]);
+            let round_key = &times_g(&e).serialize()[1..];
+            committed.extend(round_key);
+            absent.map(|member| {
+                let shared = times(context.encryption_keys[member].public_key(Parity::Even), &e).serialize();
+                times_g(&keygen_hash(
+                    "escrow-pad",
+                    &[&subject, &index(round), &index(member), round_key, &shared[1..]],
+                ))
+            })
+        };
+        pads.iter().for_each(|pad| committed.extend(&pad.serialize_uncompressed()[1..]));
+    }
+    assert_eq!(keygen_hash("escrow-challenge", &[&committed]), challenge);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use federation::{
     Body, Card, Committee, Entry, FeeRate, Height, MemberIndex, PlanNumber, State, Statement,
-    ceremony::{Ceremony, Phase},
+    ceremony::{Ceremony, Findings, Phase},
     governance::{Action, Motion},
     settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Summary, scan},
 };
@@ -52,11 +52,12 @@ impl Member {
         let seat = ceremony.committee.member(&self.card.identity).context("the ceremony is another's")?;
         let statements = match ceremony.phase {
             Phase::Dealing { .. } => {
-                let dealing = Dealing::deal(&ceremony.context, seat, rng).to_bytes();
+                let dealing = Dealing::deal(&ceremony.context, seat, &self.encryption, rng).to_bytes();
                 vec![Statement::Dealing { ceremony: ceremony.id, dealing }]
             }
             Phase::Verdicts { .. } => {
-                vec![Statement::Verdict { ceremony: ceremony.id, complaints: Vec::new() }]
+                let findings = Findings { good_shares: [seat].into_iter().collect(), ..Findings::default() };
+                vec![Statement::Verdict { ceremony: ceremony.id, findings, complaints: Vec::new() }]
             }
             _ => self.prove(ceremony, seat, observe(ledger), rng)?,
         };

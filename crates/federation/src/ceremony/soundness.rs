@@ -1,0 +1,89 @@
+//! Which dealings may go into a key: those from which every member, present or not, gets a good share.
+//!
+//! So an activated key outlasts n − t liars, whoever was absent. A member either says itself that its share is good,
+//! or has it in the dealer's escrow. Checking escrows takes seconds, so members do that beside their other work, and
+//! the state machine only counts what they say: among n − t + 1 members that agree, one is honest.
+
+use serde::{Deserialize, Serialize};
+
+use super::Ceremony;
+use crate::{MemberIndex, MemberSet};
+
+/// What a member has checked, by dealer. It only grows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// The dealers that gave it a good share.
+    pub good_shares: MemberSet,
+    /// The dealers whose escrows are valid.
+    pub valid_escrows: MemberSet,
+    /// The dealers whose escrows are not.
+    pub invalid_escrows: MemberSet,
+}
+
+impl Findings {
+    /// These and the `other` together.
+    pub fn with(mut self, other: Self) -> Self {
+        self.good_shares.insert_all(other.good_shares);
+        self.valid_escrows.insert_all(other.valid_escrows);
+        self.invalid_escrows.insert_all(other.invalid_escrows);
+        self
+    }
+
+    /// Whether they say anything of this dealer's escrow.
+    pub fn covers_escrow(&self, dealer: MemberIndex) -> bool {
+        self.valid_escrows.contains(dealer) || self.invalid_escrows.contains(dealer)
+    }
+}
+
+impl Ceremony {
+    /// All that this member's verdicts have said.
+    pub fn findings_of(&self, member: MemberIndex) -> Findings {
+        self.findings.get(&member).copied().unwrap_or_default()
+    }
+
+    /// The members that have not found this dealer's share good. Its escrow must hold theirs.
+    pub fn unconfirmed(&self, dealer: MemberIndex) -> MemberSet {
+        self.members_that(|member| !self.findings_of(member).good_shares.contains(dealer))
+    }
+
+    /// Whether every honest member is sure of a good share from this dealer, if at most n − t members lie.
+    pub fn is_sound(&self, dealer: MemberIndex) -> bool {
+        let vouches = |member| member == dealer || self.findings_of(member).valid_escrows.contains(dealer);
+        self.unconfirmed(dealer).is_empty()
+            || self.escrows.contains_key(&dealer)
+                && self.includes_an_honest_member(self.members_that(vouches))
+    }
+
+    /// Checks this dealer's escrow, which is too slow for the state machine to do.
+    pub fn is_escrow_valid(&self, dealer: MemberIndex) -> bool {
+        let posted = self.escrows.get(&dealer).zip(self.dealings.get(&dealer));
+        posted.is_some_and(|(escrow, dealing)| escrow.is_valid(&self.context, dealing))
+    }
+
+    /// Whether an honest member has found this dealer's escrow invalid, if at most n − t members lie.
+    pub(super) fn is_refuted(&self, dealer: MemberIndex) -> bool {
+        let objects = |member| self.findings_of(member).invalid_escrows.contains(dealer);
+        self.escrows.contains_key(&dealer) && self.includes_an_honest_member(self.members_that(objects))
+    }
+
+    fn includes_an_honest_member(&self, members: MemberSet) -> bool {
+        members.len() > self.committee.max_faulty()
+    }
+
+    /// Whether this member has dealt, and its dealing cannot count until it posts an escrow.
+    pub fn lacks_escrow(&self, dealer: MemberIndex) -> bool {
+        self.dealings.contains_key(&dealer) && !self.escrows.contains_key(&dealer) && !self.is_sound(dealer)
+    }
+
+    /// Whether this member has yet to confirm its share of some dealing.
+    pub(super) fn has_unconfirmed(&self, member: MemberIndex) -> bool {
+        !self.findings_of(member).good_shares.includes(self.dealings.keys().copied().collect())
+    }
+
+    /// Whether this member has yet to confirm a share, or to check an escrow that is in doubt.
+    pub(super) fn has_unchecked(&self, member: MemberIndex) -> bool {
+        let is_owed = |dealer| dealer != member && !self.findings_of(member).covers_escrow(dealer);
+        self.has_unconfirmed(member)
+            || self.escrows.keys().any(|dealer| is_owed(*dealer) && !self.is_sound(*dealer))
+    }
+}

@@ -1,0 +1,188 @@
+//! What members' statements add to a ceremony's record.
+//!
+//! Dealings, verdicts and escrows are taken whenever they come, until the dealers are fixed. A phase only tells honest
+//! members what to do next, so ending one early shuts nobody out.
+
+use std::sync::Arc;
+
+use bitcoin::secp256k1::schnorr::Signature;
+use threshold::keygen::{Complaint, Dealing, Escrow};
+
+use super::{Ceremony, Exclusion, Findings, Phase};
+use crate::{CeremonyId, Event, Key, MemberIndex, State, Statement, settlement::Observation};
+
+impl Ceremony {
+    /// Whether this member's complaint of this dealer could still change anything. This bounds the work that
+    /// complaints cause: each one that is judged uses up a dealer or its author.
+    fn would_judge(&self, author: MemberIndex, dealer: MemberIndex) -> bool {
+        self.dealings.contains_key(&dealer)
+            && !self.cheats.contains(&dealer)
+            && !self.false_complainers.contains(&author)
+    }
+
+    /// Whether this verdict could add to the record. A member's first does, whatever it says.
+    pub fn takes_verdict(&self, author: MemberIndex, findings: Findings, complaints: &[Complaint]) -> bool {
+        self.findings.get(&author).is_none_or(|known| known.with(findings) != *known)
+            || complaints.iter().any(|complaint| self.would_judge(author, complaint.dealer()))
+    }
+
+    fn takes_escrow(&self, dealer: MemberIndex) -> bool {
+        self.is_gathering() && self.lacks_escrow(dealer)
+    }
+}
+
+impl State {
+    /// A member's first dealing is the one that counts, for better or worse.
+    pub(crate) fn take_dealing(&mut self, author: &Key, id: CeremonyId, bytes: &[u8]) {
+        let Some((ceremony, dealer)) = self.seat(author, id) else { return };
+        if !ceremony.takes_dealing(dealer) {
+            return;
+        }
+        match Dealing::check(bytes, &ceremony.context, dealer) {
+            Ok(dealing) => {
+                let member = ceremony.name(dealer);
+                self.ceremony_mut(id).dealings.insert(dealer, Arc::new(dealing));
+                self.emit(Event::Dealt { ceremony: id, member });
+            }
+            Err(_) => self.exclude(id, dealer, Exclusion::InvalidDealing),
+        }
+    }
+
+    /// Verdicts are taken after activation too: a member that was absent then releases its escrows, or names a cheat.
+    pub(crate) fn take_verdict(
+        &mut self,
+        author: &Key,
+        id: CeremonyId,
+        findings: Findings,
+        complaints: &[Complaint],
+    ) {
+        let Some((_, member)) = self.seat(author, id) else { return };
+        for complaint in complaints {
+            self.judge(id, member, complaint);
+        }
+        let ceremony = self.ceremony_mut(id);
+        ceremony.findings.insert(member, ceremony.findings_of(member).with(findings));
+        let needless = ceremony.members_that(|dealer| {
+            ceremony.escrows.contains_key(&dealer) && ceremony.unconfirmed(dealer).is_empty()
+        });
+        ceremony.escrows.retain(|dealer, _| !needless.contains(*dealer));
+    }
+
+    fn judge(&mut self, id: CeremonyId, author: MemberIndex, complaint: &Complaint) {
+        let (ceremony, dealer) = (self.ceremony_mut(id), complaint.dealer());
+        if !ceremony.would_judge(author, dealer) {
+            return;
+        }
+        let member = ceremony.name(author);
+        if !complaint.is_true(&ceremony.context, author, &ceremony.dealings[&dealer]) {
+            ceremony.false_complainers.insert(author);
+            self.emit(Event::FalseComplaint { ceremony: id, member });
+        } else if ceremony.is_gathering() {
+            self.exclude(id, dealer, Exclusion::BadShare);
+        } else {
+            // The dealing is sound all the same. So the key stays, and no member can restart proving.
+            ceremony.cheats.insert(dealer);
+            let dealer = ceremony.name(dealer);
+            self.emit(Event::DealerCheated { ceremony: id, member, dealer });
+        }
+    }
+
+    /// A dealer's first escrow is the one that counts. Only its form is checked here.
+    pub(crate) fn take_escrow(&mut self, author: &Key, id: CeremonyId, bytes: &[u8]) {
+        let Some((ceremony, dealer)) = self.seat(author, id) else { return };
+        if !ceremony.takes_escrow(dealer) {
+            return;
+        }
+        // The upper bound limits the work that an escrow causes.
+        let fits = |escrow: &Escrow| {
+            escrow.members().includes(ceremony.unconfirmed(dealer))
+                && escrow.members().len() <= ceremony.committee.max_faulty()
+        };
+        match Escrow::from_bytes(bytes).filter(fits) {
+            Some(escrow) => {
+                let (member, later) = (ceremony.name(dealer), self.escrow_deadline(self.uptime));
+                let ceremony = self.ceremony_mut(id);
+                ceremony.escrows.insert(dealer, Arc::new(escrow));
+                // On thin links escrows come slowly. No dealer is given up on while they are still coming.
+                if let Phase::Escrow { deadline } = &mut ceremony.phase {
+                    *deadline = later.max(*deadline);
+                }
+                self.emit(Event::Escrowed { ceremony: id, member });
+            }
+            None => self.exclude(id, dealer, Exclusion::InvalidEscrow),
+        }
+    }
+
+    pub(super) fn exclude(&mut self, id: CeremonyId, dealer: MemberIndex, reason: Exclusion) {
+        let ceremony = self.ceremony_mut(id);
+        ceremony.dealings.remove(&dealer);
+        ceremony.escrows.remove(&dealer);
+        ceremony.excluded.insert(dealer, reason.clone());
+        let member = ceremony.name(dealer);
+        self.emit(Event::DealerExcluded { ceremony: id, member, reason });
+    }
+
+    /// Proofs are taken after activation too, since only proven members count toward a key's margin.
+    pub(crate) fn take_share_proof(
+        &mut self,
+        author: &Key,
+        id: CeremonyId,
+        seen: Observation,
+        proof: &Signature,
+    ) {
+        let Some((ceremony, member)) = self.seat(author, id) else { return };
+        let Some(key) = ceremony.key() else { return };
+        if ceremony.ready.contains_key(&member) || !key.verify_share_proof(member, &seen.to_bytes(), proof) {
+            return;
+        }
+        let name = ceremony.name(member);
+        self.ceremony_mut(id).ready.insert(member, seen);
+        self.emit(Event::MemberReady { ceremony: id, member: name });
+        self.activate_if_proven();
+    }
+
+    pub(crate) fn take_key_proof(&mut self, author: &Key, id: CeremonyId, signature: &Signature) {
+        if self.seat(author, id).is_none() {
+            return;
+        }
+        let Phase::Proving { key, signed: signed @ false, .. } = &mut self.ceremony_mut(id).phase else {
+            return;
+        };
+        if threshold::verify(&key.output_key(), &key.proving_message(), signature) {
+            *signed = true;
+            self.emit(Event::KeyProven { ceremony: id });
+            self.activate_if_proven();
+        }
+    }
+
+    /// The ceremony that an entry names, unless it has aborted, and its author's place there.
+    fn seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
+        let ceremony =
+            self.ceremony(id).filter(|ceremony| !matches!(ceremony.phase, Phase::Aborted { .. }))?;
+        Some((ceremony, ceremony.committee.member(author)?))
+    }
+
+    pub(crate) fn is_stale_in_ceremony(&self, author: &Key, statement: &Statement) -> bool {
+        let stale =
+            |id: &CeremonyId, test: &dyn Fn(&Ceremony, MemberIndex) -> bool| match self.seat(author, *id) {
+                Some((ceremony, member)) => test(ceremony, member),
+                None => self.ceremony(*id).is_some(),
+            };
+        // A dealing that is still awaited may be in a block that this state has yet to apply.
+        match statement {
+            Statement::Dealing { ceremony, .. } => stale(ceremony, &|c, member| !c.takes_dealing(member)),
+            Statement::Verdict { ceremony, findings, complaints } => stale(ceremony, &|c, member| {
+                let is_early = |complaint: &Complaint| c.takes_dealing(complaint.dealer());
+                !c.takes_verdict(member, *findings, complaints) && !complaints.iter().any(is_early)
+            }),
+            Statement::Escrow { ceremony, .. } => {
+                stale(ceremony, &|c, member| !c.takes_escrow(member) && !c.takes_dealing(member))
+            }
+            Statement::ShareProof { ceremony, .. } => {
+                stale(ceremony, &|c, member| c.ready.contains_key(&member))
+            }
+            Statement::KeyProof { ceremony, .. } => stale(ceremony, &|c, _| !c.is_running()),
+            _ => false,
+        }
+    }
+}

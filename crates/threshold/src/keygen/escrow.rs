@@ -1,0 +1,259 @@
+//! A dealer's shares for members that have not checked them, encrypted so that anyone can check them instead.
+//!
+//! This is the cut-and-choose verifiable encryption of Camenisch and Damgård (ASIACRYPT 2000), for the discrete
+//! logarithm of `Y = share·G`, with hashed ElGamal as the cipher. `docs/cryptography.md` has the bytes and the argument.
+//!
+//! 1. In each of [`ROUNDS`] rounds the dealer draws a key `e`. For a member with the encryption key `K`, it derives a
+//!    pad from `e·K`, and commits to `e·G` and `pad·G`.
+//! 2. A hash of all the commitments chooses [`SEALED`] rounds. For those, the dealer gives `share + pad`, which anyone
+//!    can check against `Y + pad·G`. For all the others it gives `e`, which shows that the pad is the member's to derive.
+//! 3. The member derives the pad of a sealed round, and takes it off. That fails in every sealed round only if the dealer
+//!    cheated in exactly the rounds that the hash went on to choose.
+
+use std::collections::BTreeSet;
+
+use rand::{CryptoRng, RngCore};
+use secp256k1::{Parity, XOnlyPublicKey};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{Context, Dealing, polynomial::Polynomial};
+use crate::curve::{Point, PublicScalar, SecretScalar};
+use crate::hash::Hasher;
+use crate::{MemberIndex, MemberSet, Secret};
+
+/// There are more than 2^129 ways to choose [`SEALED`] of these. More rounds take longer to check, and let fewer be sealed.
+const ROUNDS: usize = 192;
+/// Each takes 32 bytes for every member, on the log.
+const SEALED: usize = 36;
+
+/// What a round's key is derived from.
+type Seed = [u8; 16];
+
+/// One dealer's shares for some of the members. Having the right form does not make it [valid](Escrow::is_valid).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Escrow {
+    members: MemberSet,
+    challenge: [u8; 32],
+    /// The rounds that the challenge opens, in order.
+    seeds: Vec<Seed>,
+    /// The others, in order.
+    sealed: Vec<Sealed>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Sealed {
+    /// The x coordinate of `e·G`.
+    round_key: [u8; 32],
+    /// `share + pad`, for each member in order.
+    ciphertexts: Vec<PublicScalar>,
+}
+
+/// All that the dealer knows of one round.
+pub(super) struct Round {
+    seed: Zeroizing<Seed>,
+    round_key: [u8; 32],
+    pub pads: Vec<SecretScalar>,
+}
+
+/// What an escrow is about. Every hash in it is bound to all of this.
+pub(super) struct Subject {
+    hash: [u8; 32],
+    members: MemberSet,
+    /// Each member's encryption key, in order.
+    keys: Vec<Point>,
+}
+
+impl Escrow {
+    /// Roughly how many curve multiplications it takes to make or check one, for each member that it is for.
+    pub const WEIGHT_PER_MEMBER: usize = 2 * ROUNDS;
+
+    /// The escrow of `members`' shares of the caller's own dealing. `None` if `secret` did not make that dealing.
+    pub fn new(
+        context: &Context,
+        dealing: &Dealing,
+        members: MemberSet,
+        secret: &Secret,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Option<Self> {
+        let (subject, polynomial) =
+            (Subject::new(context, dealing, members)?, dealing.polynomial(context, secret)?);
+        Some(subject.prove(&polynomial, subject.draw_rounds(rng)))
+    }
+
+    /// Whose shares it holds.
+    pub fn members(&self) -> MemberSet {
+        self.members
+    }
+
+    /// The form that goes on the log.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes =
+            [&self.members.0.to_be_bytes()[..], &self.challenge, self.seeds.as_flattened()].concat();
+        for round in &self.sealed {
+            bytes.extend(round.round_key);
+            bytes.extend(round.ciphertexts.iter().flat_map(|ciphertext| ciphertext.to_bytes()));
+        }
+        bytes
+    }
+
+    /// Reads an escrow, with no curve arithmetic. `None` if its length is wrong or a number is out of range.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (members, bytes) = bytes.split_first_chunk()?;
+        let (challenge, bytes) = bytes.split_first_chunk()?;
+        let (seeds, bytes) = bytes.split_at_checked((ROUNDS - SEALED) * size_of::<Seed>())?;
+        let members = MemberSet(u128::from_be_bytes(*members));
+        let words_per_round = 1 + members.len();
+        if bytes.len() != SEALED * words_per_round * 32 {
+            return None;
+        }
+        let sealed = bytes.as_chunks().0.chunks(words_per_round).map(|words| {
+            let ciphertexts = words[1..].iter().map(PublicScalar::from_bytes).collect::<Option<_>>()?;
+            Some(Sealed { round_key: words[0], ciphertexts })
+        });
+        let seeds = seeds.as_chunks().0.to_vec();
+        Some(Self { members, challenge: *challenge, seeds, sealed: sealed.collect::<Option<_>>()? })
+    }
+
+    /// Whether each of its members can open from it the share that `dealing` commits to. It needs no secret.
+    pub fn is_valid(&self, context: &Context, dealing: &Dealing) -> bool {
+        self.rebuild_challenge(context, dealing) == Some(self.challenge)
+    }
+
+    fn rebuild_challenge(&self, context: &Context, dealing: &Dealing) -> Option<[u8; 32]> {
+        let subject = Subject::new(context, dealing, self.members)?;
+        let committed = dealing.commitments();
+        let minus_image = |member| Point::from_affine(&(-committed.image_of(member)).to_affine());
+        let minus_images: Vec<_> = self.members.iter().map(minus_image).collect();
+
+        let (is_sealed, mut commitments) = (sealed_rounds(&self.challenge), subject.commitments());
+        let (mut seeds, mut sealed) = (self.seeds.iter(), self.sealed.iter());
+        for number in 0..ROUNDS {
+            commitments = if is_sealed.contains(&number) {
+                let round = sealed.next().filter(|round| round.ciphertexts.len() == minus_images.len())?;
+                let pads = round.ciphertexts.iter().zip(&minus_images).map(|(ciphertext, minus_image)| {
+                    Point::sum([SecretScalar::new(ciphertext.0).public(), *minus_image].iter().flatten())
+                });
+                commit(commitments, &round.round_key, pads)
+            } else {
+                // The seed is public now, so the faster multiplication will do.
+                let round = subject.round(number, seeds.next()?, |e, key| key.times(e.expose()))?;
+                round.commit(commitments)
+            };
+        }
+        Some(commitments.finish())
+    }
+
+    /// `me`'s share of `dealing`. A valid escrow that holds it always gives it, and nothing ever gives a wrong one.
+    pub(super) fn open(
+        &self,
+        context: &Context,
+        dealing: &Dealing,
+        me: MemberIndex,
+        secret: &Secret,
+    ) -> Option<SecretScalar> {
+        let place = self.members.iter().position(|member| member == me)?;
+        let (subject, committed) = (Subject::new(context, dealing, self.members)?, dealing.commitments());
+        sealed_rounds(&self.challenge).into_iter().zip(&self.sealed).find_map(|(number, round)| {
+            let round_key =
+                Point(XOnlyPublicKey::from_slice(&round.round_key).ok()?.public_key(Parity::Even));
+            let pad = subject.pad(number, me, &round.round_key, secret.scalar().times(round_key)?);
+            let share = SecretScalar::new(round.ciphertexts.get(place)?.0 - pad.expose());
+            committed.commits_to(me, &share).then_some(share)
+        })
+    }
+}
+
+impl Subject {
+    /// `None` if one of the `members` is not in the committee.
+    pub fn new(context: &Context, dealing: &Dealing, members: MemberSet) -> Option<Self> {
+        let hash = Hasher::new("ledgerline/keygen/escrow/v1")
+            .with(context.hash())
+            .with(dealing.dealer().to_bytes())
+            .with(dealing.to_bytes())
+            .with(members.0.to_be_bytes())
+            .finish();
+        let keys = members.iter().map(|member| context.encryption_key(member)).collect::<Option<_>>()?;
+        Some(Self { hash, members, keys })
+    }
+
+    /// P5: rounds are drawn afresh for each escrow. One that was sealed in one and opened in another would reveal the shares.
+    pub fn draw_rounds(&self, rng: &mut (impl RngCore + CryptoRng)) -> Vec<Round> {
+        let draw = |number| {
+            let mut seed = Zeroizing::new(Seed::default());
+            rng.fill_bytes(&mut *seed);
+            self.round(number, &seed, SecretScalar::times).expect("a hash is not zero")
+        };
+        (0..ROUNDS).map(draw).collect()
+    }
+
+    /// Commits to the rounds, and answers the challenge that comes of that. It uses the rounds up.
+    pub fn prove(&self, polynomial: &Polynomial, rounds: Vec<Round>) -> Escrow {
+        let challenge = rounds.iter().fold(self.commitments(), |hasher, round| round.commit(hasher)).finish();
+        let shares: Vec<_> = self.members.iter().map(|member| polynomial.share_of(member)).collect();
+        let is_sealed = sealed_rounds(&challenge);
+        let mut escrow = Escrow { members: self.members, challenge, seeds: Vec::new(), sealed: Vec::new() };
+        for (number, round) in rounds.into_iter().enumerate() {
+            if is_sealed.contains(&number) {
+                let sums = shares.iter().zip(&round.pads).map(|(share, pad)| *share.expose() + pad.expose());
+                let ciphertexts = sums.map(PublicScalar).collect();
+                escrow.sealed.push(Sealed { round_key: round.round_key, ciphertexts });
+            } else {
+                escrow.seeds.push(*round.seed);
+            }
+        }
+        escrow
+    }
+
+    fn round(
+        &self,
+        number: usize,
+        seed: &Seed,
+        multiply: impl Fn(&SecretScalar, Point) -> Option<Point>,
+    ) -> Option<Round> {
+        let e = SecretScalar::new(self.hasher("ledgerline/keygen/escrow-key/v1", number).with(seed).scalar());
+        let round_key = e.public()?.x();
+        let pad =
+            |(member, key): (_, &Point)| Some(self.pad(number, member, &round_key, multiply(&e, *key)?));
+        let pads = self.members.iter().zip(&self.keys).map(pad).collect::<Option<_>>()?;
+        Some(Round { seed: Zeroizing::new(*seed), round_key, pads })
+    }
+
+    /// Only x coordinates go in, so it does not matter which of the two points with this `round_key` was used.
+    fn pad(&self, number: usize, member: MemberIndex, round_key: &[u8; 32], shared: Point) -> SecretScalar {
+        let hasher = self.hasher("ledgerline/keygen/escrow-pad/v1", number);
+        SecretScalar::new(hasher.with(member.to_bytes()).with(round_key).with(shared.x()).scalar())
+    }
+
+    fn hasher(&self, tag: &str, number: usize) -> Hasher {
+        Hasher::new(tag).with(self.hash).with((number as u32).to_be_bytes())
+    }
+
+    /// The start of the hash that takes every round's commitments, and gives the challenge.
+    fn commitments(&self) -> Hasher {
+        Hasher::new("ledgerline/keygen/escrow-challenge/v1").with(self.hash)
+    }
+}
+
+impl Round {
+    fn commit(&self, commitments: Hasher) -> Hasher {
+        commit(commitments, &self.round_key, self.pads.iter().map(SecretScalar::public))
+    }
+}
+
+/// Both coordinates of each `pad·G` go in: with x alone, a dealer could give `share − pad`. Infinity is all zeros.
+fn commit(commitments: Hasher, round_key: &[u8; 32], pads: impl Iterator<Item = Option<Point>>) -> Hasher {
+    pads.map(|pad| pad.map_or([0; 64], Point::to_bytes)).fold(commitments.with(round_key), Hasher::with)
+}
+
+/// The first [`SEALED`] different round numbers in a stream of bytes, which makes every choice as likely as any other.
+fn sealed_rounds(challenge: &[u8; 32]) -> BTreeSet<usize> {
+    let hasher = Hasher::new("ledgerline/keygen/escrow-choice/v1").with(challenge);
+    let stream = (0u32..).flat_map(|counter| hasher.clone().with(counter.to_be_bytes()).finish());
+    let mut numbers = stream.map(usize::from).filter(|number| *number < ROUNDS);
+    let mut chosen = BTreeSet::new();
+    while chosen.len() < SEALED {
+        chosen.extend(numbers.next());
+    }
+    chosen
+}
