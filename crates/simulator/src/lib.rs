@@ -16,6 +16,7 @@
 //! | `log` | the bulletin, forks and all |
 //! | `chain` | the ledger node and its miner |
 //! | `people` | depositors and custodians |
+//! | `outsiders` | those who make a ledger hostile |
 //! | `faults` | all that goes wrong |
 //! | `findings`, `judge` | the judge: [`lab::check`], and whether all work got done |
 #![cfg(feature = "misbehave")]

@@ -11,8 +11,9 @@ use std::{
 
 use clap::{ArgAction, Parser};
 use cpu_time::ProcessTime;
+use lab::chaos::FaultProfile;
 use rayon::prelude::*;
-use simulator::{Climate, Fault, Outcome, Phase, Scenario, Trace};
+use simulator::{Climate, Outcome, Phase, Scenario, Trace};
 
 /// Plays seeded scenarios against the five promises, and exits 1 if any fails.
 #[derive(Parser)]
@@ -23,6 +24,9 @@ struct Args {
     /// How many seeds to play. RAYON_NUM_THREADS limits how many run at once.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// The family of faults to draw from.
+    #[arg(long, value_enum, default_value_t, conflicts_with = "siege")]
+    profile: FaultProfile,
     /// Instead of faults, has n-t of this many members tell the same lies throughout a handover.
     #[arg(long, value_name = "MEMBERS", value_parser = clap::value_parser!(u8).range(1..=128))]
     siege: Option<u8>,
@@ -51,8 +55,11 @@ fn main() -> ExitCode {
     let (started, is_found) = (Instant::now(), AtomicBool::new(false));
     let play = |seed| {
         PLAYING.set(seed);
-        let scenario =
-            args.siege.map_or_else(|| Scenario::draw(seed), |size| Scenario::siege(seed, size.into()));
+        let scenario = match (args.siege, args.profile) {
+            (Some(size), _) => Scenario::siege(seed, size.into()),
+            (None, FaultProfile::Classic) => Scenario::draw(seed),
+            (None, FaultProfile::HostileLedger) => Scenario::hostile_ledger(seed),
+        };
         let outcome = simulator::run(scenario, trace);
         for failure in &outcome.failures {
             println!("seed {seed}: {failure}");
@@ -83,7 +90,7 @@ fn main() -> ExitCode {
 fn summarise(outcomes: &BTreeMap<u64, Outcome>) {
     let strikes = total(outcomes.values().flat_map(|outcome| outcome.strikes.clone()));
     println!("\n{:16}{}", "strikes", Phase::ALL.map(|phase| format!("{:>9}", format!("{phase:?}"))).concat());
-    for fault in Fault::ALL.into_iter().filter(|fault| strikes.keys().any(|(struck, _)| struck == fault)) {
+    for fault in strikes.keys().map(|(fault, _)| *fault).collect::<BTreeSet<_>>() {
         let row = Phase::ALL.map(|phase| format!("{:9}", strikes.get(&(fault, phase)).unwrap_or(&0)));
         println!("{:16}{}", format!("{fault:?}"), row.concat());
     }

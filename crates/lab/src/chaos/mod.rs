@@ -24,7 +24,7 @@ use federation::Epoch;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use report::{Blow, Report};
-pub use script::{Fault, Kind, Phase};
+pub use script::{Fault, FaultProfile, Kind, Phase};
 
 use self::{handover::Handover, machines::Machines, script::Script, world::World};
 use crate::{

@@ -63,6 +63,16 @@ impl Phase {
     }
 }
 
+/// A family of faults. Each has scripts of its own, so that a new one leaves every seed of the others as it was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum FaultProfile {
+    /// Machines, disks, clocks and links fail, and members lie.
+    #[default]
+    Classic,
+    /// Fees rise, transactions are evicted and pinned, dust arrives, blocks are slow, and the committees are split.
+    HostileLedger,
+}
+
 /// What can go wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]

@@ -2,11 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bitcoin::{Transaction, TxOut};
+use bitcoin::{Transaction, TxOut, Txid};
 use chain::{Error, code};
 use federation::{Height, settlement::scan};
 use lab::history::Submitted;
-use ledger::model::FeeMarket;
 use rand::Rng;
 use signer::{
     Input,
@@ -29,7 +28,7 @@ impl World {
         self.record_verdicts();
     }
 
-    fn record_verdicts(&mut self) {
+    pub fn record_verdicts(&mut self) {
         for it in self.chain.ledger.take_submissions() {
             self.note(format_args!("ledger: {} submits {}: {:?}", it.user, it.tx.txid, it.verdict));
             let (transaction, accepted) = (Arc::new(Transaction::clone(&it.tx)), it.verdict.is_ok());
@@ -48,31 +47,32 @@ impl World {
     pub fn mine(&mut self) {
         self.add_ledger_block(false);
         self.announce_tip();
-        let interval = Duration::from_millis(self.scenario.params.block_interval_ms);
+        let interval = self.block_interval();
         let delay = if self.scenario.blocks_at_random { self.up_to(2 * interval) } else { interval };
         self.after(delay, Due::Mine);
     }
 
     fn add_ledger_block(&mut self, is_empty: bool) {
-        let (now_us, chain) = (self.unix_us(), &mut self.chain);
-        let (spike_until, rate) = self.faults.fee_spike;
-        let market =
-            if self.now < spike_until { FeeMarket { rate, share: 1.0 } } else { FeeMarket::default() };
+        let (now_us, market, chain) = (self.unix_us(), self.market(), &mut self.chain);
         chain.ledger.set_fee_market(market);
         let draft = chain.ledger.draft(now_us);
         let block = if is_empty { draft } else { draft.fill() }.seal(chain::sim::nobody().script_pubkey());
         chain.ledger.apply(&ledger::model::Change::Extend(Arc::clone(&block)), now_us);
         chain.blocks.insert(block.hash(), Arc::new(block.to_bitcoin()));
         chain.highest_tip = chain.highest_tip.max(chain.tip().height);
+        self.findings.tips.push((now_us, chain.tip().height));
         self.note(format_args!("ledger: block {} holds {}", block.height, block.transactions.len() - 1));
     }
 
-    /// Replaces the last `depth` blocks with a longer branch, in which transactions lie at other heights.
-    pub fn reorganise(&mut self, depth: u64) {
+    /// Replaces the last `depth` blocks with a longer branch, in which transactions lie at other heights, and the
+    /// `lost` ones nowhere.
+    pub fn reorganise(&mut self, depth: u64, lost: &[Txid]) {
         let tip = self.chain.tip().height.0;
         let depth = depth.min(tip);
         let Some(first_lost) = self.chain.hash_at(Height(tip + 1 - depth)) else { return };
         self.chain.ledger.invalidate(first_lost);
+        self.chain.ledger.evict(Some(lost));
+        self.upset();
         if self.rng.gen_ratio(1, 3) {
             self.chain.lose_mempool(&mut self.rng);
         }

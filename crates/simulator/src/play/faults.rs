@@ -48,15 +48,15 @@ impl World {
     pub fn strike(&mut self, fault: Fault) {
         let longest = pick(&mut self.rng, &[300, 2_000, 2_000, 6_000, 12_000]);
         let span = self.up_to(ms(longest));
-        let has_struck =
-            self.strike_services(fault, span).unwrap_or_else(|| self.strike_signers(fault, span));
+        let has_struck = self.strike_services(fault, span).or_else(|| self.strike_from_outside(fault));
+        let has_struck = has_struck.unwrap_or_else(|| self.strike_signers(fault, span));
         if has_struck {
             self.faults.calm_from = self.faults.calm_from.max(self.now + span);
             *self.findings.strikes.entry((fault, Phase::of(&self.log.state()))).or_default() += 1;
         }
     }
 
-    /// Says whether the fault found anything to strike, or nothing if it is one for signers.
+    /// Says whether the fault found anything to strike, or nothing if it is not one of these.
     fn strike_services(&mut self, fault: Fault, span: Duration) -> Option<bool> {
         let (until, depth, state) =
             (self.now + span, self.scenario.params.confirmation_depth, self.log.state());
@@ -79,9 +79,12 @@ impl World {
             Fault::Reorg | Fault::DeepReorg => {
                 let blocks =
                     self.rng.gen_range(if fault == Fault::Reorg { 1..depth } else { depth..depth + 6 });
-                self.reorganise(blocks);
+                self.reorganise(blocks, &[]);
             }
-            Fault::LostMempool => self.chain.lose_mempool(&mut self.rng),
+            Fault::LostMempool => {
+                self.chain.lose_mempool(&mut self.rng);
+                self.upset();
+            }
             Fault::FeeSpike => {
                 self.faults.fee_spike = (until, Rate(pick(&mut self.rng, &[5, 30, 150]) * 1_000))
             }

@@ -25,6 +25,8 @@ use crate::{
 
 /// All work must be done this long after the last fault has ended.
 const PATIENCE: Duration = Duration::from_secs(300);
+/// Or this many blocks, where they are slow.
+const PATIENCE_BLOCKS: u32 = 100;
 /// How long a run goes on after the log has forked.
 const FORK_LENGTH: Duration = Duration::from_secs(12);
 
@@ -96,10 +98,11 @@ impl World {
         if let Some(forked_at) = self.faults.forked_at {
             return self.findings.is_over |= self.now >= forked_at + FORK_LENGTH;
         }
+        let patience = PATIENCE.max(self.blocks(PATIENCE_BLOCKS));
         match self.undone(&self.log.state()) {
             None => self.findings.is_over |= self.now >= self.faults.calm_from,
-            Some(undone) if self.now >= self.faults.calm_from + PATIENCE => {
-                self.findings.failures.push(format!("{undone}, {PATIENCE:?} after the last fault"));
+            Some(undone) if self.now >= self.faults.calm_from + patience => {
+                self.findings.failures.push(format!("{undone}, {patience:?} after the last fault"));
                 self.findings.is_over = true;
                 self.note_signers();
             }
@@ -116,16 +119,17 @@ impl World {
             (state.active().is_some(), "no key is active"),
             (state.books().unsettled.count == 0, "P4 is broken: an accepted withdrawal has not settled"),
             (!state.is_halted(), "the federation is halted"),
-            (
-                state.settled_hash(settled) == self.chain.hash_at(settled),
-                "the settled block is not on the chain",
-            ),
+            (self.is_settled_on_chain(state), "the settled block is not on the chain"),
             (settled > self.people.last_order_tip, "blocks do not settle"),
-            (self.has_handed_over(state), "a handover is not complete"),
+            (self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
             (self.people.undecided.is_empty(), "a request is undecided"),
             (stuck.count() == 0, "a planned transaction has not settled"),
         ];
         duties.into_iter().find(|(is_done, _)| !is_done).map(|(_, undone)| undone)
+    }
+
+    pub fn is_settled_on_chain(&self, state: &State) -> bool {
+        state.settled_hash(state.settled_height()) == self.chain.hash_at(state.settled_height())
     }
 
     fn note_signers(&mut self) {
@@ -139,6 +143,12 @@ impl World {
     pub fn judge(mut self) -> Outcome {
         let violations = if self.faults.forked_at.is_some() { self.check_fork() } else { self.check_all() };
         let mut failures: Vec<String> = violations.iter().map(ToString::to_string).collect();
+        if self.scenario.is_ledger_hostile {
+            let history = self.history(records(&self.log.branches[0]).collect());
+            failures.extend(
+                lab::hostile::judge(&history, &self.findings.upsets_us).iter().map(ToString::to_string),
+            );
+        }
         if self.findings.signed_without_mandate {
             failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
         }
@@ -201,7 +211,7 @@ impl World {
             listings: Vec::new(),
             submissions: self.chain.submissions.clone(),
             chain: (0..).map_while(|height| self.chain.block_at(Height(height)).cloned()).collect(),
-            tips: Vec::new(),
+            tips: self.findings.tips.clone(),
             sightings: self.findings.sightings.clone(),
             nonce_uses: self.findings.nonce_uses.clone(),
             baits: Vec::new(),

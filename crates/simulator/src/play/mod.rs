@@ -6,6 +6,7 @@ mod faults;
 mod judge;
 mod links;
 mod log;
+mod outsiders;
 mod people;
 mod signers;
 
@@ -57,6 +58,9 @@ impl World {
             Due::Round => {
                 self.look_after_money();
                 self.govern();
+                if self.scenario.is_ledger_hostile {
+                    self.mind_hostile_ledger();
+                }
                 self.watch_progress();
                 self.after(ms(250), Due::Round);
             }

@@ -17,8 +17,6 @@ use crate::{
     world::{World, agenda::Due, faults::Place},
 };
 
-/// The coins hold this much more than depositors are owed, to pay the ledger's fees.
-const RESERVE: Amount = Amount::from_sat(20_000_000);
 /// So that each payment fits the smallest block.
 const COINS_PER_PAYMENT: usize = 40;
 const RESEND_AFTER: Duration = Duration::from_secs(3);
@@ -38,9 +36,10 @@ impl World {
         if !std::mem::replace(&mut self.people.is_funded, true) {
             self.fund(&active.group_key);
         }
-        if self.people.schedule.is_none() && state.can_afford(Amount::ZERO) {
+        if self.people.schedule.is_none() && state.can_afford(Amount::ZERO) && self.has_seasoned(&state) {
             let rate = self.scenario.withdrawals_per_s;
-            let profile = Profile { rate, bursty: true, deposit_rate: 0.5, seed: self.scenario.seed };
+            let deposit_rate = if self.scenario.is_ledger_hostile { rate / 4.0 } else { 0.5 };
+            let profile = Profile { rate, bursty: true, deposit_rate, seed: self.scenario.seed };
             self.people.schedule =
                 Some(Schedule::new(profile, self.people.depositors, &state, self.unix_us()));
             self.people.next_vote = self.now + self.up_to(ms(3_000));
@@ -61,10 +60,16 @@ impl World {
         overdue.into_iter().for_each(|entry| self.send_request(entry));
     }
 
+    /// On a hostile ledger no request may be refused, so none is sent until the first coins can be spent.
+    fn has_seasoned(&self, state: &State) -> bool {
+        !self.scenario.is_ledger_hostile
+            || state.vault().pools().next().is_some() && state.vault().flights().next().is_none()
+    }
+
     /// Coins of very different sizes, the smallest hardly worth their fee.
     fn fund(&mut self, key: &Key) {
         let weights: Vec<u64> = (0..self.scenario.coins).map(|_| 1 << self.rng.gen_range(0..16)).collect();
-        let (total, sum) = (self.opening.total() + RESERVE, weights.iter().sum::<u64>());
+        let (total, sum) = (self.opening.total() + self.scenario.reserve, weights.iter().sum::<u64>());
         let coin = |weight| TxOut {
             value: total * weight / sum + Amount::from_sat(330),
             script_pubkey: key.script(),
@@ -92,6 +97,7 @@ impl World {
         self.people.last_order_tip = self.chain.tip().height;
         match order {
             Order::Withdraw { request, pen, .. } => {
+                let request = self.choose_recipient(request);
                 let signed = pen.sign(&request);
                 let entry = request.seal(&signed.signature);
                 self.people.undecided.insert(request.id, (request, entry.clone(), self.now));

@@ -103,11 +103,40 @@ pub enum Fault {
     LostReplies,
     /// Custodians abort the running ceremony.
     AbortVote,
+    /// Fees rise, by up to twenty times, and may stay there.
+    FeeRise,
+    /// The same, and the mempool's floor rises with them.
+    Eviction,
+    /// Recipients spend their outputs so as to keep our children out, and fees rise.
+    Pin,
+    /// Hundreds of small coins are paid in.
+    Dust,
+    /// Blocks come much more slowly than usual.
+    SlowBlocks,
+    /// The old and the new committee cannot reach each other until the handover is over.
+    Split,
+    /// The ledger replaces up to `seasoning_blocks` settled blocks, and their deposits never return.
+    LostDeposits,
 }
 
 impl Fault {
-    /// Every kind.
-    pub const ALL: [Self; 23] = [
+    /// The kinds that a hostile ledger's profile draws from.
+    pub(crate) const HOSTILE_LEDGER: [Self; 11] = [
+        Self::FeeRise,
+        Self::FeeRise,
+        Self::Eviction,
+        Self::Eviction,
+        Self::Pin,
+        Self::Dust,
+        Self::SlowBlocks,
+        Self::Split,
+        Self::LostDeposits,
+        Self::Reorg,
+        Self::LostMempool,
+    ];
+
+    /// The kinds that the classic profile draws from. Adding one would change every seed's script.
+    pub(crate) const CLASSIC: [Self; 23] = [
         Self::Kill,
         Self::Restart,
         Self::Pause,

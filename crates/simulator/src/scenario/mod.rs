@@ -1,10 +1,11 @@
 //! All that a seed fixes before a run starts.
 
 mod faults;
+mod hostile;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use federation::{Params, committee::least_threshold};
+use federation::{Amount, FeeRate, Params, committee::least_threshold};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use signer::misbehave::Lie;
@@ -43,6 +44,12 @@ pub struct Scenario {
     /// Whether signers are switched off as soon as the federation no longer needs them.
     pub(crate) operators_leave: bool,
     pub(crate) coins: usize,
+    /// The coins hold this much more than depositors are owed, to pay the ledger's fees.
+    pub(crate) reserve: Amount,
+    /// What other people bid for block space while no fault moves the market.
+    pub(crate) usual_fee_rate: FeeRate,
+    /// Whether outsiders act, and the run is held to more than the five promises.
+    pub(crate) is_ledger_hostile: bool,
     pub(crate) withdrawals_per_s: f64,
     /// The load ends after this many withdrawals and deposits, which keeps a run with long faults cheap.
     pub(crate) max_orders: usize,
@@ -90,6 +97,9 @@ impl Scenario {
             coins: pick(rng, &[1, 3, 8, 12, 20, 40]),
             withdrawals_per_s: pick(rng, &[0.5, 1.0, 1.0, 3.0]),
             max_orders: 100,
+            reserve: Amount::from_sat(20_000_000),
+            usual_fee_rate: FeeRate(0),
+            is_ledger_hostile: false,
             latency: ms(pick(rng, &[1, 1, 5, 20, 60])),
             log_pace: ms(pick(rng, &[25, 50, 80])),
             blocks_at_random: rng.gen_bool(0.3),
@@ -199,7 +209,7 @@ fn draw_corrupt(committees: &[Lineup], climate: Climate, rng: &mut impl Rng) -> 
 }
 
 fn draw_faults(climate: Climate, handovers: usize, rng: &mut impl Rng) -> Vec<(Phase, usize, Fault)> {
-    let mut kinds: Vec<Fault> = Fault::ALL.into_iter().filter(|fault| fault.suits(climate)).collect();
+    let mut kinds: Vec<Fault> = Fault::CLASSIC.into_iter().filter(|fault| fault.suits(climate)).collect();
     kinds.extend([Fault::Lies; 3]);
     // A few kinds, often repeated, meet one another more often than if each fault were drawn from all.
     let count = rng.gen_range(2..=8);

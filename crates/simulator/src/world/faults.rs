@@ -1,7 +1,9 @@
 //! The faults that are in force.
 
+use bitcoin::Txid;
+use federation::{Epoch, FeeRate};
 use ledger::model::Rate;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     scenario::{Member, Phase},
@@ -28,6 +30,12 @@ pub(crate) struct Faults {
     pub disorder_until: Time,
     pub lost_replies_until: Time,
     pub fee_spike: (Time, Rate),
+    pub slow_blocks_until: Time,
+    pub is_pinning: bool,
+    /// Each payout that was pinned, with the market's rate at the time.
+    pub pinned: BTreeSet<(Txid, FeeRate)>,
+    /// The epoch that was active when the last handover ended. A split lasts until the next one has.
+    pub active: Option<Epoch>,
     pub log_skew: (Time, i64),
     pub forked_at: Option<Time>,
     /// When the last fault that has struck so far ends, of those that end at all.

@@ -1,5 +1,6 @@
 //! What the judge notes during a run.
 
+use federation::Height;
 use lab::history::{NonceUse, Sighting};
 use signer::misbehave::Lie;
 use std::collections::BTreeMap;
@@ -13,6 +14,10 @@ pub(crate) struct Findings {
     pub nonce_uses: Vec<NonceUse>,
     pub signed_without_mandate: bool,
     pub sightings: Vec<Sighting>,
+    /// When the ledger had which tip.
+    pub tips: Vec<(u64, Height)>,
+    /// When fees rose, transactions were evicted, or settled blocks were off the chain.
+    pub upsets_us: Vec<u64>,
     pub strikes: BTreeMap<(Fault, Phase), u64>,
     pub lies: BTreeMap<Lie, u64>,
     pub counts: BTreeMap<&'static str, u64>,

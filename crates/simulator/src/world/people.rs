@@ -32,6 +32,8 @@ pub(crate) struct People {
     pub undecided: BTreeMap<RequestId, (Request, Vec<u8>, Time)>,
     /// Custodians put no motion before this.
     pub next_vote: Time,
+    /// When operators last saw no need to pay into the reserve, or had just done so.
+    pub content_at: Time,
 }
 
 /// One member's keys, and its newest card.
@@ -68,6 +70,7 @@ impl People {
             last_order_tip: Height(0),
             undecided: BTreeMap::new(),
             next_vote: Time::ZERO,
+            content_at: Time::ZERO,
         }
     }
 

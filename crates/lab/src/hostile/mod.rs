@@ -1,0 +1,7 @@
+//! A hostile ledger, for chaos and the simulator alike: what other people send to it, and what must hold all the same.
+
+mod attacks;
+mod judge;
+
+pub use attacks::{BLOCK_VBYTES, MEMPOOL_BYTES, PINNED_AMOUNT, crowd, dust, pin, pinner, risen};
+pub use judge::{Breach, Guarantee, judge};
