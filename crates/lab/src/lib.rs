@@ -24,6 +24,7 @@ mod check;
 mod depositors;
 pub mod devnet;
 pub mod evidence;
+pub mod flood;
 pub mod history;
 pub mod hostile;
 pub mod load;

@@ -43,6 +43,6 @@ pub use job::{Done, Job};
 pub use link::{Lane, LinkId};
 pub use mandate::Mandate;
 pub use message::{Call, Refusal, Reply, SessionId, Subject};
-pub use shell::{Error, run};
+pub use shell::{Error, run, secure};
 pub use signer::{Signer, Status};
 pub use time::Time;

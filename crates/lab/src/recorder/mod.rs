@@ -93,6 +93,11 @@ impl Recorder {
         Arc::clone(&self.depositor.state.borrow())
     }
 
+    /// The same, for another task to keep reading.
+    pub(crate) fn states(&self) -> tokio::sync::watch::Receiver<Arc<State>> {
+        self.depositor.state.clone()
+    }
+
     /// The state at the log's end as it is now, or later.
     pub async fn catch_up(&self) -> Result<Arc<State>> {
         let end = async { Ok(Reader::live_height(self.federation.cluster.clone()).await) };

@@ -26,6 +26,7 @@ use follower::{Follower, Update, Writer};
 use futures::FutureExt;
 use keys::{KeyFile, Passphrase, SignerKeys};
 use links::Links;
+pub use links::secure;
 use service::Probes;
 pub use start::run;
 use threshold::Secret;

@@ -21,6 +21,7 @@ use self::{
 use crate::{
     Answer, Devnet, History, LogGrowth, Recorder, Role, Violation,
     devnet::{self, Carried},
+    flood::{self, Flood},
     history::Wait,
     load::{Load, On503, Profile},
     network::{Network, Shape, Traffic},
@@ -57,6 +58,12 @@ pub struct Plan {
     /// A failure from mid-sweep to the end of each handover. It may be given several times.
     #[arg(long, value_enum, conflicts_with = "steady")]
     pub fault: Vec<Fault>,
+    /// The last N members call all other signers as fast as they are answered, throughout the run.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub flood: usize,
+    /// What they send. It may be given several times [default: every kind, dealt round among them].
+    #[arg(long, value_enum, value_name = "KIND", requires = "flood")]
+    pub flood_with: Vec<flood::Kind>,
     /// The replica or the gateway that a fault strikes, such as b2 or g1 [default: the seed chooses].
     #[arg(long, value_name = "NODE", requires = "fault")]
     pub victim: Vec<String>,
@@ -150,6 +157,7 @@ pub async fn run(
     let mut usage = Usage::new(devnet).await;
     // Clients that never gave up would keep an overload going long after its cause.
     let on_503 = plan.on_503.unwrap_or(if plan.surge.is_some() { On503::GiveUp } else { On503::Retry });
+    let flood = (plan.flood > 0).then(|| start_flood(devnet, &recorder, plan)).transpose()?;
     let load = recorder.load_with(profile, on_503).await?;
     let (mut spans, mut middle_us) = (Vec::new(), 0..0);
     if let Some(seconds) = plan.steady {
@@ -163,6 +171,9 @@ pub async fn run(
         }
     }
     ensure!(!load.has_run_dry(), "the depositors ran out of money: give the devnet more coins");
+    if let Some(flood) = flood {
+        say(format!("the flooders got {} calls through", flood.answered()));
+    }
     say("waiting for the last payouts to settle".into());
     load.stop().await;
     if plan.steady.is_some() {
@@ -212,6 +223,17 @@ pub fn overall(history: &History) -> Figures {
 pub fn replicas_traffic(devnet: &Devnet, network: Option<&Network>) -> BTreeMap<String, Traffic> {
     let replicas = devnet.with_role(Role::Bulletin);
     replicas.filter_map(|node| Some((node.name.clone(), network?.traffic(&node.name)))).collect()
+}
+
+fn start_flood(devnet: &Devnet, recorder: &Recorder, plan: &Plan) -> Result<Flood> {
+    let state = recorder.state();
+    let committee = &state.active().context("no key is active")?.committee;
+    ensure!(plan.flood <= committee.max_faulty(), "at most {} members may flood", committee.max_faulty());
+    let flooders: Vec<_> =
+        committee.members.iter().rev().take(plan.flood).map(|card| card.name.clone()).collect();
+    let kinds =
+        if plan.flood_with.is_empty() { clap::ValueEnum::value_variants() } else { &plan.flood_with[..] };
+    Flood::start(devnet, recorder, &flooders, kinds)
 }
 
 fn count_retries(history: &History) -> BTreeMap<String, usize> {

@@ -3,7 +3,7 @@
 //! A link never drops a message: if its peer falls too far behind, the link is closed and dialled again.
 
 mod door;
-mod secure;
+pub mod secure;
 
 use std::{
     collections::BTreeMap,

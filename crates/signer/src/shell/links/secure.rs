@@ -40,27 +40,32 @@ struct Greeting {
     signature: Signature,
 }
 
-pub(super) struct Stream {
+/// An open link.
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Stream {
     pub reader: Reader,
     pub writer: Writer,
     pub peer: Key,
     pub lane: Lane,
 }
 
-pub(super) struct Reader {
+/// The half of a link that receives.
+pub struct Reader {
     socket: BufReader<OwnedReadHalf>,
     noise: Arc<StatelessTransportState>,
     frames: u64,
 }
 
-pub(super) struct Writer {
+/// The half of a link that sends.
+pub struct Writer {
     socket: OwnedWriteHalf,
     noise: Arc<StatelessTransportState>,
     frames: u64,
 }
 
 /// Who we are, and in which federation.
-pub(super) struct Credentials {
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Credentials {
     pub federation: Digest,
     pub identity: Arc<Secret>,
 }
@@ -149,6 +154,7 @@ impl Stream {
 }
 
 impl Reader {
+    /// The next message.
     pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         self.read_at_most(MAX_MESSAGE_BYTES).await
     }
@@ -171,6 +177,7 @@ impl Reader {
 }
 
 impl Writer {
+    /// Sends what [`encode`] has made.
     pub async fn write(&mut self, message: &[u8]) -> io::Result<()> {
         let whole = message.chunks_exact(FRAME_BYTES);
         let last = whole.remainder();
@@ -185,7 +192,8 @@ impl Writer {
     }
 }
 
-pub(super) fn encode(message: &impl Serialize) -> Vec<u8> {
+/// A message's bytes.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("our messages always encode")
 }
 
