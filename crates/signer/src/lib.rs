@@ -14,6 +14,7 @@
 //! Every duty compares the latest state with what it has done, and does what is missing. None keeps anything on
 //! disk, so a restart, a lost message and an empty disk are all the same ordinary case. `docs/signer.md` has more.
 
+mod allowance;
 mod ceremony;
 pub mod checkup;
 mod config;

@@ -43,6 +43,18 @@ pub enum Call {
     Signed { number: PlanNumber, signatures: Vec<Signature>, ledger_ms: u32 },
 }
 
+impl Call {
+    /// How many signatures or nonces it is for.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Call::Ping(_) => 0,
+            Call::Order(count) => *count,
+            Call::Sign { request, .. } => request.message_count(),
+            Call::Signed { signatures, .. } => signatures.len(),
+        }
+    }
+}
+
 /// From the signer that accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {

@@ -11,6 +11,7 @@ use threshold::Secret;
 
 use crate::{
     Action, Done, Input, Lane, LinkId, Time,
+    allowance::{Allowance, Limits},
     ceremony::Ceremonies,
     coordinator::{Coordinator, Turns},
     ledger::Answer,
@@ -56,6 +57,7 @@ struct Duties {
     ceremonies: Ceremonies,
     watcher: Watcher,
     signing: Signing,
+    allowance: Allowance,
     stockpile: Stockpile,
     workload: Workload,
     coordinator: Coordinator,
@@ -141,6 +143,11 @@ impl Signer {
     /// When the next step is due, even if nothing happens.
     pub fn wake_at(&self) -> Time {
         self.wake_at
+    }
+
+    /// How much each peer may have sent by now, by lane.
+    pub(crate) fn limits(&self) -> [Limits; 2] {
+        self.duties.allowance.limits
     }
 
     fn take(&mut self, now: Time, input: Input, actions: &mut Vec<Action>) {
@@ -230,6 +237,7 @@ impl Duties {
             return None;
         }
         self.relayer.tracker.follow(step, &self.watcher.chain);
+        self.allowance.reconcile(step, &self.relayer);
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
         let turns = Turns::new(step, &self.coordinator.peers, &self.live);
         self.rank = turns.rank();

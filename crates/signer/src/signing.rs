@@ -2,6 +2,9 @@
 //!
 //! P5: a nonce is given to one link, leaves that link's stock when a request names it, and is consumed by the one
 //! job that it is moved into. A closed link takes its stock with it, and so does a restart.
+//!
+//! Only members that still serve are answered. A retired one is linked to us while a late deposit needs its signature,
+//! and anyone can make such a deposit.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -81,18 +84,17 @@ impl Signing {
         match call {
             Call::Ping(position) => caller.ping = Some(position),
             call if has_room => caller.waiting.push((now, call)),
-            Call::Sign { session, .. } => {
-                actions.push(Action::Reply(link, Reply::Answer(session, Err(Refusal::Busy))))
-            }
-            Call::Order(_) => actions.push(Action::Reply(link, Reply::Nonces(Vec::new()))),
-            Call::Signed { .. } => {}
+            call => actions.extend(refuse(link, &call, Refusal::Busy)),
         }
     }
 
     /// Answers those whose position the log has reached.
     fn answer_pings(&mut self, step: &mut Step) {
         for (&link, caller) in &mut self.callers {
-            if caller.ping.take_if(|position| *position <= step.state.position()).is_some() {
+            let is_due = |position: &mut Position| {
+                *position <= step.state.position() && step.state.is_serving(&caller.peer)
+            };
+            if caller.ping.take_if(is_due).is_some() {
                 step.act(Action::Reply(link, Reply::Pong));
             }
         }
@@ -109,7 +111,9 @@ impl Signing {
         self.answer_pings(step);
         for (&link, caller) in self.callers.iter_mut().filter(|(_, caller)| !caller.waiting.is_empty()) {
             for (arrived, call) in std::mem::take(&mut caller.waiting) {
-                if step.since(arrived) < LOG_WAIT && is_early(step, ceremonies, &call) {
+                if !step.state.is_serving(&caller.peer) {
+                    step.actions.extend(refuse(link, &call, Refusal::NoMandate));
+                } else if step.since(arrived) < LOG_WAIT && is_early(step, ceremonies, &call) {
                     caller.waiting.push((arrived, call));
                 } else if let Some(job) = caller.serve(step, link, call, ceremonies, relayer, stockpile) {
                     caller.running.push(job.weight());
@@ -222,6 +226,15 @@ impl Caller {
     }
 }
 
+/// The reply that turns a call down, if its caller waits for one.
+fn refuse(link: LinkId, call: &Call, refusal: Refusal) -> Option<Action> {
+    match call {
+        Call::Sign { session, .. } => Some(Action::Reply(link, Reply::Answer(*session, Err(refusal)))),
+        Call::Order(_) => Some(Action::Reply(link, Reply::Nonces(Vec::new()))),
+        Call::Ping(_) | Call::Signed { .. } => None,
+    }
+}
+
 /// Whether a call names something that our log has not reached, or a share that is still being derived.
 fn is_early(step: &Step, ceremonies: &Ceremonies, call: &Call) -> bool {
     match call {
@@ -234,11 +247,8 @@ fn is_early(step: &Step, ceremonies: &Ceremonies, call: &Call) -> bool {
     }
 }
 
+/// A waiting request takes room for its list of signers too.
 fn size(call: &Call) -> usize {
-    match call {
-        Call::Ping(_) => 0,
-        Call::Order(count) => *count,
-        Call::Sign { request, .. } => request.message_count().max(request.signers().len()),
-        Call::Signed { signatures, .. } => signatures.len(),
-    }
+    let signers = if let Call::Sign { request, .. } = call { request.signers().len() } else { 0 };
+    call.size().max(signers)
 }

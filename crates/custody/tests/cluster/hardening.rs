@@ -1,9 +1,18 @@
-//! What strangers can do to a node's process, and to an operator's terminal.
+//! What strangers and members can do to a node's process, and to an operator's terminal.
 
-use std::{fs, net::TcpStream, process::Command, time::Duration};
+use std::{
+    fs,
+    net::TcpStream,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
-use lab::{Devnet, Options, Recorder, Role};
+use lab::{
+    Devnet, Options, Recorder, Role,
+    flood::{Flood, Kind},
+    load::Profile,
+};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use crate::{CUSTODY, run};
@@ -33,6 +42,24 @@ async fn idle_connections_to_the_metrics_ports_stop_no_replica() -> Result<()> {
     for node in replicas {
         assert!(devnet.pid(&node.name).is_some(), "{}", devnet.log_tail(node));
     }
+    Ok(())
+}
+
+/// A count, and not a speed: however fast the host is, a member gets only the nonces that its allowance buys.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_floods_gets_no_more_than_its_allowance_and_payouts_go_on() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let recorder = Recorder::start(&devnet).await?;
+    let (began, first) = (Instant::now(), recorder.state().vault().next_number());
+    let flood = Flood::start(&devnet, &recorder, &["s4".into()], &[Kind::SmallOrders])?;
+    let load = recorder.load(Profile::default()).await?;
+    recorder.wait_for("payouts", |state| state.vault().next_number() > first + 30).await?;
+    load.stop().await;
+    // On each of three victims: about 330 orders saved up, and at most 100 more a second.
+    let (answered, allowed) = (flood.answered(), 3 * (400 + 150 * (began.elapsed().as_secs() + 1)));
+    assert!((1..=allowed).contains(&answered), "{answered} orders were filled, and {allowed} allowed");
+    drop(flood);
+    assert_eq!(lab::check(&recorder.finish().await?), []);
     Ok(())
 }
 

@@ -41,8 +41,8 @@ use crate::{Action, Input, checkup::Health, ledger::Answer, ledger::Question, ti
 
 /// When this many inputs wait, links stop reading, and TCP holds their peers back.
 const QUEUED_INPUTS: usize = 256;
-/// A job this light takes less time than waking a thread on a busy host.
-const INLINE_WEIGHT: usize = 16;
+/// A job this light takes less time than waking a thread on a busy host. By lane: peers may ask far more in the background.
+const INLINE_WEIGHT: [usize; 2] = [16, 4];
 const PUBLISH_EVERY: Duration = Duration::from_millis(200);
 
 fn public(keys: &[impl Borrow<Secret>]) -> Vec<Key> {
@@ -111,7 +111,9 @@ impl Shell {
     fn step(&mut self, mut inputs: Vec<Input>) {
         inputs.iter().for_each(|input| self.note_health(input));
         loop {
-            for action in self.signer.step(self.origin.elapsed(), std::mem::take(&mut inputs)) {
+            let actions = self.signer.step(self.origin.elapsed(), std::mem::take(&mut inputs));
+            self.links.set_limits(self.signer.limits());
+            for action in actions {
                 inputs.extend(self.perform(action));
             }
             if inputs.is_empty() {
@@ -133,7 +135,9 @@ impl Shell {
     /// Returns the result, if there is one at once.
     fn perform(&mut self, action: Action) -> Option<Input> {
         match action {
-            Action::Run(_, job) if job.weight() <= INLINE_WEIGHT => return Some(workers::run(job)),
+            Action::Run(lane, job) if job.weight() <= INLINE_WEIGHT[lane as usize] => {
+                return Some(workers::run(job));
+            }
             Action::Run(lane, job) => self.workers.queue(lane, job),
             Action::Call(link, call) => self.links.send(link, &call),
             Action::Reply(link, reply) => self.links.send(link, &reply),

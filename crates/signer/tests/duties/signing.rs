@@ -196,3 +196,22 @@ fn a_light_job_that_ends_does_not_free_a_heavy_jobs_room() {
     let queued: usize = counts.map(|count| node.queue(vec![Input::Call(LINK, Call::Order(count))])).sum();
     assert_eq!(queued, 8_192);
 }
+
+/// Anyone can make its old committee needed again, with a small deposit to the old address.
+#[test]
+fn a_retired_member_can_only_answer() {
+    let mut world = World::funded(4, 5, 20);
+    world.rotate(1..5);
+    world.await_retirement();
+    world.run_for(ms(100));
+    let signer = world.net.nodes[3].signer.take().unwrap();
+    let payout = (*world.planned[0].1).clone();
+    let mut node = Cornered { world, signer, payout };
+    for (caller, is_serving) in [(0, false), (4, true)] {
+        node.give(Input::Closed(LINK));
+        node.give(node.accepted(LINK, caller));
+        let Some(Reply::Nonces(nonces)) = node.give(Input::Call(LINK, Call::Order(16))) else { panic!() };
+        let pong = node.give(Input::Call(LINK, Call::Ping(federation::Position(0))));
+        assert_eq!((!nonces.is_empty(), pong.is_some()), (is_serving, is_serving));
+    }
+}

@@ -11,13 +11,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{HANDSHAKE_TIMEOUT, Shared, tuned};
+use super::{HANDSHAKE_TIMEOUT, Shared, meter::Payer, tuned};
 use crate::{Input, checkup};
 
 /// None counts as in use, so a newcomer always gets in: the oldest from the busiest address gives way.
 const MAX_HANDSHAKES: usize = if cfg!(test) { 64 } else { 512 };
 /// A flood yields to payouts, but a sweep does not hold up new links.
 const NICENESS: i32 = 10;
+/// What a new link takes from its peer's allowance. It wakes every duty, and makes us dial that peer at once.
+const LINK_PRICE: f64 = 16.0;
 
 /// Serves the port for as long as the duties run. Links are carried by the runtime that this is called in.
 pub(super) fn open(listener: TcpListener, shared: Arc<Shared>) -> io::Result<()> {
@@ -57,8 +59,11 @@ async fn greet(socket: TcpStream, shared: Arc<Shared>, duties: Handle) -> io::Re
         return checkup::answer(socket, health, &shared.credentials.identity).await;
     }
     let is_welcome = |peer: &Key| shared.table().peers.contains_key(peer);
-    let stream = shared.credentials.accept(tuned(socket)?, is_welcome).await?.move_to(&duties)?;
-    duties.spawn(async move { shared.carry(stream, false, Input::Call).await });
+    let stream = shared.credentials.accept(tuned(socket)?, is_welcome).await?;
+    if shared.meter.try_pay(Payer { peer: stream.peer, lane: stream.lane, dialled: false }, LINK_PRICE) {
+        let stream = stream.move_to(&duties)?;
+        duties.spawn(async move { shared.carry(stream, false, Input::Call).await });
+    }
     Ok(())
 }
 

@@ -1,8 +1,10 @@
 //! Keeps a link to each peer in each lane, and accepts theirs.
 //!
 //! A link never drops a message: if its peer falls too far behind, the link is closed and dialled again.
+//! All that a peer sends passes the `meter`.
 
 mod door;
+mod meter;
 pub mod secure;
 
 use std::{
@@ -13,6 +15,7 @@ use std::{
 };
 
 use federation::{Digest, Key};
+use meter::{Meter, Payer};
 use secure::{Credentials, Stream};
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::{SockRef, TcpKeepalive};
@@ -23,7 +26,11 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Input, Lane, LinkId, checkup::Health};
+use crate::{
+    Input, Lane, LinkId,
+    allowance::{self, Limits},
+    checkup::Health,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +55,7 @@ struct Shared {
     inputs: mpsc::Sender<Input>,
     health: watch::Receiver<Health>,
     table: Mutex<Table>,
+    meter: Meter,
 }
 
 struct Table {
@@ -84,8 +92,13 @@ impl Links {
     ) -> io::Result<Self> {
         let table =
             Mutex::new(Table { peers: BTreeMap::new(), open: BTreeMap::new(), next_link: LinkId::FIRST });
-        let shared =
-            Arc::new(Shared { credentials: Credentials { federation, identity }, inputs, health, table });
+        let shared = Arc::new(Shared {
+            credentials: Credentials { federation, identity },
+            inputs,
+            health,
+            table,
+            meter: Meter::default(),
+        });
         door::open(listener, Arc::clone(&shared))?;
         Ok(Self { shared })
     }
@@ -113,6 +126,10 @@ impl Links {
                 Peer { _diallers: Lane::ALL.map(dial), endpoint, is_back }
             });
         }
+    }
+
+    pub fn set_limits(&self, limits: [Limits; 2]) {
+        self.shared.meter.set_limits(limits);
     }
 
     pub fn send(&self, link: LinkId, message: &impl Serialize) {
@@ -172,8 +189,15 @@ impl Shared {
             if dialled { Input::Dialled { link, peer, lane } } else { Input::Accepted { link, peer, lane } };
         drop(self.inputs.send(opened).await);
         let read = async {
-            while self.inputs.send(input(link, reader.read().await?)).await.is_ok() {}
-            Ok(())
+            loop {
+                let (message, bytes) = reader.read_with_length().await?;
+                let input = input(link, message);
+                let size = if let Input::Call(_, call) = &input { call.size() } else { 0 };
+                self.meter.pay(Payer { peer, lane, dialled }, allowance::price(lane, bytes, size)).await;
+                if self.inputs.send(input).await.is_err() {
+                    return Ok(());
+                }
+            }
         };
         let write = async {
             while let Some((message, _room)) = queue.recv().await {

@@ -129,7 +129,7 @@ impl Credentials {
         hash: &[u8],
         they_dialled: bool,
     ) -> io::Result<Greeting> {
-        let greeting: Greeting = reader.read_at_most(MAX_GREETING_BYTES).await?;
+        let (greeting, _): (Greeting, _) = reader.read_at_most(MAX_GREETING_BYTES).await?;
         let signed =
             Digest::of(PROTOCOL, &(hash, Key::from(self.identity.public()), greeting.lane, they_dialled));
         if greeting.identity.signed(&signed, &greeting.signature) {
@@ -156,10 +156,15 @@ impl Stream {
 impl Reader {
     /// The next message.
     pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        Ok(self.read_with_length().await?.0)
+    }
+
+    /// The next message, and how many bytes it took.
+    pub async fn read_with_length<T: DeserializeOwned>(&mut self) -> io::Result<(T, usize)> {
         self.read_at_most(MAX_MESSAGE_BYTES).await
     }
 
-    async fn read_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<T> {
+    async fn read_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<(T, usize)> {
         let mut message = Vec::new();
         loop {
             let start = message.len();
@@ -170,7 +175,7 @@ impl Reader {
             message.truncate(start + length);
             self.frames += 1;
             if length < FRAME_BYTES {
-                return postcard::from_bytes(&message).map_err(invalid);
+                return Ok((postcard::from_bytes(&message).map_err(invalid)?, message.len()));
             }
         }
     }
