@@ -8,7 +8,7 @@ use keys::KeyFile;
 
 #[derive(clap::Args)]
 pub struct Gateways {
-    /// A gateway's URL. Give several, and the next is tried when one fails.
+    /// A gateway's URL. Give several, and the nearest that works is used.
     #[arg(
         long = "gateway",
         value_name = "URL",

@@ -26,6 +26,7 @@ mod problem;
 mod replicas;
 mod shared;
 mod submit;
+mod turns;
 mod view;
 mod waiters;
 mod waits;

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::{
     Config, Error, gauges, http, index::Index, indexer::Indexer, replicas::ReplicaWatch, shared::Gateway,
-    view::View, waiters::Waiters,
+    turns::Turns, view::View, waiters::Waiters,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
@@ -37,6 +37,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     let gateway = Arc::new(Gateway {
         views: watch::Sender::new(Arc::new(view)),
         waiters: Waiters::new(config.max_in_flight),
+        turns: Turns::default(),
         writer: federation.writer(),
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),

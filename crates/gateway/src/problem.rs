@@ -67,16 +67,24 @@ impl Fault {
             Self::Undecided => (503, "undecided".into()),
         };
         let title = status_code(status).canonical_reason().unwrap_or_default().into();
-        Problem { kind: "about:blank".into(), title, status, code, detail: self.to_string(), position }
+        Problem {
+            kind: "about:blank".into(),
+            title,
+            status,
+            code,
+            detail: self.to_string(),
+            position,
+            retry_after_s: None,
+        }
     }
 }
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let status = status_code(self.status);
+        let (status, retry_after_s) = (status_code(self.status), self.retry_after_s.unwrap_or(1));
         let mut response = (status, [(header::CONTENT_TYPE, CONTENT_TYPE)], Json(self)).into_response();
         if status == StatusCode::SERVICE_UNAVAILABLE {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(retry_after_s));
         }
         response
     }

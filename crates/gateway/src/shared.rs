@@ -11,6 +11,7 @@ use crate::{
     api::{Problem, Replicas},
     problem::Fault,
     replicas::ReplicaWatch,
+    turns::Turns,
     view::View,
     waiters::Waiters,
     waits::WaitHistory,
@@ -21,6 +22,7 @@ pub(crate) struct Gateway {
     /// The indexer publishes one for each block.
     pub views: watch::Sender<Arc<View>>,
     pub waiters: Waiters,
+    pub turns: Turns,
     pub writer: Writer,
     pub decision_timeout: Duration,
     /// A permit for each open `/v1/events`.

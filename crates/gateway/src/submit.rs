@@ -23,6 +23,13 @@ type Answer = Result<Accepted, Problem>;
 
 impl Gateway {
     pub async fn submit(&self, signed: &SignedRequest) -> Answer {
+        self.decide(signed).await.map_err(|problem| {
+            let is_shed = matches!(&*problem.code, "busy" | "overloaded");
+            Problem { retry_after_s: is_shed.then(|| self.turns.take(Instant::now().into_std())), ..problem }
+        })
+    }
+
+    async fn decide(&self, signed: &SignedRequest) -> Answer {
         let request = self.read(signed).map_err(|fault| self.problem(fault))?;
         self.check_room(&request).map_err(|fault| self.problem(fault))?;
         // Before any lasting answer, so that nobody causes a conflict without the account's key.

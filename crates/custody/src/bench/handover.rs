@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use lab::{
     Devnet, Options, Role,
     bench::handover::{Plan, Report, replicas_traffic},
-    history::Wait,
+    history::{ENDLESS, Wait},
     network::{Network, Shape},
 };
 
@@ -104,16 +104,20 @@ fn print(report: &Report, json: bool) -> Result<()> {
     }
     let top_level = text.lines().filter_map(|line| line.strip_prefix("  \"")?.split_once("\": "));
     for (name, value) in top_level.filter(|(_, value)| !value.starts_with(['[', '{'])) {
-        println!("{name:<32}{}", value.trim_end_matches(','));
+        println!("{name:<32}{}", in_words(value.trim_end_matches(',')));
     }
     for (name, traffic) in &report.replicas {
         println!("{:<32}{}", format!("{name}.received_bytes"), traffic.received_bytes);
         println!("{:<32}{}", format!("{name}.sent_bytes"), traffic.sent_bytes);
     }
-    for (name, value) in serde_json::to_value(report.surge)?.as_object().into_iter().flatten() {
-        println!("surge.{name:<26}{value}");
+    for (name, value) in serde_json::to_value(&report.surge)?.as_object().into_iter().flatten() {
+        println!("surge.{name:<26}{}", in_words(&value.to_string()));
     }
     Ok(())
+}
+
+fn in_words(value: &str) -> &str {
+    if value == "null" || value.parse() == Ok(ENDLESS) { "never" } else { value }
 }
 
 fn write_waits(file: &Path, waits: &[Wait]) -> Result<()> {

@@ -28,4 +28,7 @@ pub struct Problem {
     pub detail: String,
     /// The log position that this answer reflects.
     pub position: Position,
+    /// With `busy` and `overloaded` for a withdrawal: its turn comes in this many seconds, as `Retry-After` says too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_s: Option<u32>,
 }

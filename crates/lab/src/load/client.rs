@@ -1,113 +1,111 @@
-//! A client that behaves as the API asks: it sends the same request, to one gateway after another, until it is
-//! decided.
+//! The load's clients: [`gateway::Client`], as users get it, with a record of every answer.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        Mutex, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use gateway::api::SignedRequest;
-use rustix::process::{Resource, getrlimit};
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::{Instant, sleep_until},
+use gateway::{
+    api::{Accepted, SignedRequest},
+    client::Error,
 };
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::Semaphore;
 
-use crate::{Answer, PATIENCE};
+use crate::{Answer, PATIENCE, lock};
 
-/// A request that has had no answer for this long also goes to the next gateway.
-const SILENCE: Duration = Duration::from_millis(750);
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// What a gateway asks for when it sheds load. Coming back sooner would only add to the overload.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Fewer than there are ports to connect from.
-const MAX_UNDECIDED: u64 = 20_000;
+const MAX_OPEN_CALLS: u64 = 20_000;
+
+/// How the load's clients behave.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Habits {
+    /// Which gateway they call first.
+    pub choice: GatewayChoice,
+    /// What they do when no gateway decides.
+    pub on_503: On503,
+}
+
+/// Which gateway a request goes to first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum GatewayChoice {
+    /// The nearest that works, as one long-lived client finds it.
+    Nearest,
+    /// Each in turn, dead or not, as for depositors who know nothing of one another's luck.
+    #[default]
+    InTurn,
+}
 
 /// What a client does when it is told 503.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum On503 {
     /// It sends the request again, and all that time is part of its wait.
+    #[default]
     Retry,
-    /// It goes away, and the request counts as refused.
+    /// It goes away after one round of the gateways, and the request counts as refused.
     GiveUp,
 }
 
 pub(crate) struct Clients {
-    gateways: Vec<gateway::Client>,
+    urls: Vec<String>,
+    client: gateway::Client,
+    /// One for each call that may be open. A request that is pausing holds none.
     slots: Semaphore,
     turn: AtomicUsize,
 }
 
 impl Clients {
     pub(crate) fn new(urls: &[String]) -> Self {
-        // A request may hold a connection to every gateway, and the rest of the process needs descriptors too.
+        // Connections stay open to every gateway, and the rest of the process needs descriptors too.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
-        let slots = (descriptors / urls.len().max(1) as u64).clamp(1, MAX_UNDECIDED);
+        let slots = (descriptors / urls.len().max(1) as u64).clamp(1, MAX_OPEN_CALLS);
         Self {
-            gateways: urls.iter().map(|url| gateway::Client::new([url])).collect(),
+            urls: urls.to_vec(),
+            client: gateway::Client::new(urls),
             slots: Semaphore::new(slots as usize),
             turn: AtomicUsize::new(0),
         }
     }
 
-    pub(crate) fn gateways(&self) -> impl Iterator<Item = &gateway::Client> {
-        self.gateways.iter()
+    /// A client of each gateway alone.
+    pub(crate) fn gateways(&self) -> impl Iterator<Item = gateway::Client> {
+        self.urls.iter().map(|url| gateway::Client::new([url]))
     }
 
-    /// Room for one more undecided request. The time spent queueing for it is part of that request's wait.
-    pub(crate) async fn slot(&self) -> SemaphorePermit<'_> {
-        self.slots.acquire().await.expect("the semaphore is never closed")
-    }
-
-    /// Every answer, up to the first final one. Each request starts at the next gateway, dead or not, as
-    /// depositors know nothing of one another's luck.
-    pub(crate) async fn withdraw(&self, request: &SignedRequest, on_503: On503) -> Vec<Answer> {
-        let (mut turn, count) = (self.turn.fetch_add(1, Ordering::Relaxed), self.gateways.len());
-        let (mut answers, mut open) = (Vec::new(), FuturesUnordered::new());
-        let (start, mut pause) = (Instant::now(), FIRST_PAUSE);
-        let mut next_send = start;
-        while start.elapsed() < PATIENCE {
-            tokio::select! {
-                () = sleep_until(next_send), if open.len() < count => {
-                    open.push(self.send(turn % count, request));
-                    turn += 1;
-                    next_send = Instant::now() + SILENCE;
-                }
-                Some(answer) = open.next() => {
-                    let gives_up = on_503 == On503::GiveUp && matches!(answer, Answer::Undecided(_));
-                    let is_last = answer.is_final() || gives_up;
-                    if matches!(&answer, Answer::Undecided(code) if code == "busy" || code == "overloaded") {
-                        pause = pause.max(RETRY_AFTER);
-                    }
-                    answers.push(answer);
-                    if is_last {
-                        break;
-                    }
-                    next_send = Instant::now();
-                    if answers.len() % count == 0 {
-                        next_send += pause;
-                        pause = LONGEST_PAUSE.min(2 * pause);
-                    }
-                }
-            }
-        }
-        answers
-    }
-
-    async fn send(&self, gateway: usize, request: &SignedRequest) -> Answer {
-        let error = match self.gateways[gateway].withdraw_once(request).await {
-            Ok(accepted) => return Answer::Accepted(accepted.sequence),
-            Err(error) => error,
+    /// When the request was first sent, and every answer up to the first final one.
+    pub(crate) async fn withdraw(&self, request: &SignedRequest, habits: Habits) -> (u64, Vec<Answer>) {
+        let client = match habits.choice {
+            GatewayChoice::Nearest => self.client.clone(),
+            GatewayChoice::InTurn => self.client.in_order_from(self.turn.fetch_add(1, Ordering::Relaxed)),
         };
-        match error.problem().map(|problem| (problem.status, problem.code.clone())) {
-            Some((409, _)) => Answer::Conflict,
-            Some((422, code)) => Answer::Refused(code),
-            Some((..500, code)) => Answer::Invalid(code),
-            Some((_, code)) => Answer::Undecided(code),
-            None => Answer::None,
-        }
+        let (sent_us, answers) = (OnceLock::new(), Mutex::new(Vec::new()));
+        let send = async |gateway| {
+            let _slot = self.slots.acquire().await.expect("the semaphore is never closed");
+            sent_us.get_or_init(service::now_us);
+            let answer = client.withdraw_at(gateway, request).await;
+            lock(&answers).push(describe(&answer));
+            answer
+        };
+        let patience = if habits.on_503 == On503::Retry { PATIENCE } else { Duration::ZERO };
+        let _it_is_among_the_answers = client.persist(patience, &send).await;
+        (*sent_us.wait(), std::mem::take(&mut lock(&answers)))
+    }
+}
+
+fn describe(answer: &Result<Accepted, Error>) -> Answer {
+    let error = match answer {
+        Ok(accepted) => return Answer::Accepted(accepted.sequence),
+        Err(error) => error,
+    };
+    match error.problem().map(|problem| (problem.status, problem.code.clone())) {
+        Some((409, _)) => Answer::Conflict,
+        Some((422, code)) => Answer::Refused(code),
+        Some((..500, code)) => Answer::Invalid(code),
+        Some((_, code)) => Answer::Undecided(code),
+        None => Answer::None,
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-pub use client::On503;
+pub use client::{GatewayChoice, Habits, On503};
 pub use schedule::{Order, Pen, Profile, Schedule};
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
@@ -54,6 +54,11 @@ impl Load {
     /// Adds this many withdrawals, spread evenly over the coming second.
     pub fn burst(&self, count: u32) {
         let _run_dry = self.changes.send((service::now_us(), Change::Burst(count)));
+    }
+
+    /// How many requests and deposits have fallen due, and are not yet decided or given up.
+    pub fn undecided(&self) -> usize {
+        self.orders.len()
     }
 
     /// Whether the load has ended early, because the accounts have nothing left.

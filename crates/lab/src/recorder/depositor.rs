@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::{
     Answer,
     history::Exchange,
-    load::{On503, Order, client::Clients},
+    load::{GatewayChoice, Habits, Order, client::Clients},
     lock,
 };
 
@@ -24,11 +24,11 @@ pub(super) struct Depositor {
 }
 
 impl Depositor {
-    pub(super) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, on_503: On503) {
+    pub(super) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, habits: Habits) {
         match order {
             Order::Withdraw { request, pen, repeat } => {
                 let signed = pen.sign(&request);
-                self.withdraw(request, &signed, scheduled_us, repeat, on_503).await;
+                self.withdraw(request, &signed, scheduled_us, repeat, habits).await;
             }
             Order::Deposit { account, amount, stale } => {
                 // The checker reads deposits off the chain, so one that fails here is simply not one.
@@ -43,13 +43,14 @@ impl Depositor {
         signed: &SignedRequest,
         scheduled_us: u64,
         repeat: bool,
-        on_503: On503,
+        habits: Habits,
     ) -> Answer {
-        let _slot = self.clients.slot().await;
-        let sent_us = service::now_us();
-        let mut answers = self.clients.withdraw(signed, on_503).await;
+        let (sent_us, mut answers) = self.clients.withdraw(signed, habits).await;
         if repeat {
-            answers.extend(self.clients.withdraw(signed, on_503).await);
+            // In turn, so that the checker gets to compare the answers of different gateways.
+            answers.extend(
+                self.clients.withdraw(signed, Habits { choice: GatewayChoice::InTurn, ..habits }).await.1,
+            );
         }
         let last = answers.last().cloned().unwrap_or(Answer::None);
         lock(&self.exchanges).push(Exchange { request, scheduled_us, sent_us, answers });

@@ -27,7 +27,7 @@ use crate::{
     Answer, Depositors, Devnet, History,
     devnet::Carried,
     history::{Listing, MAX_WAIT_MS, Reading},
-    load::{Load, On503, Profile, Schedule, client::Clients},
+    load::{Habits, Load, Profile, Schedule, client::Clients},
     lock, patiently,
 };
 
@@ -156,11 +156,18 @@ impl Recorder {
     /// Sends a request until it is decided, or patience runs out. It is recorded if its address can be read.
     pub async fn withdraw(&self, signed: &SignedRequest) -> Answer {
         let Ok(address) = Address::from_str(&signed.address) else {
-            return self.depositor.clients.withdraw(signed, On503::Retry).await.pop().unwrap_or(Answer::None);
+            return self
+                .depositor
+                .clients
+                .withdraw(signed, Habits::default())
+                .await
+                .1
+                .pop()
+                .unwrap_or(Answer::None);
         };
         let script = address.assume_checked().script_pubkey();
         let request = Request { account: signed.account, id: signed.id, amount: signed.amount, script };
-        self.depositor.withdraw(request, signed, service::now_us(), false, On503::Retry).await
+        self.depositor.withdraw(request, signed, service::now_us(), false, Habits::default()).await
     }
 
     /// Has the faucet pay the active address, with a memo for `account`.
@@ -186,11 +193,11 @@ impl Recorder {
 
     /// Starts a load. It counts on its accounts' balances as they are now, so run one at a time.
     pub async fn load(&self, profile: Profile) -> Result<Load> {
-        self.load_with(profile, On503::Retry).await
+        self.load_with(profile, Habits::default()).await
     }
 
-    /// The same, with clients that may be less patient.
-    pub async fn load_with(&self, profile: Profile, on_503: On503) -> Result<Load> {
+    /// The same, with clients that have other habits.
+    pub async fn load_with(&self, profile: Profile, habits: Habits) -> Result<Load> {
         let mut depositors = self.depositors;
         if depositors.count == 0 {
             depositors.count = OPENED_ACCOUNTS;
@@ -204,7 +211,7 @@ impl Recorder {
         let schedule = Schedule::new(profile, depositors, &*self.catch_up().await?, service::now_us());
         let depositor = Arc::clone(&self.depositor);
         Ok(Load::start(schedule, move |time_us, order| {
-            Arc::clone(&depositor).carry_out(time_us, order, on_503)
+            Arc::clone(&depositor).carry_out(time_us, order, habits)
         }))
     }
 
@@ -231,7 +238,7 @@ impl Recorder {
             exchanges.iter().take(MAX_READINGS).map(|it| it.request.account).collect();
         let (mut readings, mut listings) = (Vec::new(), Vec::new());
         for gateway in self.depositor.clients.gateways() {
-            if let Ok((read, listing)) = read_gateway(gateway, &accounts).await {
+            if let Ok((read, listing)) = read_gateway(&gateway, &accounts).await {
                 readings.extend(read);
                 listings.push(listing);
             }

@@ -21,9 +21,10 @@ use self::{
 use crate::{
     Answer, Devnet, History, LogGrowth, Recorder, Role, Violation,
     devnet::{self, Carried},
+    eventually,
     flood::{self, Flood},
     history::Wait,
-    load::{Load, On503, Profile},
+    load::{GatewayChoice, Habits, Load, On503, Profile},
     network::{Network, Shape, Traffic},
 };
 
@@ -46,6 +47,9 @@ pub struct Plan {
     /// What a client does when it is told 503 [default: give-up with --surge, or else retry].
     #[arg(long = "on-503", value_enum, value_name = "CHOICE")]
     pub on_503: Option<On503>,
+    /// Which gateway a request goes to first.
+    #[arg(long, value_enum, value_name = "CHOICE", default_value = "in-turn")]
+    pub gateway_choice: GatewayChoice,
     /// Load before the first rotation. Meanwhile the signers, who have only just been funded, make their nonces.
     #[arg(long, value_name = "SECONDS", default_value_t = 5, conflicts_with = "steady")]
     pub warm_up: u32,
@@ -158,7 +162,7 @@ pub async fn run(
     // Clients that never gave up would keep an overload going long after its cause.
     let on_503 = plan.on_503.unwrap_or(if plan.surge.is_some() { On503::GiveUp } else { On503::Retry });
     let flood = (plan.flood > 0).then(|| start_flood(devnet, &recorder, plan)).transpose()?;
-    let load = recorder.load_with(profile, on_503).await?;
+    let load = recorder.load_with(profile, Habits { choice: plan.gateway_choice, on_503 }).await?;
     let (mut spans, mut middle_us) = (Vec::new(), 0..0);
     if let Some(seconds) = plan.steady {
         middle_us = hold_steady(&load, plan, Duration::from_secs(seconds.into())).await;
@@ -249,7 +253,7 @@ fn count_retries(history: &History) -> BTreeMap<String, usize> {
     counts
 }
 
-/// Gives the times of the middle third.
+/// Gives the times of the middle third. If a surge has left a backlog, the last third starts again once that is served.
 async fn hold_steady(load: &Load, plan: &Plan, time: Duration) -> Range<u64> {
     let third_at = async |rate| {
         load.set_rate(rate);
@@ -258,6 +262,11 @@ async fn hold_steady(load: &Load, plan: &Plan, time: Duration) -> Range<u64> {
     };
     let middle_us = third_at(plan.rate).await..third_at(plan.surge.unwrap_or(plan.rate)).await;
     third_at(plan.rate).await;
+    if plan.surge.is_some() && load.undecided() as f64 > plan.rate {
+        let is_served = async || Ok((load.undecided() as f64 <= plan.rate).then_some(()));
+        let _the_figures_say_never = eventually("the backlog to be served", is_served).await;
+        sleep(time / 3).await;
+    }
     middle_us
 }
 

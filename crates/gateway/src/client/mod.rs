@@ -1,19 +1,21 @@
-//! A typed client of one or more gateways.
+//! A typed client of one or more gateways. `choice` finds the nearest that works, and `persist` repeats a call until
+//! it has a definite answer. `docs/api.md` gives the same rules for clients in other languages.
 
-use std::{
-    fmt::Display,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+mod choice;
+mod persist;
+#[cfg(test)]
+mod tests;
+
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use federation::{Key, Position, RequestId};
+use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::time::{Instant, sleep};
+use service::Budget;
+use tokio::time::Instant;
 
+use self::choice::Gateway;
 use crate::api::*;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,8 +23,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Shorter than a gateway's, so that no request is sent on a connection that is just being closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-const FIRST_PAUSE: Duration = Duration::from_millis(25);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Why a call gave no result.
 #[derive(Debug, thiserror::Error)]
@@ -61,46 +61,77 @@ impl Error {
     pub fn is_undecided(&self) -> bool {
         self.problem().is_none_or(|problem| problem.status >= 500)
     }
+
+    /// Whether another gateway may well do better. Other errors are about the request, or the whole federation.
+    fn blames_the_gateway(&self) -> bool {
+        self.problem().is_none_or(|problem| matches!(&*problem.code, "busy" | "catching_up" | "undecided"))
+    }
+
+    fn retry_after(&self) -> Option<Duration> {
+        Some(Duration::from_secs(self.problem()?.retry_after_s?.into()))
+    }
 }
 
-/// Calls one gateway until it fails, and then the next. Clones share their connections.
+/// Calls the nearest gateway that works. Keep one for as long as you can: it learns which that is, and holds back all
+/// its calls together when things are slow. Clones share that, and their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
-    gateways: Arc<[String]>,
-    preferred: Arc<AtomicUsize>,
+    knowledge: Arc<Knowledge>,
+    /// If set, gateways are not probed, and are tried in their order from this one on.
+    first: Option<usize>,
+}
+
+#[derive(Debug)]
+struct Knowledge {
+    gateways: Vec<Arc<Gateway>>,
+    budget: Mutex<Budget>,
+    created: Instant,
+}
+
+impl Knowledge {
+    fn new(urls: impl Iterator<Item = String>) -> Arc<Self> {
+        let gateways: Vec<_> = urls.map(Gateway::new).collect();
+        assert!(!gateways.is_empty(), "a client needs a gateway");
+        Arc::new(Self { gateways, budget: Mutex::new(persist::new_budget()), created: Instant::now() })
+    }
 }
 
 impl Client {
     /// A client of the gateways at these URLs, such as `http://127.0.0.1:7001`. There must be at least one.
     pub fn new(gateways: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        let gateways: Arc<[String]> =
-            gateways.into_iter().map(|url| url.as_ref().trim_end_matches('/').into()).collect();
-        assert!(!gateways.is_empty(), "a client needs a gateway");
+        let knowledge =
+            Knowledge::new(gateways.into_iter().map(|url| url.as_ref().trim_end_matches('/').into()));
         let http = reqwest::Client::builder()
             .no_proxy()
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build();
-        Self { http: http.expect("a plain HTTP client always builds"), gateways, preferred: Arc::default() }
+        Self { http: http.expect("a plain HTTP client always builds"), knowledge, first: None }
+    }
+
+    /// A client on the same connections that knows nothing yet, and tries the gateways in their order, from the one
+    /// with this index (modulo their number) on.
+    pub fn in_order_from(&self, first: usize) -> Self {
+        let gateways = &self.knowledge.gateways;
+        let knowledge = Knowledge::new(gateways.iter().map(|gateway| gateway.url.clone()));
+        Self { http: self.http.clone(), knowledge, first: Some(first % gateways.len()) }
     }
 
     /// Sends a request until it is decided. After `patience` it gives the last error, which
     /// [is undecided](Error::is_undecided).
     pub async fn withdraw(&self, request: &SignedRequest, patience: Duration) -> Result<Accepted, Error> {
-        let (started, mut pause) = (Instant::now(), FIRST_PAUSE);
-        loop {
-            match self.call(|url| self.post(url, request)).await {
-                Err(error) if error.is_undecided() && started.elapsed() < patience => sleep(pause).await,
-                answer => return answer,
-            }
-            pause = LONGEST_PAUSE.min(2 * pause);
-        }
+        self.persist(patience, |gateway| self.withdraw_at(gateway, request)).await
     }
 
     /// Sends a request once, to one gateway.
     pub async fn withdraw_once(&self, request: &SignedRequest) -> Result<Accepted, Error> {
-        self.attempt(self.preferred.load(Ordering::Relaxed), &|url| self.post(url, request)).await
+        self.withdraw_at(self.best(), request).await
+    }
+
+    /// Sends a request once, to the gateway with this index.
+    pub async fn withdraw_at(&self, gateway: usize, request: &SignedRequest) -> Result<Accepted, Error> {
+        ask(self.http.post(format!("{}/v1/withdrawals", self.url(gateway))).json(request)).await
     }
 
     /// The federation at a glance.
@@ -193,46 +224,29 @@ impl Client {
 
     /// One gateway's events after this position: first the past ones, and then as they happen.
     pub async fn events(&self, after: Position) -> Result<Events, Error> {
-        let url = &self.gateways[self.preferred.load(Ordering::Relaxed)];
+        let url = self.url(self.best());
         let response = send(self.http.get(format!("{url}/v1/events?after={after}"))).await?;
         Ok(Events { response, unread: Vec::new() })
     }
 
-    fn post(&self, url: &str, request: &SignedRequest) -> RequestBuilder {
-        self.http.post(format!("{url}/v1/withdrawals")).json(request)
-    }
-
+    /// Tries each gateway at most once. Reads keep to one while it works, so that their positions do not go back.
     async fn get<T: DeserializeOwned>(&self, path: impl Display, query: &impl Serialize) -> Result<T, Error> {
         let path = path.to_string();
-        self.call(|url| self.http.get(format!("{url}/v1/{path}")).query(query)).await
+        let get = |gateway| ask(self.http.get(format!("{}/v1/{path}", self.url(gateway))).query(query));
+        self.persist_with(0, Duration::ZERO, get).await
     }
 
-    /// Tries each gateway at most once, until one gives a definite answer.
-    async fn call<T: DeserializeOwned>(&self, build: impl Fn(&str) -> RequestBuilder) -> Result<T, Error> {
-        let first = self.preferred.load(Ordering::Relaxed);
-        let mut answer = self.attempt(first, &build).await;
-        for step in 1..self.gateways.len() {
-            if answer.as_ref().is_err_and(Error::is_undecided) {
-                answer = self.attempt((first + step) % self.gateways.len(), &build).await;
-            }
-        }
-        answer
+    fn best(&self) -> usize {
+        self.choose(0..self.knowledge.gateways.len(), 0).expect("there is a gateway")
     }
 
-    async fn attempt<T: DeserializeOwned>(
-        &self,
-        gateway: usize,
-        build: &impl Fn(&str) -> RequestBuilder,
-    ) -> Result<T, Error> {
-        let request = build(&self.gateways[gateway]).timeout(ANSWER_TIMEOUT);
-        let answer: Result<T, Error> = async { Ok(send(request).await?.json().await?) }.await;
-        if answer.as_ref().is_err_and(Error::is_undecided) {
-            let next = (gateway + 1) % self.gateways.len();
-            // Many calls fail together, and only the first moves on.
-            let _ = self.preferred.compare_exchange(gateway, next, Ordering::Relaxed, Ordering::Relaxed);
-        }
-        answer
+    fn url(&self, gateway: usize) -> &str {
+        &self.knowledge.gateways[gateway].url
     }
+}
+
+async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
+    Ok(send(request.timeout(ANSWER_TIMEOUT)).await?.json().await?)
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, Error> {
