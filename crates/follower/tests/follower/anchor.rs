@@ -2,7 +2,7 @@
 
 use std::{fs, os::fd::AsRawFd};
 
-use federation::{Event, Position};
+use federation::{Event, Position, Statement};
 use follower::{
     Error, Follower, Options, Trust, Update,
     anchor::{Anchor, AnchorFile},
@@ -64,9 +64,13 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
     let mut unanchored = site.follow(Options::default()).await;
     let later = until(&mut unanchored, |update| update.state.position() > anchor.position + 1).await.unwrap();
     let (name, bytes) = Snapshot { state: later.state, hash: later.hash }.encode();
+    // That branch has a key too, and its committee signs the snapshot, so only the anchor speaks against it.
+    site.make_key(&site.founder).await;
+    site.say(&site.founder.identity, Statement::Checkpoint(name)).await;
     let url = source(vec![(name, bytes)], vec![]).await;
     assert!(forks_there(site.recover(signer(&site), &[&url], Trust::Checkpoint(name)).await.err()));
     // The snapshot is on its disk now, and must not be believed for that.
+    assert!(site.snapshots("signer").contains(&name));
     assert!(forks_there(Follower::start(&site.federation, signer(&site)).await.err()));
     assert_eq!(on_disk(&site), anchor);
 }
