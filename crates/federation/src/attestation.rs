@@ -16,7 +16,7 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Card, Digest, Epoch, Event, Height, Key, Position, Request, Rules, State};
+use crate::{Card, Committee, Digest, Epoch, Event, Height, Key, Position, Request, Rules, State};
 
 /// How many fingerprints are remembered. At a new one every 25 ms, a report can be checked for 25 s after it was made.
 const REMEMBERED_FINGERPRINTS: usize = 1_024;
@@ -99,23 +99,28 @@ impl State {
         self.attestations.differing.contains(identity)
     }
 
+    /// The committee whose attestations count. A faulty build may never see the first key activate, so the founders'
+    /// count from the start.
+    fn witnesses(&self) -> &Committee {
+        self.active().map_or(&self.newest_ceremony().committee, |active| &active.committee)
+    }
+
     /// The members of the active committee that [differ](Self::differs).
     pub fn dissenters(&self) -> impl Iterator<Item = &Card> {
-        let active = self.active().filter(|_| !self.attestations.differing.is_empty());
-        active
-            .into_iter()
-            .flat_map(|active| &active.committee.members)
-            .filter(|card| self.differs(&card.identity))
+        // This is asked before every signature, and nearly always nobody differs.
+        let members =
+            if self.attestations.differing.is_empty() { &[][..] } else { &self.witnesses().members };
+        members.iter().filter(|card| self.differs(&card.identity))
     }
 
     /// Whether more members differ than can lie. Fewer than t then share this state, so nothing is lost by not signing.
     pub fn is_disputed(&self) -> bool {
-        self.active().is_some_and(|active| self.dissenters().count() > active.committee.max_faulty())
+        self.dissenters().count() > self.witnesses().max_faulty()
     }
 
     /// Whether a threshold of members differs, so that this is not the state on which the federation acts.
     pub fn is_outvoted(&self) -> bool {
-        self.active().is_some_and(|active| self.dissenters().count() >= active.committee.threshold())
+        self.dissenters().count() >= self.witnesses().threshold()
     }
 
     /// Compares what a member attested at `position` with what this state was then, if that is remembered.

@@ -1,8 +1,8 @@
 //! Members whose states differ, by a fault or as a lie.
 
 use federation::{
-    Digest, Genesis, Rules, State, Statement, accounts::Accounts, attestation::Attestation,
-    settlement::Report,
+    Digest, Entry, Event, Genesis, Params, Rules, State, Statement, accounts::Accounts,
+    attestation::Attestation, settlement::Report,
 };
 
 use crate::world::{World, sats};
@@ -25,7 +25,7 @@ fn replay_with_another_fee(world: &World) -> State {
     let opening = Accounts::opening(genesis.charter.balances.as_ref().unwrap(), &world.balances[..]);
     let mut state = State::new(&genesis, opening.unwrap());
     for (time, entries) in &world.log {
-        let open = |bytes: &Vec<u8>| federation::Entry::open(bytes, &genesis.id).unwrap();
+        let open = |bytes: &Vec<u8>| Entry::open(bytes, &genesis.id).unwrap();
         state.apply(*time, &entries.iter().map(open).collect::<Vec<_>>());
     }
     state
@@ -64,13 +64,28 @@ fn a_late_report_is_held_against_its_own_position_or_against_none() {
     let (early, identity) = (world.honest_report(), world.members[0].card.identity);
     let lie = Report { attestation: Attestation { rules: Rules(0), ..early.attestation }, ..early.clone() };
     world.withdraw(10_000);
-    world.say(1, Statement::Report(early.clone()));
-    world.say(2, Statement::Report(lie));
+    world.say(1, Statement::Report(early));
+    world.say(2, Statement::Report(lie.clone()));
     world.step();
     assert_eq!(dissenters(&world.state), ["s2"]);
 
-    (0..1_100).for_each(|_| drop(world.withdraw(1)));
-    world.say(0, Statement::Report(early));
+    // Their reports keep the backlog clear, so that each request below is decided, and makes a fingerprint.
+    world.members[0].up = false;
+    world.report();
+    (0..1_100).for_each(|_| assert!(matches!(world.withdraw(1), Event::Refused { .. })));
+    world.say(0, Statement::Report(lie));
     world.step();
     assert!(world.state.is_present(&identity), "it is too old to check, which is not to differ");
+}
+
+#[test]
+fn a_state_that_has_missed_the_first_activation_is_outvoted_too() {
+    let mut world = World::unfounded(Params::default(), 0);
+    let mut stuck = world.state.clone();
+    world.finish_ceremony();
+    world.log.iter().for_each(|(time, _)| drop(stuck.apply(*time, [])));
+    world.post_reports();
+    let reports: Vec<_> = world.outbox.iter().flat_map(|bytes| Entry::open(bytes, stuck.id())).collect();
+    stuck.apply(world.now, &reports);
+    assert!(stuck.active().is_none() && stuck.is_outvoted());
 }

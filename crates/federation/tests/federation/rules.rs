@@ -3,8 +3,8 @@
 use std::{fs, path::PathBuf};
 
 use federation::{
-    Entry, FeeRate, Genesis, Params, RULES, Rules, State, Timestamp, accounts::Accounts, genesis::BadGenesis,
-    governance::Action, rules::OtherRules, settlement::Memo,
+    Entry, FeeRate, Genesis, Height, Params, RULES, Rules, State, Timestamp, accounts::Accounts,
+    genesis::BadGenesis, governance::Action, rules::OtherRules, settlement::Memo,
 };
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -101,6 +101,7 @@ fn a_short_life() -> World {
     world.rotate(1..6);
     pay_for_a_while(&mut world, 2);
     while !world.is_retired(0) {
+        assert!(world.tip() < Height(100), "the old epoch does not retire");
         world.advance(1);
     }
     world.vote(Action::Release { deposit: held, account: world.account() });
@@ -111,7 +112,7 @@ fn a_short_life() -> World {
 
     world.reorganise(3);
     world.advance(5);
-    world.vote(Action::Resume { height: federation::Height(world.state.settled_height().0 - 2) });
+    world.vote(Action::Resume { height: Height(world.state.settled_height().0 - 2) });
     world.advance(1);
     world
 }
