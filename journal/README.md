@@ -17,6 +17,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [A batch is timed from its first request](timing-a-batch.md)
 - [The grace window is a height, and a deep reorganisation takes nothing back](grace-window.md)
 - [What is missing after a deep reorganisation](what-is-missing.md)
+- [The rules have a version, and members attest their state](rules-and-attestations.md)
 - [A deposit's coin is seasoned before it is spent](seasoning.md)
 - [Dust: hold what cannot pay its way, and let small coins wait for the reserve](dust.md)
 
@@ -43,6 +44,8 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [What a restart costs, and why a decided request takes 16 bytes](restart-time.md)
 - [A node waits for its dying predecessor](a-dying-predecessor.md)
 - [The gateway's index never syncs, and never starts late](gateway-index.md)
+- [The API refuses what it does not understand](a-strict-api.md)
+- [The gateway asks the replicas how they are](seeing-the-replicas.md)
 - [What an operator's commands believe, and what a cold key is shown](what-an-operator-believes.md)
 
 ## Speed

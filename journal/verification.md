@@ -5,3 +5,4 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 
 | Date | Commit | What was done | Result |
 |---|---|---|---|
+| 2027-01-05 | `ecc9dcf` | One signer of five upgraded, under load, to a build with another fee rate; both builds' audits; `.ci/gateway/run`. By the author | The signer was named and stopped, its audit failed, and every withdrawal was paid ([details](rules-and-attestations.md#the-same-upgrade-now)). The gateway's checks passed |
