@@ -92,6 +92,12 @@ groups:
         annotations:
           summary: "The log cannot stand the failure of another replica."
           runbook: docs/runbook.md#lost-replica-machine
+      - alert: CustodyLiquidityShort
+        expr: max without (instance) (federation_alarm{code="liquidity_short"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Valid requests are being deferred or refused for want of free coins."
+          runbook: docs/runbook.md#no-free-coins
       - alert: CustodyReserveShort
         expr: max without (instance) (federation_alarm{code="reserve_short"}) == 1
         for: 15m

@@ -111,6 +111,15 @@ tests:
       - { expr: *firing, eval_time: 14m, exp_samples: [] }
       - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="CustodyNoMargin"}', value: 1 }] }
 
+  - name: CustodyLiquidityShort
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="liquidity_short",job="custody-x",instance="a"}', values: 0x9 1 0 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyLiquidityShort"}', value: 1 }] }
+
   - name: CustodyReserveShort
     interval: 1m
     input_series:

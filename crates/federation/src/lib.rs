@@ -6,7 +6,7 @@
 //!
 //! | Promise | Kept in |
 //! |---|---|
-//! | P1: a coin is spent by one transaction | [`vault`]: a coin leaves its pool once, and nothing returns it |
+//! | P1: a coin is spent by one transaction | [`vault`]: a coin goes to one transaction, and nothing returns it |
 //! | P2: a key activates only once proven | [`ceremony`] |
 //! | P3: a deposit is credited once, or held | [`settlement`], then [`deposits`] |
 //! | P4: accepted withdrawals are paid, in order | [`withdrawals`], then [`planner`] |

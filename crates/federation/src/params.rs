@@ -5,6 +5,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FeeRate, Height, Timestamp};
 
+const DAY_MS: u64 = 86_400_000;
+/// On a slow ledger a batch takes one part in this many of a block's time, which its recipients will hardly notice.
+const BATCHES_PER_BLOCK: u64 = 60;
+/// Longer batches would save next to nothing more.
+const MAX_PACED_INTERVAL_MS: u64 = 10_000;
+/// With this many pieces for each payout in flight, payouts tie up at most a fifth of the vault.
+const PIECES_PER_PAYOUT: u64 = 5;
+/// Beyond this, a handover would spend more on new coins than a quarter of what it spends on the old.
+const MAX_PACED_POOL_COINS: u64 = 12_000;
+
 /// Every node must use the same values, so they are part of the federation's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,8 +58,10 @@ pub struct Params {
     pub max_backlog_ms: u64,
     /// New requests are turned away while this many withdrawals wait for the ledger.
     pub max_backlog: u64,
-    /// The planner aims for a pool of about this many coins.
+    /// The coins that the planner makes are one part in this many of the vault.
     pub pool_coins: u64,
+    /// The planner merges free coins beyond this many. While fees are low it starts sooner.
+    pub max_coins: u64,
     /// Blocks and entries between two snapshots, which is what a restart replays.
     pub snapshot_interval: u64,
 }
@@ -76,7 +88,8 @@ impl Default for Params {
             presence_ms: 15_000,
             max_backlog_ms: 10_000,
             max_backlog: 15_000,
-            pool_coins: 2_000,
+            pool_coins: 500,
+            max_coins: 46_000,
             snapshot_interval: 100_000,
         }
     }
@@ -103,11 +116,35 @@ pub enum BadSetting {
 }
 
 impl Params {
-    /// What `genesis assemble` chooses: these settings, and defaults for the rest.
+    /// What `genesis assemble` chooses: these settings, and for the rest what suits the ledger that they describe.
     pub fn recommended(settings: &[(String, String)]) -> Result<Self, BadSetting> {
         let chosen = Self::default().with(settings)?;
         // Every rewind that custodians can vote for then loses its deposits and no more.
-        Self { seasoning_blocks: chosen.reorg_memory_blocks, ..chosen }.with(settings)
+        Self { seasoning_blocks: chosen.reorg_memory_blocks, ..chosen.paced() }.with(settings)
+    }
+
+    /// Stretches the settings that depend on the ledger's pace. Those for a block a second or faster stay as they are.
+    pub fn paced(self) -> Self {
+        let usual = Self::default();
+        let settle_ms = self.settle_ms().min(DAY_MS);
+        let paced_interval_ms = (self.block_interval_ms / BATCHES_PER_BLOCK)
+            .clamp(usual.batch_interval_ms, MAX_PACED_INTERVAL_MS);
+        let in_flight = settle_ms / paced_interval_ms;
+        let pool_coins = (in_flight * PIECES_PER_PAYOUT).clamp(usual.pool_coins, MAX_PACED_POOL_COINS);
+        // Random blocks take longer than this to settle a transaction less than once in a thousand times.
+        let patience_ms = (settle_ms * 5 / 2).clamp(usual.liquidity_patience_ms, DAY_MS / 2);
+        Self {
+            batch_interval_ms: paced_interval_ms,
+            pool_coins,
+            liquidity_patience_ms: patience_ms,
+            request_lifetime_s: usual.request_lifetime_s.max(patience_ms / 1_000 * 5 / 4),
+            ..self
+        }
+    }
+
+    /// About how long a transaction takes from its planning to its settlement.
+    pub(crate) fn settle_ms(&self) -> u64 {
+        self.confirmation_depth.saturating_add(2).saturating_mul(self.block_interval_ms)
     }
 
     fn with(&self, settings: &[(String, String)]) -> Result<Self, BadSetting> {
@@ -122,7 +159,6 @@ impl Params {
 
     /// Checks every range.
     pub fn check(&self) -> Result<(), OutOfRange> {
-        const DAY_MS: u64 = 86_400_000;
         let coin = Amount::ONE_BTC.to_sat();
         let ranges = [
             ("start_height", self.start_height.0, 0, u32::MAX.into()),
@@ -146,6 +182,7 @@ impl Params {
             ("max_backlog", self.max_backlog, 1, 10_000_000),
             ("snapshot_interval", self.snapshot_interval, 10, 1 << 40),
             ("pool_coins", self.pool_coins, 20, 100_000),
+            ("max_coins", self.max_coins, 20, 100_000_000),
         ];
         match ranges.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
             Some((name, value, min, max)) => Err(OutOfRange { name, value, min, max }),

@@ -40,6 +40,15 @@ pub enum Purpose {
         deposits: Vec<OutPoint>,
         best_effort: bool,
     },
+    /// Joins the active key's small coins.
+    Merge,
+}
+
+impl Purpose {
+    /// Whether it only turns free coins into other free coins.
+    pub fn is_reshaping(&self) -> bool {
+        matches!(self, Self::Sweep | Self::Split | Self::Merge)
+    }
 }
 
 /// One withdrawal's output.

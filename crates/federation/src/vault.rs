@@ -1,10 +1,12 @@
 //! Where our coins are. It keeps P1.
 //!
-//! A settled coin enters its epoch's pool once, and leaves it once, through `Vault::take`, for one transaction.
-//! That transaction is in flight until it settles. Nothing cancels it, so nothing ever puts its coins back.
+//! A settled coin enters its epoch's pool once, and leaves it through `Vault::take`, for one transaction. That
+//! transaction is in flight until it settles. Nothing cancels it, so nothing ever puts its coins back. Only the open
+//! batch, which is no transaction yet and which nobody can sign, may give a coin back for a larger one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     sync::Arc,
 };
 
@@ -37,10 +39,44 @@ impl Pool {
         self.coins.iter().rev().copied()
     }
 
+    /// The coins that are smaller than this one, largest first.
+    pub(crate) fn below(&self, coin: Option<Coin>) -> impl Iterator<Item = Coin> {
+        self.coins.range((Bound::Unbounded, coin.map_or(Bound::Unbounded, Bound::Excluded))).rev().copied()
+    }
+
+    /// The coins that are worth at least `amount`, smallest first.
+    pub(crate) fn smallest_from(&self, amount: Amount) -> impl Iterator<Item = Coin> {
+        self.coins.range(Coin { amount, outpoint: OutPoint::new(Txid::all_zeros(), 0) }..).copied()
+    }
+
     /// The smallest coin that is worth at least `amount`.
     pub(crate) fn best_fit(&self, amount: Amount) -> Option<Coin> {
-        let least = Coin { amount, outpoint: OutPoint::new(Txid::all_zeros(), 0) };
-        self.coins.range(least..).next().copied()
+        self.smallest_from(amount).next()
+    }
+
+    /// At most `max` coins that are worth what that many `need`: the best fit, or else the largest ones.
+    pub(crate) fn cover(&self, need: impl Fn(usize) -> Amount, max: usize) -> Option<Vec<Coin>> {
+        if let Some(coin) = self.best_fit(need(1)).filter(|_| max > 0) {
+            return Some(vec![coin]);
+        }
+        let (mut coins, mut value) = (Vec::new(), Amount::ZERO);
+        for coin in self.largest_first().take(if self.value < need(1) { 0 } else { max }) {
+            coins.push(coin);
+            value += coin.amount;
+            if value >= need(coins.len()) {
+                return Some(coins);
+            }
+        }
+        None
+    }
+
+    /// How many of the largest coins it takes to reach `amount`, if `max` of them do.
+    pub(crate) fn count_to_reach(&self, amount: Amount, max: usize) -> Option<usize> {
+        let sums = self.largest_first().take(max).scan(Amount::ZERO, |sum, coin| {
+            *sum += coin.amount;
+            Some(*sum)
+        });
+        std::iter::once(Amount::ZERO).chain(sums).position(|sum| sum >= amount)
     }
 }
 

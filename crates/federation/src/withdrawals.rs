@@ -117,7 +117,15 @@ impl State {
             return;
         }
         let request = request.clone();
-        match self.examine(&request) {
+        let verdict = self.examine(&request);
+        if matches!(
+            verdict,
+            Err(Rejection::Deferred(Deferral::CoinsInFlight)
+                | Rejection::Refused(Refusal::InsufficientLiquidity))
+        ) {
+            self.note_unfunded();
+        }
+        match verdict {
             Ok(funding) => self.accept(request, funding),
             Err(Rejection::Deferred(reason)) => self.emit(Event::Deferred { request, reason }),
             Err(Rejection::Refused(reason)) => {

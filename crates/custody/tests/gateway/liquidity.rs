@@ -27,6 +27,8 @@ async fn an_amount_that_no_transaction_can_fund_is_refused_and_costs_nothing() -
     for gateway in [0, 1] {
         assert_eq!(verdict(&bank.ask(gateway, &request).await), "422 insufficient_liquidity");
     }
+    let alarms = bank.gateways[0].alarms().await?.items;
+    assert!(alarms.iter().any(|alarm| alarm.code == "liquidity_short"), "{alarms:?}");
     assert_eq!(bank.gateways[0].account(&request.account).await?.balance, before);
     for half in [bank.request(0, 25_000_000), bank.request(0, 25_000_000)] {
         assert_eq!(verdict(&bank.ask(0, &half).await), "200");

@@ -1,17 +1,18 @@
-//! Fixes every transaction, byte for byte: `payout`s, the `sweep`, `split`s, fee-paying `child`ren, and `moves`
-//! of held coins. All of them are launched by `State::launch`, and send their change to the active key.
+//! Fixes every transaction, byte for byte: `payout`s, the `sweep`, the splits and merges of `upkeep`, fee-paying
+//! `child`ren, and `moves` of held coins. All of them are launched by `State::launch`, and send their change to the
+//! active key. `pieces` says how large the new coins are, and `float` how much stays free meanwhile.
 
 mod child;
-mod demand;
+mod float;
 mod moves;
 mod payout;
-mod split;
+mod pieces;
 mod sweep;
+mod upkeep;
 
 use std::sync::Arc;
 
 use bitcoin::{Amount, Txid, hashes::Hash};
-use demand::Demand;
 use payout::Batch;
 pub(crate) use payout::{Funding, MAX_BATCH_INTERVAL_MS, Unfunded};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ use crate::{
 
 /// Standard transactions end at 100,000 vB and clusters at 101,000. This leaves room for children.
 const MAX_VBYTES: u64 = 95_000;
+/// Planning a whole sweep, or all the upkeep that is due, in one block of the log would stall every node's payouts.
+const MAX_RESHAPED_PER_BLOCK: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Planner {
@@ -34,9 +37,14 @@ pub(crate) struct Planner {
     last_close: Option<Uptime>,
     /// When the block before the one that is being applied was made.
     last_block: Uptime,
-    demand: Demand,
+    /// How far apart payouts must be, so that they do not use up the free coins.
+    payout_gap_ms: u64,
     /// The time from planning a transaction to its settlement, as a moving average.
     settle_ms: u64,
+    /// When a block last settled.
+    last_settled: Uptime,
+    /// When a request last found no coins.
+    last_unfunded: Option<Uptime>,
     /// When a depositor last paid in or withdrew.
     last_activity: Option<Uptime>,
     /// The value of all coins that withdrawals can use, now or once settled, at the last review.
@@ -51,8 +59,10 @@ impl Planner {
             batch: None,
             last_close: None,
             last_block: Uptime(0),
-            demand: Demand::default(),
-            settle_ms: (params.confirmation_depth + 2) * params.block_interval_ms,
+            payout_gap_ms: 0,
+            settle_ms: params.settle_ms(),
+            last_settled: Uptime(0),
+            last_unfunded: None,
             last_activity: None,
             vault_value: Amount::ZERO,
             review_due: false,
@@ -70,6 +80,7 @@ impl Planner {
 
     /// Learns from the payouts of one settled block how long coins stay in flight.
     pub(crate) fn time_settlement<'a>(&mut self, settled: impl Iterator<Item = &'a Planned>, now: Uptime) {
+        self.last_settled = now;
         let newest = settled.filter(|planned| planned.is_payout()).map(|planned| planned.planned_at).max();
         if let Some(planned_at) = newest {
             self.settle_ms = (7 * self.settle_ms + now.since(planned_at)) / 8;
@@ -98,11 +109,17 @@ struct Draft {
     change: Vec<Amount>,
 }
 
+impl Draft {
+    fn fee(&self) -> Amount {
+        let outputs = self.payments.iter().map(|payment| payment.amount).chain(self.change.iter().copied());
+        value_of(&self.inputs) - outputs.sum()
+    }
+}
+
 impl State {
     /// Runs at the end of each block of the log. Payouts come first.
     pub(crate) fn plan(&mut self) {
         self.count_block();
-        self.planner.demand.advance(self.uptime);
         if self.is_batch_due() {
             self.close_batch();
         }
@@ -114,16 +131,17 @@ impl State {
         self.plan_children();
         self.plan_sweeps();
         self.plan_moves();
-        self.plan_splits();
+        self.plan_upkeep();
+        self.space_payouts();
         self.retire_emptied_epochs();
     }
 
     /// Fixes a transaction for good. It is never replaced, so it must be valid and standard now.
-    fn launch(&mut self, Draft { purpose, signer, inputs, payments, change }: Draft) {
+    fn launch(&mut self, draft: Draft) {
+        let fee = draft.fee();
+        let Draft { purpose, signer, inputs, payments, change } = draft;
         let size = Size::of(inputs.len(), change.len() as u64);
         let vbytes = payments.iter().fold(size, |size, payment| size.with_payment(&payment.script)).vbytes();
-        let outputs = payments.iter().map(|payment| payment.amount).chain(change.iter().copied());
-        let fee = value_of(&inputs) - outputs.sum();
         assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
         assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
         let destination = self.active_epoch();
@@ -197,6 +215,11 @@ impl State {
     /// No transaction of ours is larger, so each fits a block beside others.
     fn max_vbytes(&self) -> u64 {
         MAX_VBYTES.min(self.params.block_vbytes / 2)
+    }
+
+    /// The most coins in one sweep or merge.
+    fn max_inputs(&self) -> usize {
+        MAX_SWEEP_INPUTS.min(self.max_vbytes() / 2 / Size::INPUT_VBYTES) as usize
     }
 
     fn free_value(&self) -> Amount {

@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use super::Draft;
 use crate::{
     Epoch, FeeRate, Purpose, Request, Sequence, State, Timestamp, Uptime,
+    books::Tally,
     coin::{Coin, value_of},
     transaction::{DUST, Payment, Size},
+    vault::Pool,
 };
 
 /// However few coins are free, an accepted withdrawal waits no longer than this for its payout.
@@ -16,8 +18,10 @@ pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
 const QUIET_MS: u64 = 1_000;
 /// The least time between two blocks of an honest bulletin.
 const BLOCK_MS: u64 = 25;
-/// A batch looks for a coin this many times its expected outflow, as a second input costs half as much again.
-const HEADROOM: u64 = 6;
+/// For spacing payouts, a coin counts in full if it is one part in this many of a piece. Smaller ones count by value.
+const USABLE_PARTS: u64 = 8;
+/// A lack of coins shows for this long, and for no less than a settlement, so that monitoring cannot miss it.
+const UNFUNDED_SHOWS_MS: u64 = 60_000;
 
 /// A payout that can still grow. Its coins always cover its payments, its fee and one change output.
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,6 +69,8 @@ pub(crate) struct Funding {
     /// Whether the request joins the open batch, rather than starting the next.
     joins: bool,
     coins: Vec<Coin>,
+    /// Whether they take the place of the batch's last coin.
+    replaces: bool,
     /// The ledger fees that the reserve would then owe for unclosed batches.
     pub(crate) fees: Amount,
 }
@@ -78,20 +84,13 @@ pub(crate) enum Unfunded {
 }
 
 impl State {
-    /// Chooses coins, and changes nothing. An old key pays only what the active key cannot.
+    /// Chooses coins, and changes nothing. A batch starts under an old key only if the active key cannot fund it.
     pub(crate) fn find_funding(&self, request: &Request) -> Result<Funding, Unfunded> {
         let open = self.planner.batch.as_ref().filter(|open| self.can_sign(open.epoch));
-        if let Some(funding) = open.and_then(|open| self.fund(open, request, 0)) {
+        let starting = |(epoch, _)| self.fund(&self.batch_for(request, epoch), request);
+        let joining = open.and_then(|open| self.fund(open, request));
+        if let Some(funding) = joining.or_else(|| self.paying_pools().find_map(starting)) {
             return Ok(funding);
-        }
-        let newest_first = self.vault.pools().rev().map(|(epoch, _)| epoch);
-        for epoch in newest_first.filter(|epoch| self.can_sign(*epoch)) {
-            let joining =
-                open.filter(|open| open.epoch == epoch).and_then(|open| self.fund(open, request, usize::MAX));
-            let starting = || self.fund(&self.batch_for(request, epoch), request, usize::MAX);
-            if let Some(funding) = joining.or_else(starting) {
-                return Ok(funding);
-            }
         }
         // Could one transaction hold the amount, if what is on its way were one coin under one key?
         let max_inputs = (self.max_vbytes() / Size::INPUT_VBYTES) as usize;
@@ -109,29 +108,40 @@ impl State {
         Batch::new(epoch, self.payout_fee_rate(), made.max(self.planner.last_block))
     }
 
-    /// Adds a request to `batch` with at most `max_coins` more coins: the best fit, or else the largest ones.
-    fn fund(&self, batch: &Batch, request: &Request, max_coins: usize) -> Option<Funding> {
+    /// Adds a request to `batch`. Whatever its coins hold beyond its payments is tied up until it settles, and each coin
+    /// costs a fee. So a batch that outgrows its last coin changes it for the next that fits, and takes more only if none does.
+    fn fund(&self, batch: &Batch, request: &Request) -> Option<Funding> {
         let size = batch.size.with_payment(&request.script).with_change(1);
         let fee_with = |coins: usize| batch.fee_rate.of(size.with_inputs(coins).vbytes());
         let need_with = |coins: usize| request.amount + fee_with(coins) + DUST;
-        let fits = |coins: usize| coins <= max_coins && size.with_inputs(coins).vbytes() <= self.max_vbytes();
+        let room = (self.max_vbytes().checked_sub(size.vbytes())? / Size::INPUT_VBYTES) as usize;
+        let pool = self.vault.pool(batch.epoch);
 
-        let mut coins = Vec::new();
-        if batch.surplus < need_with(0) {
-            let pool = self.vault.pool(batch.epoch).filter(|_| fits(1))?;
-            let headroom = self.planner.demand.over(self.params.batch_interval_ms) * HEADROOM;
-            coins.extend(pool.best_fit(need_with(1) - batch.surplus + headroom));
-            let (mut have, mut largest) = (batch.surplus + value_of(&coins), pool.largest_first());
-            while have < need_with(coins.len()) {
-                let coin = largest.next().filter(|_| fits(coins.len() + 1))?;
-                have += coin.amount;
-                coins.push(coin);
-            }
-        }
-        let joins = !batch.payments.is_empty();
+        // Change that can pay for its own children needs no other coin to be rescued.
+        let wanted = need_with(1) + self.params.max_fee_rate.of(size.with_inputs(1).vbytes()) * 2;
+        let last = batch.inputs.last().filter(|last| !self.vault.is_orphan(&last.outpoint.txid));
+        let lack = wanted.checked_sub(batch.surplus).filter(|_| last.is_some() || room > 0);
+        let fitting =
+            lack.and_then(|lack| pool?.best_fit(lack + last.map_or(Amount::ZERO, |last| last.amount)));
+        let coins = match fitting {
+            Some(coin) => vec![coin],
+            None if batch.surplus >= need_with(0) => Vec::new(),
+            None => pool?.cover(|coins| need_with(coins) - batch.surplus, room)?,
+        };
+        let (joins, replaces) = (!batch.payments.is_empty(), fitting.is_some() && last.is_some());
         let closing = self.planner.batch.as_ref().filter(|_| !joins).map_or(Amount::ZERO, Batch::fee);
-        let fees = fee_with(coins.len()) + closing;
-        fits(coins.len()).then_some(Funding { epoch: batch.epoch, joins, coins, fees })
+        let fees = fee_with(coins.len() - usize::from(replaces)) + closing;
+        Some(Funding { epoch: batch.epoch, joins, coins, replaces, fees })
+    }
+
+    pub(crate) fn note_unfunded(&mut self) {
+        self.planner.last_unfunded = Some(self.uptime);
+    }
+
+    /// Whether a request that its account could pay has lately been deferred or refused for want of coins.
+    pub fn lacks_liquidity(&self) -> bool {
+        let shows_ms = UNFUNDED_SHOWS_MS.max(self.planner.settle_ms);
+        self.planner.last_unfunded.is_some_and(|last| self.uptime.since(last) <= shows_ms)
     }
 
     /// Reserves the coins of an accepted request. Batches close in order, so payouts keep sequence order.
@@ -140,12 +150,17 @@ impl State {
             self.close_batch();
         }
         self.vault.take(funding.epoch, &funding.coins);
-        self.planner.demand.record(request.amount);
         self.planner.note_activity(self.uptime);
         let batch = self.planner.batch.take().unwrap_or_else(|| self.batch_for(request, funding.epoch));
         let batch = self.planner.batch.insert(batch);
-        batch.size = batch.size.with_inputs(funding.coins.len()).with_payment(&request.script);
+        let added = funding.coins.len() - usize::from(funding.replaces);
+        batch.size = batch.size.with_inputs(added).with_payment(&request.script);
         batch.surplus = batch.surplus + value_of(&funding.coins) - request.amount;
+        // P1: no transaction has had this coin.
+        if let Some(outgrown) = batch.inputs.pop_if(|_| funding.replaces) {
+            batch.surplus -= outgrown.amount;
+            self.vault.add(batch.epoch, outgrown);
+        }
         batch.inputs.extend(funding.coins);
         batch.payments.push(Payment { sequence, amount: request.amount, script: request.script.clone() });
     }
@@ -170,15 +185,25 @@ impl State {
         let due = self.planner.last_close.map_or(opened, |last| {
             // A request that ends a quiet spell would only wait for company that is unlikely to come.
             let is_alone = opened.since(last) >= QUIET_MS.max(interval_ms);
-            (last + self.payout_gap_ms()).max(if is_alone { opened } else { opened + interval_ms })
+            (last + self.planner.payout_gap_ms).max(if is_alone { opened } else { opened + interval_ms })
         });
         Some(self.now + due.since(self.uptime + batch.untimed_ms))
     }
 
-    /// Each payout keeps a coin in flight until it settles. This far apart they tie up at most half of the free ones.
-    fn payout_gap_ms(&self) -> u64 {
-        let free: u64 = self.vault.pools().map(|(_, pool)| pool.count()).sum();
-        (2 * self.planner.settle_ms / free.max(1)).min(MAX_BATCH_INTERVAL_MS)
+    /// Each payout keeps a coin in flight until it settles, so payouts are spaced to make the usable coins last that long.
+    /// If no block settles they slow down further, and the coins last all the longer.
+    pub(super) fn space_payouts(&mut self) {
+        let settle_ms = self.planner.settle_ms + self.uptime.since(self.planner.last_settled);
+        // With this many, the gap is too short to matter.
+        let plenty = settle_ms / self.params.batch_interval_ms.max(BLOCK_MS) + 1;
+        let unit = self.piece() / USABLE_PARTS;
+        let usable = |(_, pool): (Epoch, &Pool)| {
+            let whole = pool.largest_first().take_while(|coin| coin.amount >= unit).take(plenty as usize);
+            let whole: Tally = whole.map(|coin| coin.amount).collect();
+            whole.count + (pool.value() - whole.amount).to_sat() / unit.to_sat()
+        };
+        let coins: u64 = self.paying_pools().map(usable).sum();
+        self.planner.payout_gap_ms = (settle_ms / coins.max(1)).min(MAX_BATCH_INTERVAL_MS);
     }
 
     /// Whether a batch is open, or the last one closed so lately that the next is expected. The log then keeps its
@@ -198,5 +223,6 @@ impl State {
         let change =
             self.cut_into_change(surplus, pieces, size, fee_rate).expect("acceptance left room for change");
         self.launch(Draft { purpose: Purpose::Payout, signer: epoch, inputs, payments, change });
+        self.space_payouts();
     }
 }

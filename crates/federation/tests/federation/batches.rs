@@ -53,8 +53,8 @@ fn a_request_that_ends_a_quiet_second_is_paid_at_once() {
 
 #[test]
 fn few_free_coins_space_payouts_out() {
-    // Twice the eight seconds to settle, over the coins that are left.
-    assert_eq!(open(&mut after_a_payout(20, 0), 0), 16_000 / 18);
+    // The eight seconds to settle, and the 50 ms since a block last did, over the coins that are left.
+    assert_eq!(open(&mut after_a_payout(20, 0), 0), 8_050 / 19);
 }
 
 /// A leader may stamp its block a second ahead, and the next forty then repeat its time.

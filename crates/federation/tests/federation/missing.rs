@@ -127,7 +127,7 @@ fn an_open_batch_with_a_lost_coin_is_missing_before_it_closes() {
         world.pay(&world.address(0), &[190_000], Some(Memo::Account(world.account())));
         world.settle();
         // The first request after a quiet spell is paid at once.
-        world.withdraw(10_000);
+        world.withdraw(1_000);
         world.withdraw(200_000);
     });
     let books = world.state.books();

@@ -57,7 +57,8 @@ fn hand_over(coins: &[u64], gaps_s: &[u64]) {
     );
     assert_eq!(turned_away, 0);
     assert!(overhead <= 25 * accepted as u64, "{overhead} vB for {accepted} withdrawals");
-    assert!((1_000..4_000).contains(&pool), "{pool} coins");
+    let pool_coins = world.state.params().pool_coins;
+    assert!((pool_coins / 2..pool_coins * 2).contains(&pool), "{pool} coins");
     assert!((0..gaps_s.len() as u64).all(|epoch| world.is_retired(epoch)) && world.state.recount());
 }
 

@@ -80,6 +80,14 @@ pub(crate) fn check(
             ),
         ),
         ("replicas_absent", Warning, absent_replicas(replicas)),
+        (
+            "liquidity_short",
+            Warning,
+            when(
+                state.lacks_liquidity(),
+                "Requests that their accounts could pay are being deferred or refused for want of free coins.",
+            ),
+        ),
         ("no_margin", Warning, each_key(|key| key.margin == 0, "cannot stand another failure: it lacks")),
         (
             "reserve_short",

@@ -81,6 +81,7 @@ pub(crate) fn transaction(state: &State, flight: &Flight, lost: &BTreeSet<Txid>)
         Purpose::Payout => "payout",
         Purpose::Sweep => "sweep",
         Purpose::Split => "split",
+        Purpose::Merge => "merge",
         Purpose::Child { .. } => "child",
         Purpose::Move { .. } => "move",
     };

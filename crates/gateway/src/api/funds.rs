@@ -143,7 +143,7 @@ pub struct Transaction {
     pub txid: Txid,
     /// Its place in planning order.
     pub number: PlanNumber,
-    /// `payout`, `sweep`, `split`, `child` or `move`.
+    /// `payout`, `sweep`, `split`, `merge`, `child` or `move`.
     pub purpose: String,
     /// The epoch whose coins it spends.
     pub signer: Epoch,

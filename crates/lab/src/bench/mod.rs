@@ -6,12 +6,11 @@ pub mod recovery;
 pub mod signing;
 pub mod vault;
 
-use federation::{Planned, Purpose};
+use federation::Planned;
 
 /// What a transaction that only moves the vault's own coins takes beyond its inputs. Those are 57.5 vB each.
 fn handover_overhead_vbytes(planned: &Planned) -> Option<u64> {
-    let counts = matches!(planned.purpose, Purpose::Sweep | Purpose::Split);
-    counts.then(|| planned.vbytes - planned.inputs.len() as u64 * 115 / 2)
+    planned.purpose.is_reshaping().then(|| planned.vbytes - planned.inputs.len() as u64 * 115 / 2)
 }
 
 /// By nearest rank, so it is always one of the values. It is 0 of none.

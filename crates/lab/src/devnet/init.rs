@@ -29,7 +29,8 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     let (nodes, ports) = place_nodes(options)?;
     let password = random_word();
     let ledger = ledger::Config::new(listen(&nodes[0], 0), &password, DATA);
-    let (params, ledger) = options.parameters(ledger)?;
+    let Money { coins, balances, depositors } = Money::of(options)?;
+    let (params, ledger) = options.parameters(ledger, coins.len())?;
     let of = |role| nodes.iter().filter(move |node| node.role == role);
     let signers: Vec<Member> = of(Role::Signer).map(Member::generate).collect();
     let replicas: Vec<_> = of(Role::Bulletin).map(|node| (node, ReplicaKey::generate())).collect();
@@ -37,7 +38,6 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     let committee = Committee::new(cards[..options.signers.into()].to_vec(), options.threshold, None);
     committee.check().map_err(|error| Usage(error.to_string()))?;
 
-    let Money { coins, balances, depositors } = Money::of(options)?;
     let (balances, balances_bytes) = BalancesFile::encode(BALANCES, balances)?;
     let charter = Charter {
         rules: federation::RULES,

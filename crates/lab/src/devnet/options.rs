@@ -85,9 +85,28 @@ impl Options {
         self
     }
 
+    /// The genesis parameters and the ledger's config. What is not set suits what is, and a vault of so many `coins`.
+    pub(super) fn parameters(
+        &self,
+        ledger: ledger::Config,
+        coins: usize,
+    ) -> Result<(Params, ledger::Config), Usage> {
+        let (set, ledger) = self.apply(&Params::default(), &ledger)?;
+        let suited = Params {
+            min_deposit: set.min_deposit.max(set.least_min_deposit()),
+            // The coins that were asked for are not merged.
+            max_coins: set.max_coins.max(coins as u64 * 5 / 4),
+            ..set.paced()
+        };
+        let (params, ledger) = self.apply(&suited, &ledger)?;
+        params.check().map_err(|error| Usage(error.to_string()))?;
+        ledger.check().map_err(|error| Usage(error.to_string()))?;
+        Ok((params, ledger))
+    }
+
     /// Applies each `--set` to the genesis parameters, the ledger's config, or both.
-    pub(super) fn parameters(&self, ledger: ledger::Config) -> Result<(Params, ledger::Config), Usage> {
-        let mut tables = [table(&Params::default()), table(&ledger)];
+    fn apply(&self, params: &Params, ledger: &ledger::Config) -> Result<(Params, ledger::Config), Usage> {
+        let mut tables = [table(params), table(ledger)];
         for setting in &self.set {
             let bad = |problem: &str| Usage(format!("--set {setting}: {problem}"));
             let (name, text) = setting.split_once('=').ok_or_else(|| bad("expected NAME=VALUE"))?;
@@ -100,14 +119,7 @@ impl Options {
             }
         }
         let [params, ledger] = tables;
-        let mut params: Params = untable(params)?;
-        if !self.set.iter().any(|setting| setting.starts_with("min_deposit=")) {
-            params.min_deposit = params.min_deposit.max(params.least_min_deposit());
-        }
-        params.check().map_err(|error| Usage(error.to_string()))?;
-        let ledger: ledger::Config = untable(ledger)?;
-        ledger.check().map_err(|error| Usage(error.to_string()))?;
-        Ok((params, ledger))
+        Ok((untable(params)?, untable(ledger)?))
     }
 }
 
@@ -149,7 +161,7 @@ mod tests {
     use super::*;
 
     fn parameters(options: Options) -> Result<(Params, ledger::Config), Usage> {
-        options.parameters(ledger::Config::new(([127, 0, 0, 1], 1).into(), "secret", "data"))
+        options.parameters(ledger::Config::new(([127, 0, 0, 1], 1).into(), "secret", "data"), 0)
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use bitcoin::OutPoint;
-use federation::{Height, Planned, Purpose};
+use federation::{Height, Planned, Purpose, State};
 use serde::Serialize;
 
 use super::{clients::Clients, miner::Miner};
@@ -37,6 +37,7 @@ pub struct Figures {
     pub coins_at_handover: u64,
     pub coins_at_most: u64,
     pub coins_at_end: u64,
+    pub young_coins_at_end: u64,
 }
 
 impl Figures {
@@ -47,7 +48,7 @@ impl Figures {
         combine!(u64::saturating_add => sent, refused, late);
         combine!(f64::max => wait_p99_ms, wait_max_ms, overhead_vbytes_per_withdrawal, fees_over_market);
         combine!(u64::max => handover_blocks, sweep_p99_blocks, handover_vbytes, handover_overhead_vbytes);
-        combine!(u64::max => handover_fees, coins_at_start, coins_at_most, coins_at_end);
+        combine!(u64::max => handover_fees, coins_at_start, coins_at_most, coins_at_end, young_coins_at_end);
         // Fewer coins would make the handover easier.
         combine!(u64::min => coins_at_handover);
         self.correct &= other.correct;
@@ -76,10 +77,13 @@ impl Meter {
         Self { figures: Figures { coins_at_start, ..Figures::default() }, ..Self::default() }
     }
 
-    pub(super) fn activated(&mut self, miner: &Miner) {
+    pub(super) fn activated(&mut self, miner: &Miner, state: &State) {
         self.handover = Some(miner.tip());
         self.unswept = miner.coins.keys().copied().collect();
-        self.figures.coins_at_handover = miner.coins.len() as u64;
+        for (_, coin) in state.young_coins() {
+            self.unswept.remove(&coin.outpoint);
+        }
+        self.figures.coins_at_handover = self.unswept.len() as u64;
     }
 
     pub(super) fn retired(&mut self, miner: &Miner) {
@@ -104,7 +108,7 @@ impl Meter {
     }
 
     /// After a block, and before the market moves.
-    pub(super) fn mined(&mut self, ours: &[impl AsRef<Planned>], miner: &Miner) {
+    pub(super) fn mined(&mut self, ours: &[impl AsRef<Planned>], miner: &Miner, state: &State) {
         if let Some(start) =
             self.handover.filter(|_| self.unswept.len() as u64 * 100 > self.figures.coins_at_handover)
         {
@@ -121,12 +125,13 @@ impl Meter {
                 self.unswept.remove(&coin.outpoint);
             }
         }
-        self.figures.coins_at_most = self.figures.coins_at_most.max(miner.coins.len() as u64);
+        self.figures.coins_at_most = self.figures.coins_at_most.max(miner.coins.len() as u64 - young(state));
     }
 
     /// Counts the coins, when depositors have stopped coming.
-    pub(super) fn ended(&mut self, miner: &Miner) {
-        self.figures.coins_at_end = miner.coins.len() as u64;
+    pub(super) fn ended(&mut self, miner: &Miner, state: &State) {
+        self.figures.young_coins_at_end = young(state);
+        self.figures.coins_at_end = miner.coins.len() as u64 - young(state);
     }
 
     pub(super) fn figures(self, clients: &Clients) -> Figures {
@@ -143,4 +148,9 @@ impl Meter {
             ..self.figures
         }
     }
+}
+
+/// No planner may touch these, so they are counted apart.
+fn young(state: &State) -> u64 {
+    state.young_tallies().values().map(|tally| tally.count).sum()
 }

@@ -136,12 +136,12 @@ impl<'a> World<'a> {
         self.posted.push(self.members[0].hand_over_to(&self.members[1], &self.state)?);
         self.step()?;
         self.hold_ceremony(1)?;
-        self.meter.activated(&self.miner);
+        self.meter.activated(&self.miner, &self.state);
         self.run_until("the old epoch to retire", |it| it.state.unretired_epochs().count() == 1)?;
         self.meter.retired(&self.miner);
         self.run_to(start + blocks * block_interval_ms)?;
 
-        self.meter.ended(&self.miner);
+        self.meter.ended(&self.miner, &self.state);
         self.clients.stop();
         self.next_deposit_ms = f64::INFINITY;
         self.run_until("every request to be paid or refused", |it| it.clients.is_done())?;
@@ -272,7 +272,7 @@ impl<'a> World<'a> {
         self.miner.deposit(&self.address()?, &deposits, Memo::Account(ACCOUNT), now)?;
 
         self.miner.mine(now);
-        self.meter.mined(&self.relayer.take_mined(&self.miner.ledger), &self.miner);
+        self.meter.mined(&self.relayer.take_mined(&self.miner.ledger), &self.miner, &self.state);
         self.blocks += 1;
         let is_open = self.clients.sent > 0;
         self.miner.move_market(self.scenario.market, if is_open { self.blocks } else { 0 });

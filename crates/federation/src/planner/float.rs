@@ -1,0 +1,56 @@
+//! The float: the part of the vault that stays free to pay withdrawals, whatever else the planner has to do.
+//!
+//! A coin in a sweep, a split or a merge funds nothing until that settles. So these **borrow** coins, and together
+//! borrow only a share of what would otherwise be free. The share is of value, and does not follow recent demand,
+//! since a run on the bridge is just what recent demand does not predict.
+
+use bitcoin::Amount;
+
+use crate::{Epoch, State, coin::value_of, vault::Pool};
+
+/// What sweeps leave free: a third for a run, and the rest for the change that its payouts tie up. It is under half,
+/// so that what has settled under the new key is enough to let the whole of the old key's float go.
+const SWEEP_FLOAT_PERCENT: u64 = 45;
+/// What splits and merges leave free. They are in no hurry.
+pub(super) const UPKEEP_FLOAT_PERCENT: u64 = 75;
+
+/// The coins that withdrawals could use if sweeps, splits and merges had none. Keys that cannot sign are left out.
+pub(super) struct Liquidity {
+    pub(super) free: Amount,
+    pub(super) borrowed: Amount,
+    /// The size of the transactions that have borrowed them.
+    pub(super) borrowing_vbytes: u64,
+}
+
+impl Liquidity {
+    /// How much more can be borrowed, if this share must stay free.
+    pub(super) fn beyond(&self, float_percent: u64) -> Amount {
+        self.free.checked_sub((self.free + self.borrowed) / 100 * float_percent).unwrap_or_default()
+    }
+}
+
+impl State {
+    pub(super) fn liquidity(&self) -> Liquidity {
+        let free = self.paying_pools().map(|(_, pool)| pool.value()).sum();
+        let mut liquidity = Liquidity { free, borrowed: Amount::ZERO, borrowing_vbytes: 0 };
+        for planned in self.vault.awaited_flights().map(|flight| &flight.planned) {
+            if planned.purpose.is_reshaping() && self.can_sign(planned.signer) {
+                liquidity.borrowed += value_of(&planned.inputs);
+                liquidity.borrowing_vbytes += planned.vbytes;
+            }
+        }
+        liquidity
+    }
+
+    /// The pools that withdrawals can draw on, newest first.
+    pub(super) fn paying_pools(&self) -> impl Iterator<Item = (Epoch, &Pool)> {
+        self.vault.pools().rev().filter(|(epoch, _)| self.can_sign(*epoch))
+    }
+
+    /// How many coins an old key keeps for now. They are its largest, so that they are few.
+    pub(super) fn float_count(&self, epoch: Epoch) -> usize {
+        let Some(pool) = self.vault.pool(epoch).filter(|_| self.can_sign(epoch)) else { return 0 };
+        let kept = pool.value().checked_sub(self.liquidity().beyond(SWEEP_FLOAT_PERCENT)).unwrap_or_default();
+        pool.count_to_reach(kept, usize::MAX).expect("the whole pool is worth that much")
+    }
+}

@@ -1,0 +1,96 @@
+//! Keeps the active key's coins in shape between handovers: none giant, and not too many.
+
+use bitcoin::Amount;
+
+use super::{
+    Draft, MAX_RESHAPED_PER_BLOCK,
+    float::{Liquidity, UPKEEP_FLOAT_PERCENT},
+};
+use crate::{
+    Purpose, State,
+    coin::{Coin, value_of},
+    transaction::Size,
+    vault::Pool,
+};
+
+/// After this long with no deposit or withdrawal, and no less than a settlement, splits may borrow the whole vault.
+const IDLE_MS: u64 = 30_000;
+/// Half of the vault is gathered into pieces if it lies in no more than one coin in this many.
+const FEW_COINS: u64 = 20;
+/// While fees are low, the pool is merged down to this share of `max_coins`. The rest is room for when they are not.
+const CHEAP_COINS_PERCENT: u64 = 90;
+/// Merges wait while this many blocks' worth of splits and merges is in flight, so that they crowd nobody out.
+const WINDOW_BLOCKS: u64 = 3;
+
+impl State {
+    pub(super) fn plan_upkeep(&mut self) {
+        for _ in 0..MAX_RESHAPED_PER_BLOCK {
+            let Some(pool) = self.vault.pool(self.active_epoch()) else { return };
+            let liquidity = self.liquidity();
+            let Some(draft) =
+                self.draft_split(pool, &liquidity).or_else(|| self.draft_merge(pool, &liquidity))
+            else {
+                return;
+            };
+            self.vault.take(draft.signer, &draft.inputs);
+            self.launch(draft);
+        }
+        self.planner.request_review();
+    }
+
+    /// Cuts up the largest giant that can be spared. One that dwarfs the rest waits, as its owner may want it back.
+    fn draft_split(&self, pool: &Pool, liquidity: &Liquidity) -> Option<Draft> {
+        let idle_ms = IDLE_MS.max(self.planner.settle_ms);
+        let is_idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > idle_ms);
+        let budget = if is_idle { Amount::MAX } else { liquidity.beyond(UPKEEP_FLOAT_PERCENT) };
+        let mut giants = pool.largest_first().take_while(|coin| self.piece_count(coin.amount) > 1);
+        let coin = giants.find(|coin| coin.amount <= budget)?;
+        self.draft_pieces(Purpose::Split, self.active_epoch(), vec![coin])
+            .filter(|draft| draft.change.len() > 1)
+    }
+
+    fn draft_merge(&self, pool: &Pool, liquidity: &Liquidity) -> Option<Draft> {
+        if self.is_fee_spike() || liquidity.borrowing_vbytes >= WINDOW_BLOCKS * self.params.block_vbytes {
+            return None;
+        }
+        let budget = liquidity.beyond(UPKEEP_FLOAT_PERCENT);
+        let inputs =
+            self.coins_to_gather(pool, liquidity, budget).or_else(|| self.surplus_coins(pool, budget))?;
+        let draft = self.draft_pieces(Purpose::Merge, self.active_epoch(), inputs)?;
+        (draft.fee() <= self.spare_reserve()).then_some(draft)
+    }
+
+    /// With heavy tails, a few hundred coins that are less than half a piece complete the vault's larger half. Merged,
+    /// they make a float of so few coins that all the others can be swept at once.
+    fn coins_to_gather(&self, pool: &Pool, liquidity: &Liquidity, budget: Amount) -> Option<Vec<Coin>> {
+        let lack = ((pool.value() + liquidity.borrowed) / 2).checked_sub(liquidity.borrowed)?;
+        let count = pool.count_to_reach(lack, (pool.count() / FEW_COINS) as usize)?;
+        let mut inputs: Vec<Coin> = pool
+            .largest_first()
+            .take(count)
+            .filter(|coin| self.is_mergeable(coin))
+            .take(self.max_inputs())
+            .collect();
+        while value_of(&inputs) > budget {
+            inputs.pop();
+        }
+        (value_of(&inputs) >= self.piece()).then_some(inputs)
+    }
+
+    /// The smallest coins, if there are too many. Every deposit adds one, and a payout gives back as many as it takes.
+    fn surplus_coins(&self, pool: &Pool, budget: Amount) -> Option<Vec<Coin>> {
+        let percent = if self.are_fees_low() { CHEAP_COINS_PERCENT } else { 100 };
+        if pool.count() <= self.params.max_coins * percent / 100 {
+            return None;
+        }
+        let worthwhile = pool.smallest_from(self.sweep_fee_rate().of(2 * Size::INPUT_VBYTES));
+        let inputs: Vec<Coin> =
+            worthwhile.take_while(|coin| self.is_mergeable(coin)).take(self.max_inputs()).collect();
+        (inputs.len() == self.max_inputs() && value_of(&inputs) <= budget).then_some(inputs)
+    }
+
+    /// Two such coins make less than a piece, so a merge always leaves fewer coins, and no split undoes it.
+    fn is_mergeable(&self, coin: &Coin) -> bool {
+        coin.amount < self.piece() / 2
+    }
+}

@@ -1,0 +1,111 @@
+//! A solvent vault pays, and its coins stay few. `lab::bench::vault` has the same under traffic, on slow ledgers.
+
+use federation::{Epoch, Event, FeeRate, Params, Purpose, settlement::Memo};
+
+use crate::world::{BTC, World, sats};
+
+fn free_coins(world: &World) -> u64 {
+    world.state.vault().pools().map(|(_, pool)| pool.count()).sum()
+}
+
+fn merges(world: &World) -> usize {
+    world.planned().filter(|planned| planned.purpose == Purpose::Merge).count()
+}
+
+fn deposit(world: &mut World, count: usize) {
+    world.pay(&world.address(0), &vec![500_000; count], Some(Memo::Account(world.account())));
+    world.settle();
+}
+
+#[test]
+fn a_third_of_the_vault_can_be_withdrawn_at_any_point_of_a_handover() {
+    let mut handover = World::funded(Params::default(), &[BTC / 100; 5_000]);
+    handover.rotate(4..8);
+    handover.report();
+    while !handover.is_retired(0) {
+        handover.wait(1_000);
+        let mut world = handover.clone();
+        for _ in 0..4 {
+            let answer = world.withdraw(50 * BTC / 12);
+            assert!(matches!(answer, Event::Accepted { .. }), "{answer:?} at {}", world.tip());
+        }
+        handover.advance(1);
+    }
+}
+
+#[test]
+fn a_handover_makes_no_more_coins_than_the_pool_needs() {
+    let mut world = World::funded(Params::default(), &[BTC / 10; 10_000]);
+    world.rotate(4..8);
+    world.advance(30);
+    assert!(world.is_retired(0));
+    assert!((400..=600).contains(&free_coins(&world)), "{} coins", free_coins(&world));
+}
+
+#[test]
+fn a_payout_ties_up_little_more_than_it_pays() {
+    let coins: Vec<u64> = (1..=2_000).map(|step| step * BTC / 100).collect();
+    let mut world = World::funded(Params { batch_interval_ms: 10_000, ..Params::default() }, &coins);
+    for _ in 0..50 {
+        world.withdraw(BTC / 100);
+    }
+    world.wait(11_000);
+    let payout = world.planned().last().unwrap();
+    assert_eq!((payout.payments.len(), payout.inputs.len()), (49, 1));
+    assert!(payout.inputs[0].amount < payout.paid() + sats(BTC / 20), "{:?}", payout.inputs);
+}
+
+/// Dust made the pool look full, so payouts went at full speed and took every real coin within a second.
+#[test]
+fn dust_does_not_count_as_coins_to_pay_from() {
+    let params = Params { block_interval_ms: 60_000, pool_coins: 20, ..Params::default() };
+    let mut world = World::funded(params, &[[BTC; 20].as_slice(), &[330; 2_000], &[330; 2_000]].concat());
+    for _ in 0..240 {
+        let answer = world.withdraw(BTC / 100);
+        assert!(matches!(answer, Event::Accepted { .. }), "{answer:?}");
+        world.wait(250);
+        world.report();
+    }
+}
+
+#[test]
+fn surplus_coins_are_merged_when_fees_are_low_or_else_at_the_bound() {
+    let params = Params { pool_coins: 20, max_coins: 2_400, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.market = FeeRate(2);
+    deposit(&mut world, 2_300);
+    assert_eq!(merges(&world), 0, "fees are above their average, and there is room");
+    deposit(&mut world, 200);
+    assert_eq!((merges(&world), free_coins(&world)), (1, 2_320));
+
+    world.market = FeeRate(1);
+    world.advance(20);
+    assert!((1_900..=2_160).contains(&free_coins(&world)), "{} coins", free_coins(&world));
+    assert_eq!(world.state.vault().flights().count(), 0);
+}
+
+#[test]
+fn merges_wait_out_a_spike_and_leave_most_of_the_vault_free() {
+    let params = Params { pool_coins: 20, max_coins: 200, ..Params::default() };
+    let mut world = World::funded(params, &[BTC]);
+    world.market = FeeRate(5);
+    deposit(&mut world, 4_000);
+    assert_eq!(merges(&world), 0);
+    for _ in 0..80 {
+        world.advance(1);
+        assert!(world.state.vault().pool(Epoch(0)).unwrap().value() >= sats(15 * BTC));
+    }
+    assert!(free_coins(&world) <= 400, "{} coins", free_coins(&world));
+}
+
+#[test]
+fn a_request_that_finds_no_coins_shows_for_a_minute() {
+    let mut world = World::funded(Params::default(), &[190_000]);
+    world.withdraw(10_000);
+    assert!(!world.state.lacks_liquidity());
+    assert!(matches!(world.withdraw(10_000), Event::Deferred { .. }));
+    world.wait(59_000);
+    assert!(world.state.lacks_liquidity());
+    world.wait(2_000);
+    assert!(!world.state.lacks_liquidity());
+}

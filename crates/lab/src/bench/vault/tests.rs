@@ -1,0 +1,48 @@
+//! The benchmark's scenarios, scaled down. Virtual time makes their figures exact, so they can be asserted.
+
+use super::{Coins, Figures, Run, Scenario};
+
+fn play(scenario: &Scenario, settings: &[(&str, u64)]) -> Figures {
+    let settings: Vec<_> =
+        settings.iter().map(|(name, value)| (name.to_string(), value.to_string())).collect();
+    let figures = scenario.play(&settings, 1).unwrap();
+    assert!(figures.correct, "{figures:#?}");
+    figures
+}
+
+fn small(block_interval_ms: u64) -> Scenario {
+    Scenario { coin_count: 4_000, withdrawal_rate: 5.0, ..Scenario::ledgerline("test", block_interval_ms) }
+}
+
+#[test]
+fn ten_minute_blocks_do_not_run_the_pool_dry() {
+    let figures = play(&Scenario { random_blocks: true, ..small(600_000) }, &[]);
+    assert!(figures.refused == 0 && figures.wait_max_ms <= 30_000.0, "{figures:#?}");
+    assert!(figures.overhead_vbytes_per_withdrawal <= 6.0, "{figures:#?}");
+}
+
+#[test]
+fn a_run_during_a_handover_is_paid_without_delay() {
+    for coins in [Coins::Equal, Coins::HeavyTailed] {
+        let scenario = Scenario { coins, run: Some(Run { start: 0, blocks: 10 }), ..small(20_000) };
+        for figures in scenario.variants().map(|variant| play(&variant, &[])) {
+            let allowed_ms = 2 * figures.batch_interval_ms + 1_000;
+            assert!(figures.refused == 0 && figures.wait_p99_ms <= allowed_ms as f64, "{figures:#?}");
+        }
+    }
+}
+
+#[test]
+fn deposits_do_not_pile_up() {
+    let scenario = Scenario { deposit_rate: 10.0, blocks: 200, handover_at: 100, ..small(20_000) };
+    let figures = play(&scenario, &[("max_coins", 4_000), ("seasoning_blocks", 2)]);
+    assert!(figures.refused == 0 && figures.coins_at_most <= 7_000, "{figures:#?}");
+}
+
+#[test]
+fn a_vault_that_cannot_pay_shows_in_the_figures() {
+    let floor = [("reserve_floor".to_owned(), "10000000000".to_owned())];
+    let figures = small(1_000).play(&floor, 1).unwrap();
+    assert!(figures.refused == figures.sent && figures.wait_p99_ms > 1e12, "{figures:#?}");
+    assert!(!figures.correct, "without a reserve the small coins are never swept");
+}
