@@ -6,15 +6,17 @@ use tokio::time::Instant;
 
 /// How long a source may take over a block that another replica has proved final, beside round trips.
 const PATIENCE: Duration = Duration::from_millis(100);
-/// Patience doubles with each source that fails in a row: the trouble may be our own link or processor.
+/// Patience doubles with each source that is too slow: the trouble may be our own link or processor.
 const MAX_DOUBLINGS: u32 = 5;
+/// It halves again after this long without a failure. Readers that left a full link in a herd would fill the next one.
+const FORGIVE_AFTER: Duration = Duration::from_secs(10);
 /// A source that delivers this much before its deadline is not slow, although it still owes blocks: we are far behind.
 const FAST_ENOUGH_BYTES: usize = 512 << 10;
 /// A source that keeps sending this fast gets more time. It may be passing a large block to many readers through a thin
 /// link, as the others then are too, and to start again elsewhere would only add to that.
 const STEADY_BYTES_PER_S: u32 = 48 << 10;
 /// It gets this much more at most, which doubles as patience does. A liar can trickle junk for as long.
-const MAX_EXTENSION: Duration = Duration::from_secs(2);
+const MAX_EXTENSION: Duration = Duration::from_secs(3);
 /// Round trips within this of each other count as equally near.
 const NEAR: Duration = Duration::from_millis(20);
 /// How long a source that was left is a last resort.
@@ -53,12 +55,14 @@ pub(super) struct Sources {
     delivered: u64,
     debt: Option<Debt>,
     failures: u32,
+    /// When `failures` last changed.
+    failed_at: Option<Instant>,
 }
 
 impl Sources {
     pub fn new(replicas: usize, favourite: usize, delivered: u64) -> Self {
         let replicas = vec![Standing::default(); replicas];
-        Self { replicas, favourite, current: None, delivered, debt: None, failures: 0 }
+        Self { replicas, favourite, current: None, delivered, debt: None, failures: 0, failed_at: None }
     }
 
     pub fn current(&self) -> Option<usize> {
@@ -95,15 +99,16 @@ impl Sources {
         let Some(debt) = &mut self.debt else { return };
         debt.paid_bytes += bytes;
         debt.due += held_up;
-        if height >= debt.height {
-            (self.debt, self.failures) = (None, 0);
-        } else if debt.paid_bytes >= FAST_ENOUGH_BYTES {
+        if height >= debt.height || debt.paid_bytes >= FAST_ENOUGH_BYTES {
             self.debt = None;
         }
     }
 
     /// When the source must have delivered what others have proved final. It has sent `received_bytes` so far.
     pub fn deadline(&mut self, now: Instant, received_bytes: u64) -> Option<Instant> {
+        if self.debt.is_none() && self.failed_at.is_some_and(|at| now >= at + FORGIVE_AFTER) {
+            (self.failures, self.failed_at) = (self.failures.saturating_sub(1), Some(now));
+        }
         let due = now + self.patience()?;
         let height = self.replicas.iter().map(|standing| standing.height).max()?;
         if self.debt.is_none() && height > self.delivered {
@@ -119,7 +124,12 @@ impl Sources {
         let earned = Duration::from_secs(received_bytes - debt.since.1) / STEADY_BYTES_PER_S;
         let is_sending = std::mem::replace(&mut debt.received_bytes, received_bytes) < received_bytes;
         debt.due = now + patience;
-        is_sending && now < debt.since.0 + patience + earned.min(MAX_EXTENSION) * (1 << self.failures)
+        let is_kept =
+            is_sending && now < debt.since.0 + patience + earned.min(MAX_EXTENSION) * (1 << self.failures);
+        if !is_kept {
+            (self.failures, self.failed_at) = ((self.failures + 1).min(MAX_DOUBLINGS), Some(now));
+        }
+        is_kept
     }
 
     fn patience(&self) -> Option<Duration> {
@@ -132,7 +142,6 @@ impl Sources {
         if let Some(source) = self.current.take() {
             self.replicas[source].left_at = Some(now);
             self.replicas[source].heard_at = None;
-            self.failures = (self.failures + 1).min(MAX_DOUBLINGS);
         }
         self.debt = None;
     }
@@ -150,6 +159,8 @@ impl Sources {
                     self.replicas[i].height <= self.delivered && self.replicas[i].live_at.is_none();
                 (lacks_next, shunned_since(i), distance(i).as_millis() / NEAR.as_millis(), turn)
             }),
+            // What is on its way would be sent twice.
+            Some(_) if self.debt.is_some() => None,
             Some(source) => up
                 .filter(|&i| shunned_since(i).is_none() && self.replicas[i].live_at.is_some())
                 .filter(|&i| distance(i) + NEAR < distance(source))
@@ -210,7 +221,7 @@ mod tests {
 
     #[test]
     fn a_source_is_kept_for_a_while_if_it_sends_steadily_and_not_if_it_trickles_or_stops() {
-        assert_eq!(terms_served(|_| 10_000), 21);
+        assert_eq!(terms_served(|_| 10_000), 31);
         assert_eq!(terms_served(|_| 100), 2);
         assert_eq!(terms_served(|term| if term == 1 { 100_000 } else { 0 }), 2);
         assert_eq!(terms_served(|_| 0), 1);

@@ -6,12 +6,11 @@
 //! bytes is on its way. No link's speed has to be configured.
 
 use std::{
-    sync::{
-        Arc, Mutex, Weak,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
+
+use tokio::time::Instant;
 
 use crate::{
     block::{MAX_ENTRY_BYTES, RawBlock, Tagged},
@@ -20,8 +19,12 @@ use crate::{
 
 /// Requests, votes and ordinary reports are smaller than this.
 const LARGE_ENTRY_BYTES: usize = 2 << 10;
-/// A ceremony's dealings at 43-of-64 just fit. With 18 readers, it takes a link of 100 Mbit/s 0.4 s.
-const WINDOW_BYTES: usize = 2 * MAX_ENTRY_BYTES;
+/// The window is what the readers take in this time, so this is about what a payout can lose behind it.
+const WINDOW_TIME: Duration = Duration::from_millis(200);
+/// But it has room for the largest entry, and for what readers have had and not yet given a receipt for.
+const MIN_WINDOW_BYTES: usize = MAX_ENTRY_BYTES + (32 << 10);
+/// A shorter piece of the log would time the distance to a reader, and not its link.
+const MIN_TIMED_BYTES: u64 = 32 << 10;
 /// Anyone can be a slow reader, so large entries get this much whatever the receipts say.
 const LEAST_BYTES_PER_S: u32 = 32 << 10;
 
@@ -34,41 +37,60 @@ pub(super) fn large_bytes_in(block: &RawBlock) -> usize {
     block.appends().map(|append| large_bytes(&append)).sum()
 }
 
-/// How many bytes of large entries a block may have, when this many are on their way to the readers, and the last
-/// block that had any is this old.
-pub(super) fn allowance(bytes_on_their_way: usize, since_last: Duration) -> usize {
-    let least = since_last.saturating_mul(LEAST_BYTES_PER_S).as_secs().min(MAX_ENTRY_BYTES as u64);
-    WINDOW_BYTES.saturating_sub(bytes_on_their_way).max(least as usize)
+/// The readers that send receipts.
+#[derive(Default)]
+pub(super) struct Audience(Mutex<Vec<Weak<Mutex<Receipts>>>>);
+
+/// What one reader's receipts show. Offsets count the log's bytes.
+#[derive(Default)]
+pub(super) struct Receipts {
+    reached: Option<u64>,
+    /// The piece of the log that is being timed: when it was sent, and where it starts and ends.
+    timed: Option<(Instant, u64, u64)>,
+    /// What it would take in [`WINDOW_TIME`], by the last piece that was timed.
+    window_bytes: u64,
 }
 
-/// The readers that send receipts, each with the offset in the log that it has reached.
-#[derive(Default)]
-pub(super) struct Audience(Mutex<Vec<Weak<AtomicU64>>>);
+impl Receipts {
+    /// Notes that the log is being sent from `start` to `end`.
+    pub fn sending(&mut self, start: u64, end: u64, now: Instant) {
+        if end - start >= MIN_TIMED_BYTES {
+            self.timed.get_or_insert((now, self.reached.unwrap_or(start).min(start), end));
+        }
+    }
 
-/// One reader's part in the audience, until this is dropped.
-pub(super) struct Place(Arc<AtomicU64>);
-
-impl Place {
-    pub fn reached(&self, offset: u64) {
-        self.0.store(offset, Ordering::Relaxed);
+    pub fn reached(&mut self, offset: u64, now: Instant) {
+        self.reached = Some(offset);
+        if let Some((sent_at, start, end)) = self.timed.take_if(|(_, _, end)| *end <= offset) {
+            self.window_bytes = ((end - start) as f64 * WINDOW_TIME.div_duration_f64(now - sent_at)) as u64;
+        }
     }
 }
 
 impl Audience {
-    pub fn admit(&self) -> Place {
-        let (mut readers, place) = (lock(&self.0), Arc::default());
+    /// A reader counts from its first receipt, until this is dropped.
+    pub fn admit(&self) -> Arc<Mutex<Receipts>> {
+        let (mut readers, receipts) = (lock(&self.0), Arc::default());
         readers.retain(|reader| reader.strong_count() > 0);
-        readers.push(Arc::downgrade(&place));
-        Place(place)
+        readers.push(Arc::downgrade(&receipts));
+        receipts
     }
 
-    /// How far the median reader is short of `end`. A few that are paused or read history hold nobody up.
-    pub fn backlog_bytes(&self, end: u64) -> usize {
-        let readers = lock(&self.0);
-        let mut offsets: Vec<_> =
-            readers.iter().filter_map(Weak::upgrade).map(|offset| offset.load(Ordering::Relaxed)).collect();
-        offsets.sort_unstable();
-        offsets.get(offsets.len() / 2).map_or(0, |offset| end.saturating_sub(*offset) as usize)
+    /// How many bytes of large entries a block may have, if the log ends at `end`, blocks that are not final yet hold
+    /// `unfinal_bytes` of them, and the last block that had any is this old.
+    ///
+    /// It goes by the median reader, so that a few that are paused or read history hold nobody up.
+    pub fn allowance(&self, end: u64, unfinal_bytes: usize, since_last: Duration) -> usize {
+        let room = |reader: Arc<Mutex<Receipts>>| {
+            let Receipts { reached, window_bytes, .. } = *lock(&reader);
+            Some(window_bytes.max(MIN_WINDOW_BYTES as u64).saturating_sub(end.saturating_sub(reached?))
+                as usize)
+        };
+        let mut rooms: Vec<_> = lock(&self.0).iter().filter_map(Weak::upgrade).filter_map(room).collect();
+        rooms.sort_unstable();
+        let room = rooms.get(rooms.len() / 2).copied().unwrap_or(MIN_WINDOW_BYTES);
+        let least = since_last.saturating_mul(LEAST_BYTES_PER_S).as_secs().min(MAX_ENTRY_BYTES as u64);
+        room.saturating_sub(unfinal_bytes).max(least as usize)
     }
 }
 
@@ -76,24 +98,32 @@ impl Audience {
 mod tests {
     use super::*;
 
+    const MB: u64 = 1_000_000;
+
+    /// A reader that has taken the log's first megabyte in this time.
+    fn reader(audience: &Audience, took: Duration) -> Arc<Mutex<Receipts>> {
+        let (receipts, now) = (audience.admit(), Instant::now());
+        lock(&receipts).sending(0, MB, now);
+        lock(&receipts).reached(MB, now + took);
+        receipts
+    }
+
     #[test]
-    fn only_most_of_the_readers_that_are_still_there_make_a_backlog() {
+    fn the_window_follows_the_median_reader_that_is_still_there() {
         let audience = Audience::default();
-        let mut places = Vec::from([1000, 0, 900].map(|offset| {
-            let place = audience.admit();
-            place.reached(offset);
-            place
-        }));
-        assert_eq!(audience.backlog_bytes(1000), 100);
-        places[2].reached(200);
-        assert_eq!(audience.backlog_bytes(1000), 800);
-        places.clear();
-        assert_eq!(audience.backlog_bytes(1000), 0);
+        let mut readers = Vec::from([1, 2, 100].map(|times| reader(&audience, WINDOW_TIME * times)));
+        let allowance = |end, unfinal_bytes| audience.allowance(end, unfinal_bytes, Duration::ZERO);
+        assert_eq!(allowance(MB, 0), 500_000);
+        assert_eq!(allowance(MB + 100_000, 150_000), 250_000);
+        readers.drain(..2);
+        assert_eq!(allowance(MB, 0), MIN_WINDOW_BYTES);
     }
 
     #[test]
     fn slow_readers_cannot_keep_the_largest_entry_out() {
-        assert_eq!(allowance(usize::MAX, Duration::ZERO), 0);
-        assert_eq!(allowance(usize::MAX, Duration::from_secs(4)), MAX_ENTRY_BYTES);
+        let audience = Audience::default();
+        let _reader = reader(&audience, WINDOW_TIME);
+        assert_eq!(audience.allowance(100 * MB, 0, Duration::ZERO), 0);
+        assert_eq!(audience.allowance(100 * MB, 0, Duration::from_secs(4)), MAX_ENTRY_BYTES);
     }
 }

@@ -22,11 +22,7 @@ use commonware_runtime::{BufMut, tokio::Context as Runtime};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{
-    audience::{allowance, large_bytes_in},
-    node::Node,
-    pool::Bounds,
-};
+use super::{audience::large_bytes_in, node::Node, pool::Bounds};
 use crate::{
     block::{AppendId, BLOCK_OVERHEAD_BYTES, MAX_BODY_BYTES, RawBlock},
     lock,
@@ -78,10 +74,9 @@ impl Proposer {
     /// What may go into a block that builds on these ancestors, as of now.
     fn bounds<'a>(&self, ancestors: &'a Unfinal) -> Bounds<'a> {
         let Node { log, audience, .. } = &*self.node;
-        let (final_height, backlog) = (log.height(), audience.backlog_bytes(log.end_offset()));
-        let unfinal = ancestors.large_bytes.iter().filter(|(height, _)| *height > final_height);
-        let on_their_way = backlog + unfinal.map(|(_, bytes)| bytes).sum::<usize>();
-        let large_bytes = allowance(on_their_way, lock(&self.large_at).elapsed());
+        let unfinal = ancestors.large_bytes.iter().filter(|(height, _)| *height > log.height());
+        let unfinal_bytes = unfinal.map(|(_, bytes)| bytes).sum();
+        let large_bytes = audience.allowance(log.end_offset(), unfinal_bytes, lock(&self.large_at).elapsed());
         Bounds { proposed: &ancestors.appends, large_bytes }
     }
 

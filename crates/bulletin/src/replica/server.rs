@@ -1,12 +1,6 @@
 //! The client port: appends, heads and feeds.
 
-use std::{
-    convert::Infallible,
-    io,
-    net::IpAddr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::BytesMut;
 use futures::{FutureExt, StreamExt, future::try_join_all};
@@ -16,7 +10,7 @@ use tokio::{
     net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{node::Node, pool::Waiter};
@@ -195,18 +189,20 @@ impl Session {
             // The reader has hung up.
             _ = frames.next() => return Ok(()),
         };
+        let receipts = node.audience.admit();
         let copy = async {
             let mut offset = start;
             loop {
                 let chunk = node.log.read(offset).await?;
+                let end = offset + chunk.len() as u64;
+                lock(&receipts).sending(offset, end, Instant::now());
                 timeout(IDLE_TIMEOUT, write.write_all(&chunk)).await??;
-                offset += chunk.len() as u64;
+                offset = end;
             }
         };
         let take_receipts = async {
-            let mut place = None;
             while let Request::Receipt { bytes } = parse(frames.next().await)? {
-                place.get_or_insert_with(|| node.audience.admit()).reached(start.saturating_add(bytes));
+                lock(&receipts).reached(start.saturating_add(bytes), Instant::now());
             }
             Ok(())
         };

@@ -90,6 +90,10 @@ impl Link {
 
     /// Queues a piece, and returns how long it takes to get through both links.
     pub(super) fn send(&self, to: &Self, bytes: usize, now_ns: u64) -> Duration {
+        // A replica reads its own log, and that does not leave its machine.
+        if std::ptr::eq(self, to) {
+            return Duration::ZERO;
+        }
         Duration::from_nanos(self.outgoing.push(bytes, now_ns).max(to.incoming.push(bytes, now_ns)) - now_ns)
     }
 }
