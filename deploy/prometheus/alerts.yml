@@ -184,6 +184,13 @@ groups:
         annotations:
           summary: "The replica at {{ $labels.instance }} takes no part in consensus."
           runbook: docs/runbook.md#lost-replica-machine
+      - alert: CustodyLogCongested
+        expr: bulletin_queued_bytes > 100000 or bulletin_timeout_stretch > 1
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log does not keep up at {{ $labels.instance }}: entries queue, or its timeouts fail."
+          runbook: docs/runbook.md#the-log-is-congested
       - alert: CustodyForgedBlocks
         expr: bulletin_reader_forgeries_total > 0
         labels: { severity: warning }

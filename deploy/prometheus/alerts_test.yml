@@ -31,6 +31,15 @@ tests:
       - { expr: *firing, eval_time: 10m, exp_samples: [] }
       - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyLogStalled"}', value: 1 }] }
 
+  - name: CustodyLogCongested
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x14 }
+      - { series: 'bulletin_queued_bytes{job="custody-x",instance="a"}', values: 100000x9 100001x4 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 12m, exp_samples: [] }
+      - { expr: *firing, eval_time: 13m, exp_samples: [{ labels: '{alertname="CustodyLogCongested"}', value: 1 }] }
+
   - name: CustodyNoGateway
     interval: 1m
     input_series:

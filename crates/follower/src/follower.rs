@@ -52,6 +52,11 @@ impl Progress {
         self.caught_up.load(Ordering::Relaxed) && self.reader.is_caught_up()
     }
 
+    /// For how long no replica has shown a new block, if the log stands still or this node is cut off from it.
+    pub fn stalled_for(&self) -> Option<std::time::Duration> {
+        self.reader.stalled_for()
+    }
+
     /// How far the log went at some moment after `since`, once the replicas have told.
     pub fn head_after(&self, since: Instant) -> Option<Position> {
         self.reader.head_after(since).map(Position)

@@ -49,7 +49,11 @@ impl Status {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { status, reserves, .. } = self;
-        let stale = if status.caught_up { "" } else { "; STALE: the gateway is not caught up" };
+        let stale = match status.log_stalled_ms {
+            Some(ms) => format!("; STALLED: no replica has shown a new block for {} s", ms / 1_000),
+            None if status.caught_up => String::new(),
+            None => "; STALE: the gateway is not caught up".to_owned(),
+        };
         writeln!(f, "Federation\t{}, rules {}", status.federation_id, status.rules)?;
         writeln!(f, "Log\tposition {} at {}{stale}", status.position, date(status.time))?;
         writeln!(

@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use federation::{
@@ -14,18 +13,13 @@ use federation::{
     ceremony::{Ceremony, Findings, Phase},
     settlement::Observation,
 };
+use service::Retry;
 use threshold::{
     Secret,
     keygen::{Complaint, Share},
 };
 
-use crate::{
-    Action, Job, Lane, Mandate, Refusal,
-    step::Step,
-    time::{REPOST_AFTER, Retry},
-};
-
-const READ_KEYS_EVERY: Duration = Duration::from_secs(2);
+use crate::{Action, Job, Lane, Mandate, Refusal, step::Step, timing::READ_KEYS};
 
 /// Escrows that we check at once. More would mostly be checks that other members' verdicts are about to make needless.
 const CHECKS_AT_ONCE: usize = 2;
@@ -102,7 +96,7 @@ impl Ceremonies {
             let Some(me) = ceremony.committee.member(&step.me) else { continue };
             // Whoever cannot open its shares does not deal either, so that it is named as silent at once.
             let Some(secret) = self.encryption_keys.get(&ceremony.committee.card(me).encryption) else {
-                if self.read_keys.is_due(step.now, READ_KEYS_EVERY) {
+                if self.read_keys.is_due(step.now, READ_KEYS, step.seed()) {
                     step.act(Action::ReadKeys);
                 }
                 continue;
@@ -179,7 +173,7 @@ impl Seat {
         let job = || Job::Deal { ceremony: ceremony.clone(), me, secret: secret.clone() };
         if ceremony.takes_dealing(me)
             && let Some(dealing) = self.dealing.get_or_run(step, Lane::Urgent, job)
-            && self.post_dealing.is_due(step.now, REPOST_AFTER)
+            && step.may_post(&mut self.post_dealing)
         {
             step.act(Action::Post(Statement::Dealing { ceremony: ceremony.id, dealing: dealing.clone() }));
         }
@@ -207,7 +201,7 @@ impl Seat {
             && ceremony.lacks_escrow(me)
             && ceremony.unconfirmed(me).len() <= ceremony.committee.max_faulty()
             && let Some(Some(escrow)) = self.escrow.get_or_run(step, Lane::Background, job)
-            && self.post_escrow.is_due(step.now, REPOST_AFTER)
+            && step.may_post(&mut self.post_escrow)
         {
             step.act(Action::Post(Statement::Escrow { ceremony: ceremony.id, escrow: escrow.clone() }));
         }
@@ -238,7 +232,7 @@ impl Seat {
             return;
         }
         let (verdict, retry) = self.posted.get_or_insert_with(|| (self.verdict.clone(), Retry::default()));
-        if retry.is_due(step.now, REPOST_AFTER) {
+        if step.may_post(retry) {
             let Verdict { findings, mut complaints } = verdict.clone();
             complaints.retain(|complaint| ceremony.dealings.contains_key(&complaint.dealer()));
             step.act(Action::Post(Statement::Verdict { ceremony: ceremony.id, findings, complaints }));
@@ -261,7 +255,7 @@ impl Seat {
         if let (Some(key), Work::Done(Some(share)), Some(observation)) =
             (ceremony.key(), &self.share, observation)
             && !ceremony.ready.contains_key(&me)
-            && self.post_proof.is_due(step.now, REPOST_AFTER)
+            && step.may_post(&mut self.post_proof)
         {
             let job =
                 Job::Prove { ceremony: ceremony.id, key: key.clone(), share: share.clone(), observation };

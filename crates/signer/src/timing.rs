@@ -43,6 +43,10 @@ pub(crate) const WRITE_OFF_AFTER: Duration = secs(120);
 
 /// Between posts of a statement that has not shown up. A ceremony's phase has room for three, at the default deadline.
 pub(crate) const REPOST: Backoff = Backoff { first: secs(2), longest: secs(8) };
+/// A report or a key's proof counts as on its way for this long. Neither is repeated: a newer one takes its place.
+pub(crate) const ON_ITS_WAY: Duration = secs(3);
+/// Between looks at the key file, while our card names a key that we lack. An operator may be mending that in a ceremony.
+pub(crate) const READ_KEYS: Backoff = Backoff { first: secs(1), longest: secs(2) };
 /// Every node verifies every report, so they are paced.
 pub(crate) const MIN_REPORT_GAP: Duration = ms(100);
 /// News that nothing waits for usually rides with the next block's report.

@@ -34,7 +34,7 @@ const POLL_SLOT: Duration = Duration::from_millis(75);
 /// to show that the reader is caught up.
 const FEW_REPLICAS: usize = 7;
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A receipt is sent for about this much, which is small beside the window that replicas keep.
+/// A receipt is sent for the first record, and then for about this much, which is small beside the window that replicas keep.
 const RECEIPT_BYTES: u64 = 8 << 10;
 
 /// What one replica sends.
@@ -59,17 +59,17 @@ impl Feed {
             let (codec, counter) = (frames.decoder().clone(), total.clone());
             let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             let frames = Frames::new(InspectReader::new(frames.into_inner(), count), codec);
-            let connection = (frames, write, total, 0);
+            let connection = (frames, write, total, 1);
             io::Result::Ok(stream::try_unfold(
                 connection,
-                async |(mut frames, mut write, total, mut told)| {
+                async |(mut frames, mut write, total, mut due_at)| {
                     let bytes = total.load(Ordering::Relaxed);
-                    if bytes >= told + RECEIPT_BYTES {
+                    if bytes >= due_at {
                         write.write_all(&Request::Receipt { bytes }.frame()).await?;
-                        told = bytes;
+                        due_at = bytes + RECEIPT_BYTES;
                     }
                     match wire::receive(&mut frames).await? {
-                        Response::Record(record) => Ok(Some((*record, (frames, write, total, told)))),
+                        Response::Record(record) => Ok(Some((*record, (frames, write, total, due_at)))),
                         other => Err(other.unexpected()),
                     }
                 },

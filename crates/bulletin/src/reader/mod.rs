@@ -6,6 +6,7 @@
 mod feed;
 mod progress;
 mod sources;
+mod stall;
 mod task;
 
 use std::time::Duration;

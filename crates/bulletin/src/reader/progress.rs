@@ -13,6 +13,9 @@ use crate::lock;
 /// A reader that cannot show it has all that was final this long ago has lost the head.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
+/// Even an idle log has several blocks a second, and a change of leader takes about one.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
 /// How far a [`Reader`](super::Reader) is. Cheap to clone and to ask.
 #[derive(Clone, Debug)]
 pub struct Progress(Arc<Mutex<State>>);
@@ -22,6 +25,8 @@ struct State {
     delivered: u64,
     delivered_at: Option<Instant>,
     head: u64,
+    /// When `head` last grew, or the reader started.
+    grew_at: Instant,
     /// "At this time the log went no further than this height", oldest first.
     sightings: VecDeque<(Instant, u64)>,
     halted: bool,
@@ -33,6 +38,7 @@ impl Progress {
             delivered,
             delivered_at: None,
             head: 0,
+            grew_at: Instant::now(),
             sightings: VecDeque::new(),
             halted: false,
         })))
@@ -63,6 +69,12 @@ impl Progress {
         lock(&self.0).head
     }
 
+    /// For how long no replica has shown a new block, if that is too long for a working log. A reader that merely lags
+    /// still sees them.
+    pub fn stalled_for(&self) -> Option<Duration> {
+        Some(lock(&self.0).grew_at.elapsed()).filter(|quiet| *quiet >= STALLED_AFTER)
+    }
+
     pub(super) fn delivered(&self, height: u64) {
         let mut state = lock(&self.0);
         (state.delivered, state.delivered_at) = (height, Some(Instant::now()));
@@ -75,7 +87,9 @@ impl Progress {
 
     pub(super) fn certified(&self, height: u64) {
         let mut state = lock(&self.0);
-        state.head = state.head.max(height);
+        if height > state.head {
+            (state.head, state.grew_at) = (height, Instant::now());
+        }
     }
 
     /// Notes that the head, as now known, includes whatever was final `at` that time.

@@ -86,6 +86,11 @@ impl Sources {
         standing.round_trip = Some(standing.round_trip.map_or(round_trip, |least| least.min(round_trip)));
     }
 
+    /// Whether this replica has answered lately.
+    pub fn is_up(&self, replica: usize, now: Instant) -> bool {
+        self.replicas[replica].heard_at.is_some_and(|at| now < at + ANSWER_LIFETIME)
+    }
+
     /// The latest time since which `count` replicas have answered that their logs are growing.
     pub fn live_since(&self, count: usize) -> Option<Instant> {
         let mut times: Vec<_> = self.replicas.iter().filter_map(|standing| standing.live_at).collect();
@@ -148,10 +153,9 @@ impl Sources {
 
     /// Picks a source if there is none, or if a good one is clearly nearer. Returns it if it is new.
     pub fn choose(&mut self, now: Instant) -> Option<usize> {
-        let within = |time: Option<Instant>, span| time.is_some_and(|time| now < time + span);
         let distance = |index: usize| self.replicas[index].round_trip.unwrap_or_default();
-        let up = (0..self.replicas.len()).filter(|&i| within(self.replicas[i].heard_at, ANSWER_LIFETIME));
-        let shunned_since = |i: usize| self.replicas[i].left_at.filter(|&at| within(Some(at), SHUN_FOR));
+        let up = (0..self.replicas.len()).filter(|&i| self.is_up(i, now));
+        let shunned_since = |i: usize| self.replicas[i].left_at.filter(|&at| now < at + SHUN_FOR);
         let best = match self.current {
             None => up.min_by_key(|&i| {
                 let turn = (i + self.favourite) % self.replicas.len();

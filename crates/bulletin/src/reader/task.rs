@@ -6,13 +6,14 @@ use futures::{FutureExt, StreamExt};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep_until},
+    time::{Instant, interval, sleep_until},
 };
 
 use super::{
     Progress, Scrutiny,
     feed::{self, Answer, Feed},
     sources::Sources,
+    stall::{Announcer, LOOK_EVERY},
 };
 use crate::{
     Cluster, Fork, Hash,
@@ -66,12 +67,17 @@ impl Task {
         for replica in 0..replicas {
             polls.spawn(feed::poll(self.cluster.clone(), replica, self.progress.clone(), sender.clone()));
         }
+        let (mut looks, mut announcer) = (interval(LOOK_EVERY), Announcer::default());
         loop {
             let now = Instant::now();
             let deadline = self.sources.deadline(now, self.feed.received_bytes());
             tokio::select! {
                 Some(answer) = answers.recv() => self.on_answer(answer)?,
                 Some(record) = self.feed.records.next() => self.on_records(record).await?,
+                _ = looks.tick() => {
+                    let silent = (0..replicas).filter(|&replica| !self.sources.is_up(replica, Instant::now()));
+                    announcer.look(&self.progress, silent.map(|replica| &*self.cluster.replicas[replica].name));
+                }
                 () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {
                     if !self.sources.extend(Instant::now(), self.feed.received_bytes()) {
                         self.leave("it is behind the others");

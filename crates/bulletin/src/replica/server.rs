@@ -161,6 +161,7 @@ impl Session {
                 refusals.push(Response::Refused { tag: append.tag, refusal });
             }
         }
+        metrics::gauge!("bulletin_queued_bytes").set(pool.queued_bytes() as f64);
         node.arrived.notify_waiters();
         Ok(refusals)
     }

@@ -25,7 +25,7 @@ async fn voting() -> Testnet {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_entry_is_sent_once_through_a_stall_although_its_caller_keeps_trying_again() {
+async fn an_entry_is_sent_once_through_a_stall_although_its_caller_tries_again_and_replicas_say_so() {
     let (net, route) = (voting().await, Route::new(0));
     let writer = Writer::new(through(&route, net.cluster.clone()));
     eventually("the connections", writer.append("first")).await.unwrap();
@@ -35,7 +35,11 @@ async fn an_entry_is_sent_once_through_a_stall_although_its_caller_keeps_trying_
         assert!(timeout(Duration::from_secs(3), writer.append(vec![1; ENTRY_BYTES])).await.is_err());
     }
     assert!(route.carried_bytes() < 4 * ENTRY_BYTES + 10_000, "{}", route.carried_bytes());
+    let warning =
+        |line: &str| line.contains("the log stands still") && line.contains(r#"silent=["b2", "b3"]"#);
+    until("a warning", || net.log(0).lines().any(warning)).await;
     (2..4).for_each(|index| net.resume(index));
+    until("the all-clear", || net.log(0).contains("the log grows again")).await;
     eventually("the entry", writer.append(vec![1; ENTRY_BYTES])).await.unwrap();
 }
 
@@ -70,8 +74,8 @@ async fn readers_on_a_thin_link_take_each_block_once_and_a_small_entry_passes_th
         };
         eventually("the readers", join_all(readers.iter_mut().map(read))).await.remove(0)
     };
-    // A reader sends its first receipt once it has had something.
-    eventually("an entry", writer.append(vec![0; 10_000])).await.unwrap();
+    // Until every reader has its feed.
+    eventually("an entry", writer.append("first")).await.unwrap();
     all_read(1).await;
 
     let large = (0..LARGE).map(|index| writer.append(vec![index as u8; ENTRY_BYTES]));

@@ -19,6 +19,8 @@ async fn a_gateway_without_the_log_says_503_and_not_expired_or_unknown() -> Resu
     let noticed = async || bank.gateways[0].status().await.ok().filter(|status| !status.caught_up);
     eventually("the gateway to notice", noticed).await?;
     assert_eq!(bank.gateways[0].alarms().await?.items[0].code, "log_stalled");
+    let says_stalled = async || bank.gateways[0].status().await.ok()?.log_stalled_ms;
+    eventually("the gateway to call it a stall", says_stalled).await?;
 
     // Expired by the gateway's own clock, but not by the last block that it has.
     let doubtful = bank.sign(0, id_at(now_ms() - 600_001), &somebody(), 10_000);

@@ -1,9 +1,11 @@
 //! The federation at a glance.
 
+use std::time::Duration;
+
 use super::rotation;
 use crate::{api::Status, view::View};
 
-pub(crate) fn status(view: &View, caught_up: bool) -> Status {
+pub(crate) fn status(view: &View, caught_up: bool, log_stalled_for: Option<Duration>) -> Status {
     let state = &view.state;
     Status {
         federation_id: *state.id(),
@@ -11,6 +13,7 @@ pub(crate) fn status(view: &View, caught_up: bool) -> Status {
         position: state.position(),
         time: state.now(),
         caught_up,
+        log_stalled_ms: log_stalled_for.map(|stalled| stalled.as_millis() as u64),
         network: state.network(),
         epoch: state.active().map(|active| active.epoch),
         deposit_address: state.active().map(|active| state.address(&active.group_key).to_string()),

@@ -23,6 +23,8 @@ pub struct Status {
     pub time: Timestamp,
     /// False while this gateway lags or hears nothing from the log. Do not use `deposit_address` then.
     pub caught_up: bool,
+    /// For how long no replica has shown this gateway a new block. Null unless that is 5 s or more.
+    pub log_stalled_ms: Option<u64>,
     /// The ledger's network.
     #[schema(value_type = String)]
     pub network: Network,

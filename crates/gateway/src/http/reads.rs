@@ -17,7 +17,7 @@ use crate::{
 /// The federation at a glance.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
 pub(super) async fn status(State(gateway): State<Shared>, Current(view): Current) -> Json<Status> {
-    Json(answers::status::status(&view, gateway.is_caught_up()))
+    Json(answers::status::status(&view, gateway.is_caught_up(), gateway.progress.stalled_for()))
 }
 
 /// Every activated epoch, oldest first.

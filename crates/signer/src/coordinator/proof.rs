@@ -5,12 +5,7 @@ use std::time::Duration;
 use federation::{KeyId, State, ceremony::Phase};
 
 use super::{Sessions, Turns, turn::Turn, waves::Waves};
-use crate::{
-    Subject, Time,
-    step::Step,
-    time::{REPOST_AFTER, wave},
-    timing::PROOF_PATIENCE,
-};
+use crate::{Subject, Time, step::Step, time::wave, timing::ON_ITS_WAY, timing::PROOF_PATIENCE};
 
 #[derive(Default)]
 pub(super) struct Proof {
@@ -30,7 +25,7 @@ impl Proof {
     }
 
     pub fn posted(&mut self, now: Time) {
-        self.posted_until = now + REPOST_AFTER;
+        self.posted_until = now + ON_ITS_WAY;
     }
 
     pub fn is_waiting(&self) -> bool {

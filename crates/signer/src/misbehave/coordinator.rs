@@ -11,7 +11,7 @@ use rand::Rng;
 use threshold::signing::{self, PublicNonce, Request, Session};
 
 use super::{Bait, Deeds, Lie, Random};
-use crate::{Action, Call, Input, Lane, LinkId, Mandate, Reply, SessionId, Subject, Time, time::Retry};
+use crate::{Action, Call, Input, Lane, LinkId, Mandate, Reply, SessionId, Subject, Time};
 
 const ATTACK_EVERY: Duration = Duration::from_millis(700);
 /// Larger transactions would only make the attack slow.
@@ -29,7 +29,7 @@ pub(super) struct Rogue {
     /// Whether it also asks for inputs that a planned transaction lacks.
     pub overruns: bool,
     victims: BTreeMap<LinkId, Victim>,
-    attack: Retry,
+    attack_at: Time,
 }
 
 struct Victim {
@@ -82,9 +82,10 @@ impl Rogue {
 
     /// Orders nonces from everyone, for an attack on the newest small transaction in flight.
     pub fn order(&mut self, now: Time, state: &State, actions: &mut Vec<Action>, rng: &mut impl Random) {
-        if self.victims.is_empty() || !self.attack.is_due(now, ATTACK_EVERY) {
+        if self.victims.is_empty() || now < self.attack_at {
             return;
         }
+        self.attack_at = now + ATTACK_EVERY;
         let small = state.vault().flights().filter(|flight| flight.planned.inputs.len() <= MAX_INPUTS);
         let Some(flight) = small.last() else { return };
         let (planned, number) = (Subject::of(&flight.planned), flight.planned.number);

@@ -15,7 +15,7 @@ use service::config::resolve;
 use threshold::Secret;
 
 use super::{Bait, Config, Evidence, Liar};
-use crate::{Action, Input, Signer, Time, time::REPOST_AFTER};
+use crate::{Action, Input, Signer, Time, timing::ON_ITS_WAY};
 
 /// Takes the place of the [`Signer`] in the shell.
 pub(crate) struct Process {
@@ -76,7 +76,7 @@ impl Process {
         }
         for entry in deeds.junk {
             let writer = self.writer.clone();
-            tokio::spawn(async move { drop(tokio::time::timeout(REPOST_AFTER, writer.append(entry)).await) });
+            tokio::spawn(async move { drop(tokio::time::timeout(ON_ITS_WAY, writer.append(entry)).await) });
         }
         deeds.actions
     }

@@ -37,7 +37,7 @@ use tokio::{
 };
 use workers::Workers;
 
-use crate::{Action, Input, checkup::Health, ledger::Answer, ledger::Question, time::REPOST_AFTER};
+use crate::{Action, Input, checkup::Health, ledger::Answer, ledger::Question, timing::ON_ITS_WAY};
 
 /// When this many inputs wait, links stop reading, and TCP holds their peers back.
 const QUEUED_INPUTS: usize = 256;
@@ -158,13 +158,14 @@ impl Shell {
         self.links.connect(peers);
     }
 
-    /// The outcome does not matter: the duties look at the state, and post again if they must.
+    /// The outcome does not matter: the duties look at the state, and post again if they must. The writer goes on
+    /// with an append that we no longer wait for.
     fn post(&self, statement: Statement) {
         let (writer, federation, identity) =
             (self.writer.clone(), self.federation, Arc::clone(&self.identity));
         self.aside.spawn(async move {
             if let Ok(Err(refused)) =
-                timeout(REPOST_AFTER, writer.append(statement.seal(&federation, &identity))).await
+                timeout(ON_ITS_WAY, writer.append(statement.seal(&federation, &identity))).await
             {
                 tracing::debug!(%refused, "a statement was not needed");
             }

@@ -15,8 +15,7 @@ use federation::{
 use crate::{
     Action, Time,
     step::Step,
-    time::REPOST_AFTER,
-    timing::{LAZY_REPORT_GAP, MIN_REPORT_GAP},
+    timing::{LAZY_REPORT_GAP, MIN_REPORT_GAP, ON_ITS_WAY},
 };
 
 /// The watcher duty.
@@ -50,7 +49,7 @@ impl Watcher {
         let is_on_its_way = posted.is_some_and(|posted| heard.is_none_or(|h| h.position < posted.position));
         let gap = match heard {
             // So the slower the log is, the fewer reports it gets.
-            _ if is_on_its_way => REPOST_AFTER,
+            _ if is_on_its_way => ON_ITS_WAY,
             Some(last) if !has_news(&report, last) && !has_lazy_news(&report, last) => {
                 Duration::from_millis(state.params().presence_ms / 3)
             }
