@@ -12,7 +12,15 @@ use crate::CUSTODY;
 async fn no_nonce_answers_twice_across_restarts_rollbacks_and_copies() -> Result<()> {
     let faults = vec![Kind::Restart, Kind::RollBack, Kind::Twin];
     let lies = vec!["reused_nonces".into()];
-    let plan = Plan { seed: 1, rate: 50, handovers: 2, replace: 0, faults: faults.clone(), lies };
+    let plan = Plan {
+        seed: 1,
+        rate: 50,
+        handovers: 2,
+        replace: 0,
+        profile: Default::default(),
+        faults: faults.clone(),
+        lies,
+    };
     let options = Options { signers: 7, gateways: 2, ..Options::quick() };
     let report = lab::chaos::run(CUSTODY.as_ref(), &options, &plan, |what| eprintln!("{what}")).await?;
     assert!(report.ok, "{:?} {:?}", report.violations, report.failures);

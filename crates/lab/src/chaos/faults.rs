@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use federation::Epoch;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -27,7 +28,7 @@ const REPLIES_LOST: f64 = 0.3;
 
 impl World {
     /// Calls `struck` once the fault is in place, and returns once it has been undone.
-    pub(super) async fn inflict(&self, fault: &Fault, struck: impl FnOnce()) -> Result<()> {
+    pub(super) async fn inflict(&self, fault: &Fault, old: Epoch, struck: impl FnOnce()) -> Result<()> {
         let Self { machines, network, .. } = self;
         let (nodes, others) = (&fault.nodes[..], &self.all_but(&fault.nodes)[..]);
         // Each arm calls this when its first blow has landed, and learns when to end.
@@ -89,6 +90,9 @@ impl World {
                 sleep_until(begin()).await;
                 machines.set_clocks(nodes, 0)?;
             }
+            Kind::FeeRise | Kind::Eviction | Kind::Pin | Kind::Dust | Kind::SlowBlocks | Kind::Split => {
+                self.inflict_from_outside(fault, old, begin).await?
+            }
             Kind::Reorganisation | Kind::LostMempool => {
                 self.upset_ledger(fault).await?;
                 let end = begin();
@@ -138,6 +142,7 @@ impl World {
             }
         };
         let _hands = patiently(LEDGER, ledger_is_up).await?;
+        self.note_upset();
         let depth = fault.size as u32;
         if depth == 0 {
             return Ok(ledger.evict(None).await.map(drop)?);
@@ -150,6 +155,7 @@ impl World {
             ledger.evict(None).await?;
         }
         ledger.mine(depth + 1).await?;
+        self.note_upset();
         Ok(ledger.mining(devnet.federation().genesis.charter.params.block_interval_ms).await?)
     }
 }

@@ -106,7 +106,7 @@ impl Handover {
             let (world, old) = (Arc::clone(&self.world), self.old);
             self.running.spawn(async move {
                 sleep(Duration::from_millis(fault.delay_ms)).await;
-                world.inflict(&fault, || world.note(&fault, old)).await
+                world.inflict(&fault, old, || world.note(&fault, old)).await
             });
         }
     }

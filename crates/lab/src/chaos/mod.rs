@@ -3,11 +3,13 @@
 //! A run passes if the history keeps every promise, the audit passes, no node stops by itself, no withdrawal waits
 //! two minutes from its scheduled send, and once the faults have ended every handover completes, every request is
 //! decided and every node is ready again.
+//! On a hostile ledger it must also keep the guarantees of [`hostile`].
 //! A seed fixes the faults, the liars and the load. It cannot fix the system's timing.
 
 mod faults;
 mod handover;
 mod machines;
+mod outsiders;
 mod report;
 mod script;
 mod world;
@@ -28,7 +30,7 @@ pub use script::{Fault, FaultProfile, Kind, Phase};
 
 use self::{handover::Handover, machines::Machines, script::Script, world::World};
 use crate::{
-    Devnet, Options, Recorder, Role, evidence,
+    Devnet, Options, Recorder, Role, evidence, hostile,
     load::Profile,
     lock,
     network::{Network, Shape},
@@ -52,7 +54,11 @@ pub struct Plan {
     /// Members that each handover replaces.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(..=128))]
     pub replace: u16,
-    /// Draw only from these faults [default: all].
+    /// The family of faults to draw from. With `hostile-ledger`, nobody lies, every handover replaces every member,
+    /// and the devnet's defaults are for slower and smaller blocks.
+    #[arg(long, value_enum, default_value_t)]
+    pub profile: FaultProfile,
+    /// Draw only from these faults [default: all of the profile's].
     #[arg(long, value_enum, value_delimiter = ',', value_name = "KINDS")]
     pub faults: Vec<Kind>,
     /// The lies that the signers' build can tell. If there are any, some signers lie and all trace their nonces.
@@ -68,6 +74,7 @@ pub async fn run(
     plan: &Plan,
     say: impl Fn(String) + Send + Sync + 'static,
 ) -> Result<Report> {
+    let (options, plan) = &with_profile(options, plan);
     let devnet = Devnet::scratch(binary, &with_defaults(options, plan))?;
     let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
     let network = Network::install(binary, &devnet, Shape::default(), &script.exposed)?;
@@ -83,7 +90,15 @@ pub async fn run(
     devnet.up().await?;
     let recorder = Recorder::through(&devnet, &network.gateways).await?;
     let machines = Machines::new(devnet)?;
-    let world = Arc::new(World { machines, network, recorder, blows: Mutex::default(), say: Box::new(say) });
+    let world = Arc::new(World {
+        machines,
+        network,
+        recorder,
+        blows: Mutex::default(),
+        market: Default::default(),
+        upsets_us: Mutex::default(),
+        say: Box::new(say),
+    });
 
     let mut report = Report { seed: plan.seed, liars, ..Report::default() };
     let endured = tokio::select! {
@@ -91,12 +106,31 @@ pub async fn run(
         crash = world.machines.first_crash() => Err(crash),
     };
     (world.say)("checking the promises".into());
-    let judged = world.judge(&mut report, endured.is_ok()).await;
+    let judged = world.judge(plan, &mut report, endured.is_ok()).await;
     let errors = [endured, judged, world.network.confirm()].into_iter().filter_map(Result::err);
     report.failures.extend(errors.map(|error| format!("{error:#}")));
     report.faults = lock(&world.blows).clone();
     report.ok = report.violations.is_empty() && report.failures.is_empty();
     Ok(report)
+}
+
+/// What the profile implies. Settings on the command line come last, and so count.
+fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
+    let faults = if plan.faults.is_empty() { plan.profile.kinds() } else { plan.faults.clone() };
+    let plan = Plan { faults, ..plan.clone() };
+    if plan.profile != FaultProfile::HostileLedger {
+        return (options.clone(), plan);
+    }
+    let mut hostile = Options { set: Vec::new(), ..options.clone() }
+        .with("block_interval_ms", 2_000)
+        .with("block_vbytes", hostile::BLOCK_VBYTES)
+        .with("mempool_bytes", hostile::MEMPOOL_BYTES)
+        .with("confirmation_depth", 2)
+        .with("grace_blocks", 3)
+        .with("seasoning_blocks", plan.seed % 4)
+        .with("pool_coins", 200);
+    hostile.set.extend(options.set.iter().cloned());
+    (hostile, Plan { replace: options.signers, lies: Vec::new(), ..plan })
 }
 
 fn with_defaults(options: &Options, plan: &Plan) -> Options {
@@ -111,6 +145,9 @@ fn with_defaults(options: &Options, plan: &Plan) -> Options {
 
 impl World {
     async fn endure(self: &Arc<Self>, plan: &Plan, script: &mut Script) -> Result<()> {
+        if plan.faults.contains(&Kind::Pin) {
+            self.fund_pinner().await?;
+        }
         let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
         let load = self.recorder.load(profile).await?;
         tokio::time::sleep(WARM_UP).await;
@@ -124,11 +161,15 @@ impl World {
     }
 
     /// A run that did not come to its end is still judged, on what it did.
-    async fn judge(&self, report: &mut Report, is_complete: bool) -> Result<()> {
+    async fn judge(&self, plan: &Plan, report: &mut Report, is_complete: bool) -> Result<()> {
         let devnet = &self.machines.devnet;
         let history = if is_complete { self.recorder.finish().await } else { self.recorder.history().await };
         let history = evidence::complete(history?, devnet)?;
         report.judge(&history);
+        if plan.profile == FaultProfile::HostileLedger {
+            let breaches = hostile::judge(&history, &lock(&self.upsets_us));
+            report.failures.extend(breaches.iter().map(ToString::to_string));
+        }
         let audit = follower::audit::live(devnet.federation()).await.context("the audit")?;
         report.failures.extend(audit.failure.map(|failure| format!("the audit: {failure}")));
         Ok(())

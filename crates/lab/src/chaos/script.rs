@@ -109,6 +109,43 @@ pub enum Kind {
     LostMempool,
     /// Nodes get their calls, but many of their replies are lost.
     LostReplies,
+    /// Fees rise, by up to twenty times, and may stay there.
+    FeeRise,
+    /// The same, and the mempool's floor rises with them.
+    Eviction,
+    /// A recipient spends its outputs so as to keep our children out, and fees rise.
+    Pin,
+    /// Hundreds of small coins are paid in.
+    Dust,
+    /// Blocks come much more slowly than usual.
+    SlowBlocks,
+    /// The old committee cannot reach any other signer until it has retired.
+    Split,
+}
+
+impl Kind {
+    const OUTSIDERS: [Self; 6] =
+        [Self::FeeRise, Self::Eviction, Self::Pin, Self::Dust, Self::SlowBlocks, Self::Split];
+
+    /// Whether only a hostile ledger's profile has it.
+    pub(super) fn is_outsiders(self) -> bool {
+        Self::OUTSIDERS.contains(&self)
+    }
+}
+
+impl FaultProfile {
+    /// The kinds that it draws from.
+    pub(super) fn kinds(self) -> Vec<Kind> {
+        match self {
+            Self::Classic => {
+                let all = <Kind as clap::ValueEnum>::value_variants().iter().copied();
+                all.filter(|kind| !kind.is_outsiders()).collect()
+            }
+            Self::HostileLedger => {
+                [&Kind::OUTSIDERS[..], &[Kind::Reorganisation, Kind::LostMempool]].concat()
+            }
+        }
+    }
 }
 
 /// One fault of a script.
@@ -124,9 +161,9 @@ pub struct Fault {
     pub delay_ms: u64,
     /// How long it lasts.
     pub duration_ms: u64,
-    /// A clock's error or a lag, in milliseconds, or a reorganisation's depth.
+    /// A clock's error or a lag, in milliseconds, a reorganisation's depth, or the seed of an outsider's choices.
     pub size: i64,
-    /// Whether what was in flight is lost: across a cut, or in the replaced blocks.
+    /// Whether what was in flight is lost: across a cut, or in the replaced blocks. A rise in fees then stays.
     pub lossy: bool,
 }
 
@@ -158,8 +195,7 @@ impl Script {
         Self {
             exposed: signers.choose_multiple(&mut rng, MAX_EXPOSED_SIGNERS).cloned().collect(),
             unreliable: replicas.choose_multiple(&mut rng, (replicas.len() - 1) / 3).cloned().collect(),
-            kinds: if kinds.is_empty() { <Kind as clap::ValueEnum>::value_variants() } else { kinds }
-                .to_vec(),
+            kinds: kinds.to_vec(),
             signers,
             gateways: devnet.names(Role::Gateway),
             committee: charter.committee.clone(),
@@ -210,6 +246,7 @@ impl Script {
             Kind::Reorganisation if self.params.confirmation_depth > 1 => {
                 rng.gen_range(1..self.params.confirmation_depth as i64)
             }
+            kind if kind.is_outsiders() => rng.r#gen::<u32>().into(),
             _ => 0,
         };
         Fault { kind, nodes, aimed_at, delay_ms, duration_ms, size, lossy: rng.r#gen() }
@@ -220,6 +257,8 @@ impl Script {
         let replicas = match kind {
             Kind::KillAll => return [&ledger[..], &self.gateways, &self.replicas, &self.signers].concat(),
             Kind::Reorganisation | Kind::LostMempool => return ledger,
+            Kind::Split => return self.signers.clone(),
+            kind if kind.is_outsiders() => return ledger,
             Kind::LostReplies if rng.gen_ratio(1, 3) => return ledger,
             Kind::Twin => return self.exposed.choose(rng).into_iter().cloned().collect(),
             Kind::Wipe | Kind::RollBack | Kind::ClockSkew => &self.unreliable,

@@ -7,6 +7,7 @@ use anyhow::Result;
 use super::{
     Blow,
     machines::{self, Machines},
+    outsiders::Market,
 };
 use crate::{Recorder, network::Network};
 
@@ -15,6 +16,9 @@ pub(super) struct World {
     pub(super) network: Network,
     pub(super) recorder: Recorder,
     pub(super) blows: Mutex<Vec<Blow>>,
+    pub(super) market: tokio::sync::Mutex<Market>,
+    /// When fees rose, transactions were evicted, or blocks were replaced.
+    pub(super) upsets_us: Mutex<Vec<u64>>,
     pub(super) say: Box<dyn Fn(String) + Send + Sync>,
 }
 

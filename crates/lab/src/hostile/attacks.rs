@@ -1,7 +1,7 @@
 //! The transactions of people who wish us no good, or who merely outbid us.
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, script::PushBytesBuf, transaction::Version};
-use federation::{FeeRate, Key, Params, settlement::Memo, transaction::DUST};
+use federation::{FeeRate, Key, Params, Planned, settlement::Memo, transaction::DUST};
 use ledger::model::{Rate, Wallet, faucet};
 use rand::{Rng, seq::SliceRandom};
 
@@ -39,24 +39,25 @@ pub fn pinner() -> Wallet {
     Wallet::new(0x7069_6e73)
 }
 
-/// What the [`pinner`] sends, in order, to keep a child of ours from `payout`, whose fee is `fee`. That is the largest
+/// What the [`pinner`] sends, in order, to keep a child of ours from `payout`. That is the largest
 /// child that version 3 allows, paying just too little to be mined, or else a full cluster at the mempool's `floor`.
-pub fn pin(payout: &Transaction, fee: Amount, market: FeeRate, floor: Rate) -> Vec<Transaction> {
-    let wallet = pinner();
-    let Some((vout, output)) = (0..).zip(&payout.output).find(|(_, it)| it.script_pubkey == *wallet.script())
+pub fn pin(payout: &Planned, market: FeeRate, floor: Rate) -> Vec<Transaction> {
+    let (wallet, unsigned) = (pinner(), payout.unsigned());
+    let Some((vout, output)) =
+        (0..).zip(&unsigned.output).find(|(_, it)| it.script_pubkey == *wallet.script())
     else {
         return Vec::new();
     };
-    let coin = (OutPoint::new(payout.compute_txid(), vout), output.value.to_sat());
+    let coin = (OutPoint::new(payout.txid, vout), output.value.to_sat());
     let spend = |coin: (OutPoint, u64), fee: u64, padding: Option<TxOut>| {
         let rest = coin.1.checked_sub(fee).filter(|rest| *rest >= DUST.to_sat())?;
         Some(wallet.spend_in(
-            payout.version,
+            unsigned.version,
             &[coin],
             [wallet.output(rest)].into_iter().chain(padding).collect(),
         ))
     };
-    if payout.version != Version(3) {
+    if unsigned.version != Version(3) {
         let link = |coin| spend(coin, floor.fee(PIN_LINK_VBYTES), None);
         let next =
             |last: &Transaction| link((OutPoint::new(last.compute_txid(), 0), last.output[0].value.to_sat()));
@@ -64,7 +65,7 @@ pub fn pin(payout: &Transaction, fee: Amount, market: FeeRate, floor: Rate) -> V
     }
     let child = |fee| spend(coin, fee, Some(padding(PIN_PADDING_BYTES)));
     let vbytes = child(0).map_or(0, |child| child.vsize() as u64);
-    let too_little = market.of(payout.vsize() as u64 + vbytes).to_sat().saturating_sub(fee.to_sat() + 1);
+    let too_little = market.of(payout.vbytes + vbytes).to_sat().saturating_sub(payout.fee.to_sat() + 1);
     child(too_little.max(floor.fee(vbytes))).into_iter().collect()
 }
 

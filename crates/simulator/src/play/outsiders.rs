@@ -1,6 +1,6 @@
 //! What outsiders do to a hostile ledger, and what little our operators must do about it.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bitcoin::{Transaction, TxOut, Txid};
 use federation::{Amount, FeeRate, Request, State, settlement::Memo, withdrawals::Deferral};
@@ -162,10 +162,8 @@ impl World {
         let rate = self.market_rate();
         for payout in state.vault().flights().map(|flight| &flight.planned).filter(|it| it.is_payout()) {
             let mempool = self.chain.ledger.mempool();
-            if let Some(entry) = mempool.get(payout.txid).map(Arc::clone)
-                && self.faults.pinned.insert((payout.txid, rate))
-            {
-                for transaction in hostile::pin(&entry.tx, payout.fee, rate, mempool.min_rate()) {
+            if mempool.get(payout.txid).is_some() && self.faults.pinned.insert((payout.txid, rate)) {
+                for transaction in hostile::pin(payout, rate, mempool.min_rate()) {
                     self.send_as("pinner", transaction);
                 }
             }
