@@ -95,7 +95,8 @@ impl State {
         // Could one transaction hold the amount, if what is on its way were one coin under one key?
         let max_inputs = (self.max_vbytes() / Size::INPUT_VBYTES) as usize;
         let largest = self.vault.pools().flat_map(|(_, pool)| pool.largest_first().take(max_inputs));
-        let coming = self.arriving_value() + self.young_value();
+        let set_aside: Amount = self.vault.orphaned_coins().map(|(_, coin)| coin.amount).sum();
+        let coming = self.arriving_value() + self.young_value() + set_aside;
         let within_reach = largest.map(|coin| coin.amount).sum::<Amount>() + coming;
         let moving = coming > Amount::ZERO || self.vault.pools().count() > 1;
         Err(if moving && within_reach > request.amount { Unfunded::ForNow } else { Unfunded::AtAll })

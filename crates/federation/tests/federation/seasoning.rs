@@ -186,3 +186,17 @@ fn while_the_federation_is_short_new_requests_are_deferred_and_accepted_ones_are
     }
     assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
 }
+
+/// Found by the simulator. They were not counted as on their way, so a solvent vault refused for good.
+#[test]
+fn a_request_waits_for_our_own_coins_that_a_rewind_has_set_aside() {
+    let mut world = seasoned(MEMORY, &[150_000]);
+    let fork = world.tip();
+    world.withdraw(10_000);
+    world.settle();
+    rewind(&mut world, fork);
+    let request = world.request(10_000);
+    assert!(matches!(world.ask(&request), Some(Event::Deferred { reason: Deferral::CoinsInFlight, .. })));
+    world.settle();
+    assert!(matches!(world.ask(&request), Some(Event::Accepted { .. })));
+}

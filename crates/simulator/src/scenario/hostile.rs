@@ -19,9 +19,10 @@ impl Scenario {
             seasoning_blocks: pick(rng, &[0, 1, 3, 6]),
             block_interval_ms: pick(rng, &[2_000, 2_000, 3_000, 20_000]),
             block_vbytes: BLOCK_VBYTES,
-            liquidity_patience_ms: Params::default().liquidity_patience_ms,
             ..usual.params
         };
+        // A request waits for coins as long as `genesis assemble` would have it at this pace.
+        let params = Params { liquidity_patience_ms: params.clone().paced().liquidity_patience_ms, ..params };
         let committees = draw_committees(rng);
         let max_orders = pick(rng, &[40, 80, 160]);
         let faults = draw_faults(committees.len() - 1, rng);
