@@ -153,7 +153,21 @@ groups:
         annotations:
           summary: "An old epoch has not retired after {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#stalled-sweep
+      - alert: CustodyRetirementStalled
+        expr: max without (instance) (federation_alarm{code="retirement_stalled"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "What an old epoch must hand over before it retires is not being mined."
+          runbook: docs/runbook.md#stalled-sweep
       - alert: CustodyTransactionStuck
+        expr: max without (instance) (federation_alarm{code="transaction_stuck"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A transaction has been left out of more than three blocks."
+          runbook: docs/runbook.md#stuck-fees
+      - alert: CustodyTransactionUnsettled
         expr: max without (instance) (federation_oldest_flight_seconds) > 4 * 3600
         labels: { severity: warning }
         annotations:

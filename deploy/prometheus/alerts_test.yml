@@ -212,14 +212,32 @@ tests:
       - { expr: *firing, eval_time: 9m, exp_samples: [] }
       - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyHandoverOverdue"}', value: 1 }] }
 
+  - name: CustodyRetirementStalled
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="retirement_stalled",job="custody-x",instance="a"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyRetirementStalled"}', value: 1 }] }
+
   - name: CustodyTransactionStuck
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="transaction_stuck",job="custody-x",instance="a"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyTransactionStuck"}', value: 1 }] }
+
+  - name: CustodyTransactionUnsettled
     interval: 1m
     input_series:
       - { series: federation_position, values: 1x11 }
       - { series: 'federation_oldest_flight_seconds{job="custody-x",instance="a"}', values: 14400x9 14401x1 }
     promql_expr_test:
       - { expr: *firing, eval_time: 9m, exp_samples: [] }
-      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyTransactionStuck"}', value: 1 }] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyTransactionUnsettled"}', value: 1 }] }
 
   - name: CustodyDepositsHeld
     interval: 1m

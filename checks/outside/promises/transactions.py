@@ -8,13 +8,13 @@ from facts import NEVER
 CLAUSES = {
     "form": "a transaction spends one key's coins, and has its payments and then change to the active key",
     "fee": "it is of standard size, and pays a rate within the genesis bounds; a child only more",
-    "ripe": "its coins had settled when it was planned, but for a child's first, which is its parent's last output",
-    "apart": "held coins are spent only with each other, and only to the federation, one output for each",
+    "ripe": "its coins had settled when it was planned, but for a child's first, which are its parent's last free outputs",
+    "apart": "held coins are spent only with each other, and only to the federation, one output for each; a child may add a top-up",
     "landed": "a planned transaction is in the final chain, and was shown as settled with its block",
     "batched": "a batch stays open for `batch_interval_ms`, unless that is waived, and no longer than it must",
 }
 
-MAX_VBYTES, QUIET_MS, LONGEST_GAP_MS = 100_000, 1_000, 30_000
+MAX_VBYTES, MAX_PAYOUT_VBYTES, QUIET_MS, LONGEST_GAP_MS = 100_000, 10_000, 1_000, 30_000
 
 
 def check(facts):
@@ -33,15 +33,19 @@ def check_transaction(facts, transaction, position):
     payments = owners.count(None)
     # A request can close a batch before an activation in the same block.
     active = [facts.epoch_at(position), facts.epoch_at(position - bool(payments))]
-    is_plain = (transaction.version, transaction.lock_time) == (b"\2\0\0\0", bytes(4))
+    early = [coin for coin in inputs if facts.settlement_of(coin[0]) > position]
+    parent, _ = facts.taken.get(inputs[0][0], (None, None))
+    is_child = early and early == [coin for coin in inputs if coin[0] == inputs[0][0]] and not payments and parent
+
+    version = bytes([3 if payments and transaction.vbytes <= MAX_PAYOUT_VBYTES else 2, 0, 0, 0])
+    is_plain = (transaction.version, transaction.lock_time) == (parent.version if is_child else version, bytes(4))
     is_plain = is_plain and set(transaction.sequences) == {255} and len({facts.coins[coin][1] for coin in inputs}) == 1
     has_change = payments < len(owners) and all(owner in active for owner in owners[payments:])
     yield "form", is_plain and has_change, txid
 
-    early = [coin for coin in inputs if facts.settlement_of(coin[0]) > position]
-    parent, _ = facts.taken.get(inputs[0][0], (None, None))
-    is_child = early == inputs[:1] and not payments and parent and inputs[0][1] == len(parent.outputs) - 1
-    yield "ripe", not early or is_child, (txid, early)
+    # A parent's outputs go to its children from the last one backwards.
+    is_next = is_child and set(early) == last_free_outputs(facts, parent, position, len(early))
+    yield "ripe", not early or is_next, (txid, early)
 
     # What is too small to be change goes to the miner, so the rate is rounded down.
     rate = facts.fee(transaction) // transaction.vbytes
@@ -49,7 +53,16 @@ def check_transaction(facts, transaction, position):
     yield "fee", is_bounded and transaction.vbytes <= MAX_VBYTES, (txid, rate, transaction.vbytes)
 
     if not facts.held.isdisjoint(inputs):
-        yield "apart", facts.held.issuperset(inputs) and not payments and len(outputs) == len(inputs), txid
+        is_topped_up = is_child and facts.held.isdisjoint(inputs[1:]) and len(outputs) == 2
+        is_move = facts.held.issuperset(inputs) and len(outputs) == len(inputs)
+        yield "apart", (is_move or is_topped_up) and not payments, txid
+
+
+def last_free_outputs(facts, parent, position, count):
+    earlier = (other for other, _ in facts.taken.values() if facts.planned_at.get(other.txid, NEVER) < position)
+    given = {coin for other in earlier for coin in other.inputs}
+    outputs = [(parent.txid, vout) for vout in range(len(parent.outputs))]
+    return set([coin for coin in outputs if coin not in given][-count:])
 
 
 def uptimes(facts):

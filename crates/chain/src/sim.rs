@@ -84,6 +84,11 @@ impl Sim {
         self.client.call("sim_fee_market", json!([sat_per_vbyte, share])).await
     }
 
+    /// Other people fill every block and the mempool at this rate, so that what pays less is evicted and refused.
+    pub async fn crowd(&self, sat_per_vbyte: f64) -> Result<(), Error> {
+        self.client.call("sim_fee_market", json!([sat_per_vbyte, 1, sat_per_vbyte])).await
+    }
+
     /// One page of the record. It may be shorter than `limit`; only an empty page means the end.
     pub async fn submissions(&self, from: u64, limit: u64) -> Result<Vec<Submission>, Error> {
         self.client.call("sim_submissions", json!([from, limit])).await

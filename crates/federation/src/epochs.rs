@@ -30,6 +30,8 @@ pub struct EpochRecord {
     pub activated_time: Timestamp,
     /// The last block in which deposits to it are credited. The next activation fixes this.
     pub last_grace_height: Option<Height>,
+    /// The last settled block that spent one of its coins.
+    pub last_spend_height: Height,
     /// When it retired.
     pub retired_time: Option<Timestamp>,
 }
@@ -64,6 +66,10 @@ pub(crate) struct Epochs {
 }
 
 impl Epochs {
+    pub(crate) fn note_spend(&mut self, epoch: Epoch, height: Height) {
+        self.records[epoch.0 as usize].last_spend_height = height;
+    }
+
     pub(crate) fn watch(&mut self, key: Key, epoch: Epoch) -> KeyId {
         self.watched.push_back(WatchedKey { key, epoch });
         KeyId(self.watched.len() as u64 - 1)
@@ -160,6 +166,7 @@ impl State {
             activated_at: self.position,
             activated_time: self.now,
             last_grace_height: None,
+            last_spend_height: Height(0),
             retired_time: None,
         });
         self.motions.void_all();
@@ -168,19 +175,27 @@ impl State {
         self.emit(Event::Activated { epoch: ceremony.epoch, group_key, last_grace_height });
     }
 
+    /// The flights that an epoch cannot retire without, oldest first.
+    pub fn flights_awaited_by(&self, epoch: Epoch) -> impl Iterator<Item = &Flight> {
+        self.vault
+            .awaited_flights()
+            .filter(move |flight| flight.needs(epoch) && !self.awaits_a_retired_key(flight))
+    }
+
+    /// Whether an old epoch has coins that are due to be handed over, and are in no transaction yet.
+    pub fn has_coins_to_hand_over(&self, record: &EpochRecord) -> bool {
+        self.vault.pool(record.epoch).is_some() || self.must_move(record.key_id)
+    }
+
     /// Retires each epoch whose grace window has settled, and whose every coin has a settled spend. Coins still
     /// on their way *to* it count too.
     pub(crate) fn retire_emptied_epochs(&mut self) {
         let emptied = |record: &&EpochRecord| {
             self.epoch_state(record) == EpochState::Sweeping
-                && self.vault.pool(record.epoch).is_none()
+                && !self.has_coins_to_hand_over(record)
                 && !self.young_tallies().contains_key(&record.epoch)
                 && !self.planner.is_batching(record.epoch)
-                && !self.must_move(record.key_id)
-                && !self
-                    .vault
-                    .awaited_flights()
-                    .any(|flight| flight.needs(record.epoch) && !self.awaits_a_retired_key(flight))
+                && self.flights_awaited_by(record.epoch).next().is_none()
         };
         for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {
             self.epochs.records[epoch.0 as usize].retired_time = Some(self.now);

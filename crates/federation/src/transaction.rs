@@ -17,6 +17,10 @@ use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, coin::Coin};
 
 /// The least that a taproot output may hold.
 pub const DUST: Amount = Amount::from_sat(330);
+/// The limit on a transaction of version 3 (BIP 431), which payouts have so that no recipient can pin them.
+pub const MAX_PAYOUT_VBYTES: u64 = 10_000;
+/// The limit on its one unconfirmed child, be that ours or a recipient's.
+pub const MAX_CHILD_VBYTES: u64 = 1_000;
 
 /// What a transaction is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -29,16 +33,20 @@ pub enum Purpose {
     Sweep,
     /// Cuts a giant coin up for the pool.
     Split,
-    /// Pays the fee that a stuck `parent` lacks. Its first input is the parent's last output.
+    /// Pays the fee that a stuck `parent` lacks. Its first input is change of the parent. It is `urgent` if that is a payout.
     Child {
         #[schema(value_type = String)]
         parent: Txid,
+        urgent: bool,
     },
     /// Hands held coins to the active key, one output for each of `deposits`. No epoch waits for a `best_effort` one.
+    /// With a `parent` it is that move's child, and may have one more output, for what is left of its top-up.
     Move {
         #[schema(value_type = Vec<String>)]
         deposits: Vec<OutPoint>,
         best_effort: bool,
+        #[schema(value_type = Option<String>)]
+        parent: Option<Txid>,
     },
     /// Joins the active key's small coins.
     Merge,
@@ -48,6 +56,16 @@ impl Purpose {
     /// Whether it only turns free coins into other free coins.
     pub fn is_reshaping(&self) -> bool {
         matches!(self, Self::Sweep | Self::Split | Self::Merge)
+    }
+}
+
+impl Purpose {
+    pub(crate) fn parent(&self) -> Option<Txid> {
+        match self {
+            Self::Child { parent, .. } => Some(*parent),
+            Self::Move { parent, .. } => *parent,
+            _ => None,
+        }
     }
 }
 
@@ -71,6 +89,8 @@ pub struct Planned {
     pub number: PlanNumber,
     /// Its id, which no witness changes.
     pub txid: Txid,
+    /// 3 for a payout that is small enough, and otherwise 2. A child has its parent's.
+    pub version: u8,
     /// What it is for.
     pub purpose: Purpose,
     /// The epoch whose coins it spends, and whose committee must sign it.
@@ -106,7 +126,7 @@ impl Planned {
         let script = self.destination_key.script();
         let change = self.change.iter().map(|&value| TxOut { value, script_pubkey: script.clone() });
         Transaction {
-            version: Version::TWO,
+            version: Version(self.version.into()),
             lock_time: LockTime::ZERO,
             input: self.inputs.iter().map(input).collect(),
             output: payments.chain(change).collect(),
@@ -148,13 +168,28 @@ impl Planned {
         self.purpose == Purpose::Payout
     }
 
+    /// Whether a withdrawal waits for it: it is a payout, or a payout's child.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.purpose, Purpose::Payout | Purpose::Child { urgent: true, .. })
+    }
+
+    /// Whether no epoch waits for it.
+    pub fn is_best_effort(&self) -> bool {
+        matches!(self.purpose, Purpose::Move { best_effort: true, .. })
+    }
+
+    /// The transaction whose fee it pays, if it is a child.
+    pub fn parent(&self) -> Option<Txid> {
+        self.purpose.parent()
+    }
+
     /// What its recipients get in all.
     pub fn paid(&self) -> Amount {
         self.payments.iter().map(|payment| payment.amount).sum()
     }
 
     /// The coins that it makes for us.
-    pub fn change_coins(&self) -> impl DoubleEndedIterator<Item = Coin> {
+    pub fn change_coins(&self) -> impl DoubleEndedIterator<Item = Coin> + ExactSizeIterator {
         let vout = |index| (self.payments.len() + index) as u32;
         let coin = move |(index, &amount)| Coin { amount, outpoint: OutPoint::new(self.txid, vout(index)) };
         self.change.iter().enumerate().map(coin)

@@ -14,7 +14,7 @@ use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, PlanNumber, Planned, Purpose, coin::Coin};
+use crate::{Epoch, PlanNumber, Planned, coin::Coin};
 
 /// One epoch's settled coins that no transaction has been given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -85,8 +85,10 @@ impl Pool {
 pub struct Flight {
     /// The transaction.
     pub planned: Arc<Planned>,
-    /// The fee-paying child that has been given its last output.
-    pub child: Option<Txid>,
+    /// Its fee-paying children, oldest first.
+    pub children: Vec<Txid>,
+    /// How many of its outputs they have been given, from the last one backwards.
+    given: usize,
     /// Whether the custodians have let later payouts pass it.
     pub passed: bool,
     /// Whether it was settled once, in a block that was then lost. The books count it as settled.
@@ -100,16 +102,18 @@ impl Flight {
     }
 
     /// The coins that it will add to the books when it settles.
-    pub fn arriving(&self) -> impl Iterator<Item = Coin> {
-        let count =
-            if self.orphaned { 0 } else { self.planned.change.len() - usize::from(self.child.is_some()) };
-        self.planned.change_coins().take(count)
+    pub fn arriving(&self) -> impl DoubleEndedIterator<Item = Coin> {
+        self.planned.change_coins().take(self.free_outputs())
+    }
+
+    /// How many those are, which is also the most children that it can still have.
+    pub fn free_outputs(&self) -> usize {
+        if self.orphaned { 0 } else { self.planned.change.len() - self.given }
     }
 
     /// Whether this epoch's operators must stay for it: to sign it, or to move on what it brings them.
     pub fn needs(&self, epoch: Epoch) -> bool {
-        let best_effort = matches!(self.planned.purpose, Purpose::Move { best_effort: true, .. });
-        !best_effort && (self.planned.signer == epoch || self.planned.destination == epoch)
+        !self.planned.is_best_effort() && (self.planned.signer == epoch || self.planned.destination == epoch)
     }
 }
 
@@ -198,18 +202,16 @@ impl Vault {
         self.trace([*txid].into()).filter_map(|(flight, is_stranded)| is_stranded.then_some(flight))
     }
 
-    /// The transactions in flight that do not descend from an orphan.
-    pub(crate) fn grounded_flights(&self) -> impl Iterator<Item = &Flight> {
-        self.flights_clear_of(self.orphans().copied().collect())
+    /// The transactions in flight that descend from an orphan.
+    pub(crate) fn stranded_by_orphans(&self) -> BTreeSet<Txid> {
+        let traced = self.trace(self.orphans().copied().collect());
+        traced.filter_map(|(flight, is_stranded)| is_stranded.then_some(flight.planned.txid)).collect()
     }
 
     /// The transactions in flight that do not descend from an abandoned deposit. Nothing waits for the others.
     pub(crate) fn awaited_flights(&self) -> impl Iterator<Item = &Flight> {
-        self.flights_clear_of(self.abandoned.clone())
-    }
-
-    fn flights_clear_of(&self, lost: BTreeSet<Txid>) -> impl Iterator<Item = &Flight> {
-        self.trace(lost).filter_map(|(flight, is_stranded)| (!is_stranded).then_some(flight))
+        self.trace(self.abandoned.clone())
+            .filter_map(|(flight, is_stranded)| (!is_stranded).then_some(flight))
     }
 
     /// Each flight, and whether it descends from one of `lost`. One pass will do, as parents are planned first.
@@ -245,11 +247,15 @@ impl Vault {
     pub(crate) fn launch(&mut self, planned: Arc<Planned>) {
         assert_eq!(planned.number, self.next_number);
         self.next_number = planned.number + 1;
-        if let Purpose::Child { parent } = &planned.purpose {
-            let earlier = self.flight_mut(parent).child.replace(planned.txid);
-            assert!(earlier.is_none(), "the last output of {parent} was given out twice");
+        if let Some(txid) = planned.parent() {
+            let parent = self.flight_mut(&txid);
+            for coin in planned.inputs.iter().filter(|coin| coin.outpoint.txid == txid) {
+                assert_eq!(parent.arriving().next_back(), Some(*coin), "an output was given out twice");
+                parent.given += 1;
+            }
+            parent.children.push(planned.txid);
         }
-        self.fly(Flight { planned, child: None, passed: false, orphaned: false });
+        self.fly(Flight { planned, children: Vec::new(), given: 0, passed: false, orphaned: false });
     }
 
     fn fly(&mut self, flight: Flight) {
@@ -280,7 +286,13 @@ impl Vault {
         for (txid, planned) in lost {
             self.orphans.insert(*txid, Vec::new());
             if let Some(planned) = planned {
-                self.fly(Flight { planned: Arc::clone(planned), child: None, passed: false, orphaned: true });
+                self.fly(Flight {
+                    planned: Arc::clone(planned),
+                    children: Vec::new(),
+                    given: 0,
+                    passed: false,
+                    orphaned: true,
+                });
             }
         }
         for (epoch, pool) in self.pools.clone() {

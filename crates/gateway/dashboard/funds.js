@@ -81,7 +81,7 @@ export function enableLookup() {
   });
 }
 
-function withdrawal({ id, amount, address, status, sequence, reason, txid, vout, height, orphaned }) {
+function withdrawal({ id, amount, address, status, sequence, reason, txid, vout, height, orphaned, evicted }) {
   const facts = [
     ["Id", id],
     ["To", address],
@@ -93,7 +93,7 @@ function withdrawal({ id, amount, address, status, sequence, reason, txid, vout,
   const known = facts.filter(([, value]) => value !== null);
   return h(
     "div.row",
-    spread(h("b.amount", coins(amount)), orphaned ? pill("bad", "orphaned") : pill(STATUS_TONES[status], status)),
+    spread(h("b.amount", coins(amount)), orphaned || evicted ? pill("bad", orphaned ? "orphaned" : "evicted") : pill(STATUS_TONES[status], status)),
     h("dl", known.map(([label, value]) => [h("dt", label), h("dd.mono", value)])),
   );
 }

@@ -145,6 +145,7 @@ pub fn describe(withdrawal: &Withdrawal) -> String {
     let state = match (withdrawal.status, withdrawal.reason) {
         _ if withdrawal.orphaned => "UNPAID, as a deep reorganisation has undone its payout".into(),
         (WithdrawalStatus::Accepted, _) => "accepted, and will be paid".into(),
+        _ if withdrawal.evicted => "evicted from the ledger's mempool, and being sent again".into(),
         (WithdrawalStatus::Broadcast, _) => "broadcast".into(),
         (WithdrawalStatus::Settled, _) => "settled".into(),
         (WithdrawalStatus::Refused, reason) => {

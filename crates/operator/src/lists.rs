@@ -54,7 +54,11 @@ impl Row for Withdrawal {
     const HEADING: &'static str = "SEQUENCE\tDECIDED\tAMOUNT\tSTATUS\tID\tPAYOUT";
 
     fn cells(&self) -> Vec<String> {
-        let status = if self.orphaned { "orphaned".into() } else { word(&self.status) };
+        let status = match (self.orphaned, self.evicted) {
+            (true, _) => "orphaned".into(),
+            (_, true) => "evicted".into(),
+            _ => word(&self.status),
+        };
         vec![
             or_dash(self.sequence),
             date(self.decided_time),
@@ -72,7 +76,9 @@ impl Row for Transaction {
     fn cells(&self) -> Vec<String> {
         let states = [
             (self.stranded, "stranded"),
-            (self.broadcast, "broadcast"),
+            (self.broadcast && !self.evicted, "broadcast"),
+            (self.evicted, "evicted"),
+            (self.stuck, "stuck"),
             (self.passed, "passed"),
             (self.child.is_some(), "has a child"),
         ];

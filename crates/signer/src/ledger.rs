@@ -22,7 +22,7 @@ pub enum Question {
     Block { height: Height, watched: Vec<Key> },
     /// Which of these transactions the mempool holds, and **then** the height of the tip.
     Mempool(Vec<Txid>),
-    /// Submits the transaction with this number: alone, or in a package with its `child`.
+    /// Submits a transaction, alone or in a package with its `child`. The answer is about the one with this `number`.
     Submit { number: PlanNumber, transaction: Transaction, child: Option<Transaction> },
 }
 

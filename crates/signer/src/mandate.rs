@@ -88,5 +88,5 @@ impl Mandate {
 }
 
 pub(crate) fn lane_of(planned: &Planned) -> Lane {
-    if planned.is_payout() { Lane::Urgent } else { Lane::Background }
+    if planned.is_urgent() { Lane::Urgent } else { Lane::Background }
 }

@@ -250,7 +250,7 @@ impl Duties {
         self.note_workload(step.now);
         self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
         if step.caught_up && step.state.is_serving(&step.me) {
-            self.watcher.report(step, self.relayer.relayed(step.state));
+            self.watcher.report(step, &self.relayer);
             if let Some(turn) = turns.active() {
                 self.watcher.chunks.post(step, &self.watcher.chain, turn.rank, turn.pace.patience());
             }

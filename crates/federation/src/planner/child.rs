@@ -1,85 +1,164 @@
 //! A stuck transaction is never replaced: it gets a child that pays for both.
 //!
-//! This is the only spend of an unsettled output. Nothing waits on the child, so pinning it costs us nothing.
+//! A child spends the last free change output of its parent, and is the only spend of an unsettled
+//! output. If fees rise again, the next child spends the next output and pays for the parent by itself, because the
+//! ledger takes no package deeper than a parent and a child. The earlier child stays valid, and is mined afterwards.
+//! The child that takes the last free output pays `max_fee_rate`, as no other can follow it.
+//!
+//! `rescue` sees to it that a transaction has such outputs, and the money for its children.
 
 use bitcoin::Amount;
 
 use super::Draft;
 use crate::{
-    Planned, Purpose, State,
-    coin::value_of,
-    transaction::{DUST, Size},
+    FeeRate, Planned, Purpose, State,
+    coin::{Coin, value_of},
+    transaction::{DUST, MAX_CHILD_VBYTES, Size},
     vault::Flight,
 };
 
-/// A transaction is stuck if this many blocks were mined without it, and it pays less than the market now does.
-const PATIENCE_BLOCKS: u64 = 2;
-/// A child can get a child in turn, until the chain is this long.
-const MAX_CHAIN: usize = 8;
-const MAX_CHILDREN_PER_REVIEW: usize = 256;
+/// Planning more in one block of the log would hold up every node's payouts.
+const MAX_CHILDREN_PER_BLOCK: usize = 64;
+/// Core's limit on a transaction of version 2 together with its unconfirmed children. We leave room for four.
+const MAX_CLUSTER_VBYTES: u64 = 101_000;
+
+/// A child pays `rate` for itself, its parent, and `padding` vbytes more.
+#[derive(Clone, Copy)]
+struct Bid {
+    rate: FeeRate,
+    padding: u64,
+}
 
 impl State {
     pub(super) fn plan_children(&mut self) {
-        let overdue = |flight: &&Flight| {
-            let ours_to_spend = !flight.orphaned && !matches!(flight.planned.purpose, Purpose::Move { .. });
-            ours_to_spend
-                && !self.awaits_a_retired_key(flight)
-                && flight.child.is_none()
-                && self.settled_height() >= flight.planned.planned_tip + PATIENCE_BLOCKS
-        };
-        // A child of what an orphan strands could be stranded for good too, with the coin that tops it up.
-        for flight in self
-            .vault
-            .grounded_flights()
-            .filter(overdue)
-            .filter(|f| self.is_underpaid(f))
-            .take(MAX_CHILDREN_PER_REVIEW)
-            .cloned()
-            .collect::<Vec<_>>()
-        {
-            if let Some(draft) = self.draft_child(&flight.planned) {
-                self.vault.take(draft.signer, &draft.inputs[1..]);
+        let due = self.stuck().filter(|(flight, missing)| self.is_due_a_child(flight, *missing));
+        let mut due: Vec<Flight> = due.map(|(flight, _)| flight.clone()).collect();
+        if due.is_empty() {
+            return;
+        }
+        // A child of what an orphan strands could be stranded for good too, with the coins that top it up.
+        let stranded = self.vault.stranded_by_orphans();
+        due.retain(|flight| !stranded.contains(&flight.planned.txid));
+        due.sort_by_key(|flight| !flight.planned.is_payout());
+
+        let mut planned = 0;
+        for (place, parent) in due.iter().enumerate() {
+            if let Some(draft) = self.draft_child(parent, (due.len() - place) as u64) {
+                let settled = draft.inputs.iter().filter(|coin| coin.outpoint.txid != parent.planned.txid);
+                self.vault.take(draft.signer, &settled.copied().collect::<Vec<_>>());
                 self.launch(draft);
+                planned += 1;
+            }
+            if planned == MAX_CHILDREN_PER_BLOCK {
+                return self.planner.request_review();
             }
         }
     }
 
-    fn is_underpaid(&self, flight: &Flight) -> bool {
-        let (vbytes, fee) = totals(&self.package(&flight.planned));
-        fee < self.sweep_fee_rate().of(vbytes)
+    fn is_due_a_child(&self, flight: &Flight, missing: bool) -> bool {
+        let (planned, market) = (&flight.planned, self.market_fee_rate());
+        let may_be_mined = !missing || self.can_sign(planned.signer);
+        let may_be_awaited = planned.is_best_effort() || !self.awaits_a_retired_key(flight);
+        if !may_be_mined || !may_be_awaited || !self.can_sign(planned.destination) {
+            return false;
+        }
+        if !planned.is_payout() {
+            // Nobody waits for these by the block, so they are bumped only to a rate that has come to stay.
+            return self.pays_less_than(flight, market.min(self.lasting_fee_rate()));
+        }
+        // A child that is bought while fees climb is soon superseded. That is no matter if it pays the maximum, or if
+        // the ledger has never taken its parent, so that all later payouts wait.
+        let cannot_wait = flight.free_outputs() == 1 || (missing && planned.number >= self.relayed());
+        self.pays_less_than(flight, market) && (cannot_wait || !self.are_fees_climbing())
     }
 
-    /// A transaction and its unsettled ancestors, youngest first.
-    fn package<'a>(&'a self, last: &'a Planned) -> Vec<&'a Planned> {
-        let parent = |planned: &&'a Planned| match &planned.purpose {
-            Purpose::Child { parent } => Some(&*self.vault.flight_of(parent)?.planned),
-            _ => None,
+    /// Whether a flight, together with its newest child, pays less than this rate.
+    pub(crate) fn pays_less_than(&self, flight: &Flight, rate: FeeRate) -> bool {
+        let child = flight.children.last().and_then(|txid| self.vault.flight_of(txid));
+        let package = || [flight].into_iter().chain(child).map(|flight| &flight.planned);
+        let vbytes: u64 = package().map(|planned| planned.vbytes).sum();
+        package().map(|planned| planned.fee).sum::<Amount>().to_sat() / vbytes < rate.0
+    }
+
+    /// The best child that we have the coins for. The reserve must last for `waiting` of them.
+    fn draft_child(&self, parent: &Flight, waiting: u64) -> Option<Draft> {
+        let planned = &parent.planned;
+        // Payouts' children go first, as payouts do.
+        let rate = self.params.clamp(FeeRate(self.payout_fee_rate().0 - u64::from(!planned.is_payout())));
+        let rate = rate.max(self.market_fee_rate());
+        let plain = Bid { rate, padding: 0 };
+        // A recipient's child must be outbid. If that is not being mined, it pays less than this one does.
+        let outbidding = Bid { rate, padding: if planned.is_payout() { MAX_CHILD_VBYTES } else { 0 } };
+        let last = Bid {
+            rate: if parent.free_outputs() == 1 { self.params.max_fee_rate } else { rate },
+            padding: 0,
         };
-        std::iter::successors(Some(last), parent).collect()
+
+        [(&[last, outbidding][..], waiting), (&[outbidding], waiting), (&[plain], 1)].into_iter().find_map(
+            |(bids, count)| {
+                let draft = self.fund_child(parent, bids)?;
+                let fee = draft.fee();
+                let cost = (fee * count).min(Amount::MAX_MONEY);
+                // Anyone can bring about a best-effort move, so its child must not cost what others need.
+                (if planned.is_best_effort() { self.spare_reserve() >= cost } else { self.can_afford(cost) })
+                    .then_some(draft)
+            },
+        )
     }
 
-    /// Spends the parent's last output, and one settled coin of the same key if that is too small.
-    fn draft_child(&self, parent: &Planned) -> Option<Draft> {
-        let (package, signer) = (self.package(parent), parent.destination);
-        if package.len() >= MAX_CHAIN || !self.can_sign(signer) {
-            return None;
-        }
-        let rate = if package.last()?.is_payout() { self.payout_fee_rate() } else { self.sweep_fee_rate() };
-        let (vbytes, paid) = totals(&package);
-        let fee_with = |inputs| rate.of(vbytes + Size::of(inputs, 1).vbytes()) - paid;
+    /// A child that meets all these bids. If the parent's output is too small, it adds settled coins of the same key,
+    /// or else more outputs of the parent: a key that waits for its first sweep has no others.
+    fn fund_child(&self, flight: &Flight, bids: &[Bid]) -> Option<Draft> {
+        let (parent, output) = (&flight.planned, flight.arriving().next_back()?);
+        let fee = |inputs: usize, outputs: u64| {
+            let vbytes = parent.vbytes + Size::of(inputs, outputs).vbytes();
+            let totals = bids.iter().map(|bid| bid.rate.of(vbytes + bid.padding));
+            totals.max().unwrap_or_default() - parent.fee
+        };
+        let top_up = |have: Amount, outputs: u64| {
+            // No epoch waits for a best-effort move, so no coin of ours may depend on one.
+            let pool = self.vault.pool(parent.destination).filter(|_| !parent.is_best_effort())?;
+            pool.cover(|coins| fee(1 + coins, outputs) + DUST - have, max_inputs(parent) - 1)
+        };
+        let more_outputs = || {
+            let outputs: Vec<Coin> = flight.arriving().rev().take(max_inputs(parent)).collect();
+            let count = (2..=outputs.len()).find(|n| value_of(&outputs[..*n]) >= fee(*n, 1) + DUST)?;
+            Some(outputs[1..count].to_vec())
+        };
 
-        let mut inputs = vec![parent.change_coins().next_back()?];
-        if inputs[0].amount < fee_with(1) + DUST {
-            inputs.push(self.vault.pool(signer)?.best_fit(fee_with(2) + DUST - inputs[0].amount)?);
+        let purpose = child_purpose(parent, output);
+        let (mut inputs, mut change) = (vec![output], Vec::new());
+        if !matches!(parent.purpose, Purpose::Move { .. }) {
+            if output.amount < fee(1, 1) + DUST {
+                inputs.extend(top_up(output.amount, 1).or_else(more_outputs)?);
+            }
+        } else if output.amount < fee(1, 1) + DUST.max(output.amount / 2) {
+            // A held coin stands for one deposit, so it is neither used up nor merged with other money.
+            inputs.extend(top_up(Amount::ZERO, 2)?);
+            change.push(output.amount);
         }
-        let fee = fee_with(inputs.len());
-        let change = vec![value_of(&inputs) - fee];
-        let purpose = Purpose::Child { parent: parent.txid };
-        self.can_afford(fee).then_some(Draft { purpose, signer, inputs, payments: Vec::new(), change })
+        let fee = fee(inputs.len(), change.len() as u64 + 1);
+        change.push(value_of(&inputs) - change.iter().copied().sum() - fee);
+        Some(Draft { purpose, signer: parent.destination, inputs, payments: Vec::new(), change })
     }
 }
 
-/// A package's size and fee.
-fn totals(package: &[&Planned]) -> (u64, Amount) {
-    (package.iter().map(|planned| planned.vbytes).sum(), package.iter().map(|planned| planned.fee).sum())
+/// The most inputs that a child of this parent may have, beside two outputs.
+fn max_inputs(parent: &Planned) -> usize {
+    let room = if parent.version == 3 { MAX_CHILD_VBYTES } else { (MAX_CLUSTER_VBYTES - parent.vbytes) / 4 };
+    ((room - Size::of(0, 2).vbytes()) / Size::INPUT_VBYTES) as usize
+}
+
+/// The child that spends a moved coin moves it on.
+fn child_purpose(parent: &Planned, output: Coin) -> Purpose {
+    if let Purpose::Move { deposits, best_effort, .. } = &parent.purpose
+        && let Some(deposit) = deposits.get(output.outpoint.vout as usize)
+    {
+        return Purpose::Move {
+            deposits: vec![*deposit],
+            best_effort: *best_effort,
+            parent: Some(parent.txid),
+        };
+    }
+    Purpose::Child { parent: parent.txid, urgent: parent.is_payout() }
 }

@@ -7,6 +7,7 @@ mod float;
 mod moves;
 mod payout;
 mod pieces;
+mod rescue;
 mod sweep;
 mod upkeep;
 
@@ -22,7 +23,7 @@ use crate::{
     Epoch, Event, FeeRate, Height, Params, Planned, Purpose, State, Uptime,
     books::signed,
     coin::{Coin, value_of},
-    transaction::{DUST, Payment, Size},
+    transaction::{DUST, MAX_PAYOUT_VBYTES, Payment, Size},
     vault::Flight,
 };
 
@@ -124,11 +125,15 @@ impl State {
             self.close_batch();
         }
         // While halted, any coin may be one that the ledger has lost.
-        if !std::mem::take(&mut self.planner.review_due) || self.is_halted() {
+        let is_review_due = std::mem::take(&mut self.planner.review_due);
+        if self.is_halted() {
+            return;
+        }
+        self.plan_children();
+        if !is_review_due {
             return;
         }
         self.planner.vault_value = self.free_value() + self.arriving_value();
-        self.plan_children();
         self.plan_sweeps();
         self.plan_moves();
         self.plan_upkeep();
@@ -145,9 +150,12 @@ impl State {
         assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
         assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
         let destination = self.active_epoch();
+        let parent = purpose.parent().and_then(|txid| self.vault.flight_of(&txid));
+        let own_version = if purpose == Purpose::Payout && vbytes <= MAX_PAYOUT_VBYTES { 3 } else { 2 };
         let mut planned = Planned {
             number: self.vault.next_number(),
             txid: Txid::all_zeros(),
+            version: parent.map_or(own_version, |parent| parent.planned.version),
             purpose,
             signer,
             signer_key: self.activated(signer).group_key,
@@ -171,17 +179,18 @@ impl State {
     /// Takes in what a settled transaction of ours has brought.
     pub(crate) fn settle_planned(&mut self, flight: &Flight, height: Height) {
         let planned = &flight.planned;
+        self.epochs.note_spend(planned.signer, height);
         self.withdrawals.unsettled -= planned.paid();
         self.withdrawals.unsettled_count -= planned.payments.len() as u64;
         self.emit(Event::Settled { transaction: Arc::clone(planned), height });
+        let mut coins = flight.arriving();
         if let Purpose::Move { deposits, .. } = &planned.purpose {
-            for (deposit, coin) in deposits.iter().zip(flight.arriving()) {
+            for (deposit, coin) in deposits.iter().zip(&mut coins) {
                 self.held.arrive(deposit, coin, self.activated(planned.destination).key_id);
                 self.emit(Event::HeldMoved { deposit: *deposit, epoch: planned.destination });
             }
-        } else {
-            flight.arriving().for_each(|coin| self.vault.add(planned.destination, coin));
         }
+        coins.for_each(|coin| self.vault.add(planned.destination, coin));
     }
 
     /// The fee rate of everything but payouts: just above the market.

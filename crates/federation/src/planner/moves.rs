@@ -43,11 +43,13 @@ impl State {
     pub(super) fn plan_moves(&mut self) {
         let fee = fee_at(self.sweep_fee_rate());
         let max_inputs = MAX_INPUTS.min(self.max_vbytes() / Size::of(1, 1).vbytes()) as usize;
-        for ((signer, best_effort), coins) in self.take_movable(fee) {
+        for ((signer, best_effort), mut coins) in self.take_movable(fee) {
+            // A child spends the last output first.
+            coins.sort_by_key(|(_, coin)| *coin);
             for group in coins.chunks(max_inputs) {
                 let (deposits, inputs): (Vec<OutPoint>, Vec<Coin>) = group.iter().copied().unzip();
                 let change = inputs.iter().map(|coin| coin.amount - fee).collect();
-                let purpose = Purpose::Move { deposits, best_effort };
+                let purpose = Purpose::Move { deposits, best_effort, parent: None };
                 self.launch(Draft { purpose, signer, inputs, payments: Vec::new(), change });
             }
         }

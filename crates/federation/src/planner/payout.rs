@@ -3,9 +3,8 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use super::Draft;
 use crate::{
-    Epoch, FeeRate, Purpose, Request, Sequence, State, Timestamp, Uptime,
+    Epoch, FeeRate, Request, Sequence, State, Timestamp, Uptime,
     books::Tally,
     coin::{Coin, value_of},
     transaction::{DUST, Payment, Size},
@@ -115,7 +114,8 @@ impl State {
         let size = batch.size.with_payment(&request.script).with_change(1);
         let fee_with = |coins: usize| batch.fee_rate.of(size.with_inputs(coins).vbytes());
         let need_with = |coins: usize| request.amount + fee_with(coins) + DUST;
-        let room = (self.max_vbytes().checked_sub(size.vbytes())? / Size::INPUT_VBYTES) as usize;
+        let limit = if batch.payments.is_empty() { self.max_vbytes() } else { self.max_batch_vbytes() };
+        let room = (limit.checked_sub(size.vbytes())? / Size::INPUT_VBYTES) as usize;
         let pool = self.vault.pool(batch.epoch);
 
         // Change that can pay for its own children needs no other coin to be rescued.
@@ -147,10 +147,11 @@ impl State {
 
     /// Reserves the coins of an accepted request. Batches close in order, so payouts keep sequence order.
     pub(crate) fn join_batch(&mut self, request: &Request, sequence: Sequence, funding: Funding) {
+        // First, since a batch may take more coins as it closes.
+        self.vault.take(funding.epoch, &funding.coins);
         if !funding.joins {
             self.close_batch();
         }
-        self.vault.take(funding.epoch, &funding.coins);
         self.planner.note_activity(self.uptime);
         let batch = self.planner.batch.take().unwrap_or_else(|| self.batch_for(request, funding.epoch));
         let batch = self.planner.batch.insert(batch);
@@ -215,15 +216,12 @@ impl State {
     }
 
     pub(super) fn close_batch(&mut self) {
-        let Some(Batch { epoch, inputs, payments, fee_rate, size, surplus, .. }) = self.planner.batch.take()
-        else {
+        let Some(Batch { epoch, inputs, payments, fee_rate, .. }) = self.planner.batch.take() else {
             return;
         };
         self.planner.last_close = Some(self.uptime);
-        let pieces = self.piece_count(surplus);
-        let change =
-            self.cut_into_change(surplus, pieces, size, fee_rate).expect("acceptance left room for change");
-        self.launch(Draft { purpose: Purpose::Payout, signer: epoch, inputs, payments, change });
+        let draft = self.draft_payout(epoch, inputs, payments, fee_rate);
+        self.launch(draft);
         self.space_payouts();
     }
 }

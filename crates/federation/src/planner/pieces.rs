@@ -31,7 +31,8 @@ impl State {
     /// A transaction that turns `inputs` into pieces under the active key, unless they are not worth its fee.
     pub(super) fn draft_pieces(&self, purpose: Purpose, signer: Epoch, inputs: Vec<Coin>) -> Option<Draft> {
         let (value, size, fee_rate) = (value_of(&inputs), Size::of(inputs.len(), 0), self.sweep_fee_rate());
-        let change = self.cut_into_change(value, self.piece_count(value), size, fee_rate)?;
+        let pieces = self.piece_count(value).max(self.rescue_outputs(size, fee_rate));
+        let change = self.cut_into_change(value, pieces, size, fee_rate)?;
         Some(Draft { purpose, signer, inputs, payments: Vec::new(), change })
     }
 

@@ -46,8 +46,9 @@ impl State {
             + self.kept_for_large_coins()
     }
 
-    /// Plans the next sweeps of an epoch's coins, all but the `kept` largest.
+    /// Plans the next sweeps of an epoch's coins, all but the `kept` largest, and those that children may need.
     fn sweep(&mut self, epoch: Epoch, kept: usize) {
+        let kept = kept.max(self.top_up_count(epoch));
         let least_kept = self.vault.pool(epoch).and_then(|pool| pool.largest_first().take(kept).last());
         let input_fee = self.sweep_fee_rate().of(Size::INPUT_VBYTES);
         let window_vbytes = (WINDOW_BLOCKS + self.params.confirmation_depth) * self.params.block_vbytes;

@@ -7,6 +7,7 @@
 mod reorg;
 mod reports;
 pub(crate) mod scan;
+mod stuck;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,8 +16,9 @@ use imbl::{OrdMap, Vector};
 pub use reports::{Heard, MAX_REPORT_BLOCKS, Observation, Report};
 pub use scan::{Chunk, Memo, OUTPUTS_PER_CHUNK, Output, Summary, scan};
 use serde::{Deserialize, Serialize};
+pub use stuck::{MAX_BLOCKS_TO_MINE, MAX_STUCK, Sighting, Stuck};
 
-use crate::{Committee, Digest, Event, FeeRate, Height, Key, Params, Planned, Position, State};
+use crate::{Committee, Digest, Event, FeeRate, Height, Key, Params, PlanNumber, Planned, Position, State};
 
 /// The most blocks that wait for their chunks.
 const MAX_AGREED: usize = 2 * MAX_REPORT_BLOCKS;
@@ -31,6 +33,10 @@ pub(crate) struct Settlement {
     has_news: bool,
     tip: Height,
     fee_rate: FeeRate,
+    /// The market's rates when the block before the tip came, and when the tip did.
+    rates_at_blocks: [FeeRate; 2],
+    /// The flights that most members report as stuck, and whether most miss them in their mempools.
+    stuck: BTreeMap<PlanNumber, bool>,
     /// The market's rates while the last `grace_blocks` blocks settled, each with the last of those blocks.
     recent_rates: BTreeMap<FeeRate, Height>,
     /// Their moving average over about `USUAL_RATE_BLOCKS`, in thousandths of a satoshi. None until a block has settled.
@@ -62,6 +68,8 @@ impl Settlement {
             has_news: false,
             tip: params.start_height,
             fee_rate: params.min_fee_rate,
+            rates_at_blocks: [params.min_fee_rate; 2],
+            stuck: BTreeMap::new(),
             recent_rates: BTreeMap::new(),
             usual_millirate: None,
             height: params.start_height,
@@ -75,6 +83,9 @@ impl Settlement {
     }
 
     pub(crate) fn observe(&mut self, tip: Height, fee_rate: FeeRate) {
+        if tip > self.tip {
+            self.rates_at_blocks = [self.rates_at_blocks[1], fee_rate];
+        }
         (self.tip, self.fee_rate) = (tip, fee_rate);
     }
 }
@@ -124,8 +135,18 @@ impl State {
     /// Whether fees have more than doubled within the last `grace_blocks` blocks. A handover waits that out
     /// rather than lose money for good. If fees stay that high for as long again, they are the usual ones.
     pub(crate) fn is_fee_spike(&self) -> bool {
-        let lowest = self.settlement.recent_rates.keys().next();
-        lowest.is_some_and(|lowest| self.market_fee_rate().0 > 2 * lowest.0)
+        self.market_fee_rate().0 > 2 * self.lasting_fee_rate().0
+    }
+
+    /// The lowest that the market has been within the last `grace_blocks` blocks.
+    pub(crate) fn lasting_fee_rate(&self) -> FeeRate {
+        self.settlement.recent_rates.keys().next().copied().unwrap_or(self.market_fee_rate())
+    }
+
+    /// Whether fees have risen since the block before the tip by more than an eighth, which is half a payout's margin.
+    pub(crate) fn are_fees_climbing(&self) -> bool {
+        let [before, _] = self.settlement.rates_at_blocks;
+        self.market_fee_rate() > before + before.0 / 8
     }
 
     /// Whether fees are no higher than they have been on average, so that this is the time for what can wait.

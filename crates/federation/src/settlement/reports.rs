@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bitcoin::BlockHash;
 use serde::{Deserialize, Serialize};
 
-use super::Summary;
+use super::{Stuck, Summary, stuck};
 use crate::{
     Committee, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
     units::median,
@@ -37,7 +37,7 @@ pub struct Report {
     pub position: Position,
     /// Its tip and fee estimate.
     pub observation: Observation,
-    /// Its ledger node has taken every payout with a lower number, apart from passed ones.
+    /// The ledger has taken every payout with a lower number, apart from passed ones, even if it has dropped some since.
     pub relayed: PlanNumber,
     /// How many watched keys `blocks` were scanned for. Votes count only if that is all of them.
     pub watched_keys: u64,
@@ -47,6 +47,8 @@ pub struct Report {
     pub lost: Option<BlockHash>,
     /// What its state was at `position`.
     pub attestation: Attestation,
+    /// The flights that it sees in trouble: [`State::stuck_flights`].
+    pub stuck: Vec<Stuck>,
 }
 
 /// A member's latest report.
@@ -75,7 +77,9 @@ impl State {
     }
 
     pub(crate) fn take_report(&mut self, author: &Key, report: &Report) {
-        let plausible = report.position < self.position && report.blocks.len() <= MAX_REPORT_BLOCKS;
+        let plausible = report.position < self.position
+            && report.blocks.len() <= MAX_REPORT_BLOCKS
+            && stuck::is_well_formed(&report.stuck);
         if plausible && self.is_serving(author) && !self.is_stale_report(author, report) {
             self.settlement
                 .reports
@@ -100,6 +104,7 @@ impl State {
         let tip = median(reports.iter().map(|report| report.observation.tip));
         let fee_rate = median(reports.iter().map(|report| report.observation.fee_rate));
         let relayed = median(reports.iter().map(|report| report.relayed));
+        self.settlement.stuck = stuck::tally(&reports);
         if let (Some(tip), Some(fee_rate), Some(relayed)) = (tip, fee_rate, relayed) {
             self.settlement.observe(tip, self.params.clamp(fee_rate));
             self.mark_relayed(relayed);

@@ -11,9 +11,7 @@ use std::{
 };
 
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
-use federation::{
-    Epoch, Event, FeeRate, Height, Params, governance::Action, settlement::Memo, transaction::DUST,
-};
+use federation::{Event, FeeRate, Height, Params, governance::Action, settlement::Memo, transaction::DUST};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha20Rng;
 
@@ -88,8 +86,6 @@ struct Chaos {
     strays: Vec<Transaction>,
     /// Payments to a key that was not watched yet.
     premature: BTreeSet<Txid>,
-    /// Whether a retired epoch's operators switch off, for good.
-    operators_leave: bool,
     /// Withdrawals and deposits are up to this large.
     scale: u64,
 }
@@ -105,13 +101,8 @@ impl Chaos {
         world.pay(&world.address(0), &coins, Some(Memo::Reserve));
         world.rng = rng;
         world.twin = Some(world.state.clone());
-        Self {
-            operators_leave: world.rng.r#gen(),
-            world,
-            strays: Vec::new(),
-            premature: BTreeSet::new(),
-            scale,
-        }
+        world.operators_leave = world.rng.r#gen();
+        Self { world, strays: Vec::new(), premature: BTreeSet::new(), scale }
     }
 
     fn run(mut self) {
@@ -238,14 +229,14 @@ impl Chaos {
         let txids: Vec<Txid> = world.mempool.iter().map(|(tx, ..)| tx.compute_txid()).collect();
         let mut absent: BTreeSet<Txid> = self.strays.iter().map(Transaction::compute_txid).collect();
         absent.extend(&txids);
-        let gone = |epoch| self.operators_leave && world.state.epoch(epoch).unwrap().retired_time.is_some();
-        let signed = |epoch: Epoch| !world.unsigned.contains(&epoch) && !gone(epoch);
         let (mut mined, mut waiting) = (Vec::new(), Vec::new());
         for (entry, txid) in std::mem::take(&mut world.mempool).into_iter().zip(txids) {
             let (transaction, rate, signer) = &entry;
             let funded = transaction.input.iter().all(|input| !absent.contains(&input.previous_output.txid));
-            let bumped = world.state.vault().flight_of(&txid).is_some_and(|flight| flight.child.is_some());
-            if funded && signer.is_none_or(signed) && (*rate >= world.market.0 || bumped) {
+            let bumped =
+                world.state.vault().flight_of(&txid).is_some_and(|flight| !flight.children.is_empty());
+            if funded && signer.is_none_or(|epoch| world.signs(epoch)) && (*rate >= world.market.0 || bumped)
+            {
                 absent.remove(&txid);
                 mined.push(entry.0);
             } else {
@@ -325,7 +316,10 @@ impl Chaos {
             (state.settled_height() + state.params().confirmation_depth <= self.world.tip(), "settlement"),
             (state.books().unsettled.count > 0, "a withdrawal"),
             (state.epochs().rev().skip(1).any(|old| is_live(old.epoch)), "a retirement"),
-            (state.vault().flights().any(|f| !self.operators_leave || is_live(f.planned.signer)), "a flight"),
+            (
+                state.vault().flights().any(|f| !self.world.operators_leave || is_live(f.planned.signer)),
+                "a flight",
+            ),
         ];
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }

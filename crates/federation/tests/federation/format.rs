@@ -10,7 +10,7 @@ use federation::{
     Statement, Timestamp,
     attestation::Attestation,
     governance::{Action, Motion},
-    settlement::{Chunk, Memo, Observation, Output, Report, Summary},
+    settlement::{Chunk, Memo, Observation, Output, Report, Stuck, Summary},
 };
 
 use crate::world::sats;
@@ -33,6 +33,7 @@ fn statements_are_encoded_as_documented() {
         blocks,
         lost: None,
         attestation: Attestation { rules: Rules(3), fingerprint: Digest([0xbb; 32]) },
+        stuck: vec![Stuck { number: PlanNumber(4), missing: true }],
     };
     let proof = Signature::from_slice(&[0xee; 64]).unwrap();
     let (aa, bb, cc, dd, ee) = (run("aa", 32), run("bb", 32), run("cc", 32), run("dd", 32), run("ee", 64));
@@ -45,7 +46,10 @@ fn statements_are_encoded_as_documented() {
             Statement::ShareProof { ceremony: CeremonyId(1), observation, proof },
             format!("04 01 8001 02 40{ee}"),
         ),
-        (Statement::Report(report), format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 {bb}")),
+        (
+            Statement::Report(report),
+            format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 {bb} 01 04 01"),
+        ),
         (
             Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),
             format!("07 09 01 20{aa} ac02 e807 01 01 01{bb} 00"),

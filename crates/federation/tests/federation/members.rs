@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use bitcoin::Transaction;
 use bitcoin::{ScriptBuf, secp256k1::schnorr::Signature};
 use federation::{
     Card, Committee, Digest, Height, Key, MemberIndex, MemberSet, Statement,
     ceremony::{Ceremony, Findings, Phase},
     governance::{Action, Motion},
-    settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Summary, scan},
+    settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Sighting, Summary, scan},
+    vault::Flight,
 };
 use rand_chacha::ChaCha20Rng;
 use threshold::{
@@ -241,6 +243,23 @@ impl World {
         scan(&self.chain[height.0 as usize - 1], height, watched)
     }
 
+    fn sight(&self, flight: &Flight) -> Sighting {
+        let planned = &flight.planned;
+        let is_it = |tx: &Transaction| tx.input[0].previous_output == planned.inputs[0].outpoint;
+        if self
+            .chain
+            .iter()
+            .skip(self.state.settled_height().0 as usize)
+            .any(|block| block.txdata.iter().any(is_it))
+        {
+            Sighting::Mined
+        } else if self.signs(planned.signer) && self.mempool.iter().any(|(tx, ..)| is_it(tx)) {
+            Sighting::Pooled
+        } else {
+            Sighting::Missing
+        }
+    }
+
     pub fn honest_report(&self) -> Report {
         let state = &self.state;
         let deep = (self.tip().0 + 1).saturating_sub(state.params().confirmation_depth);
@@ -257,6 +276,7 @@ impl World {
             position: state.position(),
             observation: self.observation(),
             relayed: unsigned.map_or(state.vault().next_number(), |flight| flight.planned.number),
+            stuck: state.stuck_flights(&self.observation(), |flight| self.sight(flight)),
             watched_keys: state.watched_keys().len() as u64,
             blocks: heights.map(|height| self.scan(Height(height), usize::MAX).0).collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),

@@ -138,13 +138,16 @@ fn fedimint_5453_a_stuck_payout_gets_a_child_and_is_never_replaced() {
     let mut world = World::small();
     world.pay(&world.address(0), &[150_000], Some(Memo::Account(Key([1; 32]))));
     world.settle();
-    // It leaves so little change that the child needs a second coin.
+    // It leaves so little change that the child, which pays the maximum, needs two more coins.
     world.withdraw(149_000);
     world.market = FeeRate(50);
     world.advance(20);
     let planned: Vec<_> = world.planned().collect();
     let [payout, child] = planned[..] else { panic!("{planned:#?}") };
-    assert_eq!((&child.purpose, child.inputs.len()), (&Purpose::Child { parent: payout.txid }, 2));
+    assert_eq!(
+        (&child.purpose, child.inputs.len()),
+        (&Purpose::Child { parent: payout.txid, urgent: true }, 3)
+    );
     assert!(payout.fee + child.fee >= FeeRate(50).of(payout.vbytes + child.vbytes));
     assert_eq!(world.state.vault().flights().count(), 0);
 }

@@ -59,6 +59,8 @@ pub struct World {
     pub market: FeeRate,
     /// Epochs whose transactions never get signed.
     pub unsigned: BTreeSet<Epoch>,
+    /// Whether a retired epoch's operators switch off, for good.
+    pub operators_leave: bool,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
     next_paid: Sequence,
@@ -104,6 +106,7 @@ impl World {
             mempool: Vec::new(),
             market: FeeRate(1),
             unsigned: BTreeSet::new(),
+            operators_leave: false,
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
             next_paid: Sequence(0),
@@ -290,6 +293,10 @@ impl World {
     pub fn withdraw(&mut self, amount: u64) -> Event {
         let request = self.request(amount);
         self.ask(&request).unwrap()
+    }
+
+    pub fn signs(&self, epoch: Epoch) -> bool {
+        !(self.unsigned.contains(&epoch) || self.operators_leave && self.is_retired(epoch.0))
     }
 
     pub fn is_retired(&self, epoch: u64) -> bool {

@@ -55,6 +55,7 @@ mod tests {
         Planned {
             number: Default::default(),
             txid: Txid::all_zeros(),
+            version: 3,
             purpose: Purpose::Payout,
             signer: Default::default(),
             signer_key: Default::default(),

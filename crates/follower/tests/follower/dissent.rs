@@ -13,6 +13,7 @@ fn report(state: &State) -> Report {
         position: state.position(),
         observation: Observation { tip: Height(0), fee_rate: FeeRate(1) },
         relayed: PlanNumber(0),
+        stuck: Vec::new(),
         watched_keys: 1,
         blocks: Vec::new(),
         lost: None,

@@ -2,7 +2,7 @@
 
 use federation::{Card, State, books::Books, ceremony::Phase, withdrawals::Deferral};
 
-use super::{members, names};
+use super::{members, names, stalls};
 use crate::api::{
     Alarm, KeyMargin, Replicas,
     Severity::{self, Critical, Warning},
@@ -79,6 +79,8 @@ pub(crate) fn check(
                 ),
             ),
         ),
+        ("transaction_stuck", Warning, stalls::stuck_transactions(state)),
+        ("retirement_stalled", Warning, sentences(stalls::stalled_retirements(state))),
         ("replicas_absent", Warning, absent_replicas(replicas)),
         (
             "liquidity_short",

@@ -30,6 +30,9 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
         vout: payout.zip(sequence).map(|(payout, sequence)| sequence.since(payout.first) as u32),
         height: payout.and_then(|payout| payout.height),
         orphaned: payout.is_some_and(|payout| view.state.vault().is_orphan(&payout.txid)),
+        evicted: payout
+            .and_then(|payout| view.state.vault().flight_of(&payout.txid))
+            .is_some_and(|flight| view.state.is_evicted(flight)),
         decided_at: position,
         decided_time: time,
     }
@@ -100,6 +103,8 @@ pub(crate) fn transaction(state: &State, flight: &Flight, lost: &BTreeSet<Txid>)
         broadcast: flight.holds_back_payouts() && planned.number < state.relayed(),
         passed: flight.passed,
         stranded: lost.contains(&planned.txid),
-        child: flight.child,
+        child: flight.children.last().copied(),
+        stuck: state.is_stuck(flight),
+        evicted: state.is_evicted(flight),
     }
 }

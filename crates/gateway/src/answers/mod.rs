@@ -5,6 +5,7 @@ pub(crate) mod funds;
 pub(crate) mod members;
 pub(crate) mod replicas;
 pub(crate) mod rotation;
+mod stalls;
 pub(crate) mod status;
 
 use federation::{Committee, MemberIndex};

@@ -168,7 +168,11 @@ pub struct Transaction {
     pub passed: bool,
     /// Whether it descends from a deposit that a deep reorganisation took away, and cannot be mined without it.
     pub stranded: bool,
-    /// Its fee-paying child.
+    /// Whether most members see it in no block, although it pays less than the market or is an overdue payout.
+    pub stuck: bool,
+    /// Whether it was `broadcast`, and most members now find it neither in a block nor in the mempool.
+    pub evicted: bool,
+    /// Its newest fee-paying child.
     #[schema(value_type = Option<String>)]
     pub child: Option<Txid>,
 }

@@ -110,6 +110,9 @@ pub struct Withdrawal {
     /// Whether a deep reorganisation has taken that block away, and the payout has not settled again. It is then
     /// unpaid, although `status` never goes back.
     pub orphaned: bool,
+    /// Whether the ledger has dropped its payout from the mempool since it was `broadcast`. The same payout is sent
+    /// again, with a child that raises its fee if need be.
+    pub evicted: bool,
     /// Where on the log it was decided.
     pub decided_at: Position,
     /// When that was.

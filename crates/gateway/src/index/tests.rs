@@ -20,6 +20,7 @@ fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
     let payment =
         |number| Payment { sequence: Sequence(number), amount: Amount::ZERO, script: ScriptBuf::new() };
     Arc::new(Planned {
+        version: 3,
         number: PlanNumber(0),
         txid: Txid::hash(&sequences.start.to_be_bytes()),
         purpose: Purpose::Payout,

@@ -19,6 +19,8 @@ pub struct Mempool {
     max_bytes: u64,
     /// Above what was last dropped for lack of room.
     floor: Rate,
+    /// Where other people's transactions, which are not modelled, hold the floor.
+    crowd_floor: Rate,
 }
 
 /// A change to the mempool that has been worked out, and can be judged before it is made.
@@ -56,7 +58,7 @@ impl Mempool {
 
     /// The least that a newcomer must pay.
     pub fn min_rate(&self) -> Rate {
-        self.floor.max(Rate::MIN_RELAY)
+        self.floor.max(self.crowd_floor).max(Rate::MIN_RELAY)
     }
 
     /// The waiting transaction that spends this coin.
@@ -172,6 +174,15 @@ impl Mempool {
         }
     }
 
+    /// Drops and turns away whatever pays less than `floor`.
+    pub(super) fn crowd(&mut self, floor: Rate) {
+        self.crowd_floor = floor;
+        while let Some((_, cheapest)) = self.clusters.first_key_value().filter(|((rate, _), _)| *rate < floor)
+        {
+            self.remove(cheapest.last_chunk().entries.iter().map(|entry| entry.tx.txid).collect());
+        }
+    }
+
     /// Drops what a new block holds, and what it conflicts with.
     pub(super) fn confirm(&mut self, mined: &[Arc<Tx>]) {
         let (known, strangers): (Vec<_>, Vec<_>) = mined.iter().partition(|tx| self.get(tx.txid).is_some());
@@ -188,7 +199,7 @@ impl Mempool {
     pub(super) fn drain(&mut self) -> Vec<Arc<Entry>> {
         let mut entries: Vec<_> = self.entries().cloned().collect();
         entries.sort_by_key(|entry| entry.arrival);
-        *self = Self { floor: self.floor, ..Self::new(self.max_bytes) };
+        *self = Self { floor: self.floor, crowd_floor: self.crowd_floor, ..Self::new(self.max_bytes) };
         entries
     }
 }

@@ -109,6 +109,11 @@ impl Ledger {
         self.market = market;
     }
 
+    /// Acts as if other people had filled the mempool at this rate: what pays less is evicted, and refused.
+    pub fn set_mempool_floor(&mut self, floor: Rate) {
+        self.mempool.crowd(floor);
+    }
+
     /// A rate that gets ahead of other people's traffic.
     pub fn fee_estimate(&self) -> Rate {
         Rate::QUIET.max(self.market.rate).max(self.mempool.min_rate())

@@ -1,4 +1,4 @@
-//! Who coordinates a payout: the lead at once, and its stand-bys by waves for as long as it stays unsigned.
+//! Who coordinates a payout or its child: the lead at once, and its stand-bys by waves for as long as it stays unsigned.
 
 use federation::PlanNumber;
 
@@ -21,13 +21,13 @@ impl Payouts {
         let turn = |payout: &Tracked| {
             turns.to_sign(&payout.planned).filter(|_| payout.standing != Standing::Unknown)
         };
-        let waiting = relayer.unsigned_payouts().filter_map(|payout| {
+        let waiting = relayer.unsigned_urgent().filter_map(|payout| {
             // A large payout takes even the lead a while.
             let work = WORK_PER_SIGNATURE * payout.planned.inputs.len() as u32;
             Some((payout.planned.number, turn(payout)?.pace.patience() + work))
         });
         self.waves.advance(step.now, waiting);
-        for payout in relayer.unsigned_payouts() {
+        for payout in relayer.unsigned_urgent() {
             let is_ours =
                 turn(payout).is_some_and(|turn| self.waves.has_come(&payout.planned.number, turn.rank));
             sessions.claim(step, Subject::of(&payout.planned), is_ours.then_some(0));

@@ -42,7 +42,7 @@ impl Sweeps {
         } else {
             SWEEP_WAVE
         };
-        let flights = || relayer.unsigned().filter(|flight| !flight.planned.is_payout());
+        let flights = || relayer.unsigned().filter(|flight| !flight.planned.is_urgent());
         let waiting = flights().filter(|flight| turns.to_sign(&flight.planned).is_some());
         self.waves.advance(step.now, waiting.map(|flight| (flight.planned.number, wave_length)));
         for flight in flights() {

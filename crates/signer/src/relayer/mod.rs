@@ -12,7 +12,7 @@ use std::{
 };
 
 use bitcoin::{Transaction, secp256k1::schnorr::Signature};
-use federation::{PlanNumber, Planned, Purpose, State};
+use federation::{PlanNumber, Planned, State, settlement::Sighting};
 use threshold::MAX_MEMBERS;
 pub(crate) use tracker::{Standing, Tracked, Tracker};
 
@@ -54,8 +54,8 @@ struct Signed {
     tries: u32,
     tried_at: Time,
     was_refused: bool,
-    /// Whether the ledger's policy turned it down when it last came alone, as it does a fee that is too low.
-    needs_child: bool,
+    /// The child that it was last submitted with. A newer one starts its backoff afresh.
+    sent_with: Option<PlanNumber>,
 }
 
 impl Signed {
@@ -67,7 +67,7 @@ impl Signed {
             tries: 0,
             tried_at: Time::ZERO,
             was_refused: false,
-            needs_child: false,
+            sent_with: None,
         }
     }
 }
@@ -82,14 +82,14 @@ impl Relayer {
         self.tracker.open().filter(|tracked| !self.is_signed(tracked.planned.number))
     }
 
-    /// The payouts among them.
-    pub fn unsigned_payouts(&self) -> impl Iterator<Item = &Tracked> {
-        self.tracker.open_payouts().filter(|tracked| !self.is_signed(tracked.planned.number))
+    /// The payouts and their children among them.
+    pub fn unsigned_urgent(&self) -> impl Iterator<Item = &Tracked> {
+        self.tracker.open_urgent().filter(|tracked| !self.is_signed(tracked.planned.number))
     }
 
     /// P4: the first payout that the ledger has never taken. No later one is submitted before it.
     fn next_payout(&self, state: &State) -> Option<&Tracked> {
-        self.tracker.open_payouts().find(|tracked| holds_back_payouts(state, tracked))
+        self.tracker.open_urgent().find(|tracked| holds_back_payouts(state, tracked))
     }
 
     /// The ledger has taken every payout below this number, though it may have evicted some since.
@@ -130,10 +130,10 @@ impl Relayer {
         let is_eager = |tracked: &Tracked| {
             self.signed
                 .get(&tracked.planned.number)
-                .is_some_and(|s| s.eager || tracked.planned.is_payout() && on_call)
+                .is_some_and(|s| s.eager || tracked.planned.is_urgent() && on_call)
         };
         // A payout of ours may be waiting behind those that we had left to others.
-        let in_order = self.tracker.open_payouts().filter(|tracked| holds_back_payouts(state, tracked));
+        let in_order = self.tracker.open_urgent().filter(|tracked| holds_back_payouts(state, tracked));
         let waiting = in_order.skip(1).any(is_eager);
         let payout = self
             .next_payout(state)
@@ -144,8 +144,15 @@ impl Relayer {
                 && self.is_due(step, tracked, misses, is_eager(tracked))
                 && !self.waits_for_parent(state, &tracked.planned)
         });
-        let room = MAX_UNORDERED.saturating_sub(self.submitting.len());
-        let due: Vec<_> = payout.into_iter().chain(others.take(room)).map(|t| t.planned.clone()).collect();
+        // Many that the ledger keeps refusing must not crowd out one that it would take.
+        let mut others: Vec<&Tracked> = others.collect();
+        others.sort_by_key(|tracked| {
+            let (number, signed) = (tracked.planned.number, &self.signed[&tracked.planned.number]);
+            let is_hopeless = signed.was_refused && !self.has_newer_child(state, number);
+            (is_hopeless, !tracked.planned.is_urgent(), signed.tried_at)
+        });
+        others.truncate(MAX_UNORDERED.saturating_sub(self.submitting.len()));
+        let due: Vec<_> = payout.into_iter().chain(others).map(|t| t.planned.clone()).collect();
         for planned in due {
             self.submit(step, &planned);
         }
@@ -154,7 +161,7 @@ impl Relayer {
 
     /// Nobody can submit the payouts behind one that is unsigned or refused, so their stand-bys' wait has not begun.
     fn excuse_blocked_payouts(&mut self, step: &Step) {
-        let line = self.tracker.open_payouts().filter(|tracked| holds_back_payouts(step.state, tracked));
+        let line = self.tracker.open_urgent().filter(|tracked| holds_back_payouts(step.state, tracked));
         let is_clear =
             |number: &PlanNumber| self.signed.get(number).is_some_and(|signed| !signed.was_refused);
         let blocked: Vec<_> =
@@ -175,22 +182,48 @@ impl Relayer {
         (eager || tracked.misses >= misses)
             && !self.submitting.contains_key(&number)
             && (signed.tries == 0
+                || self.has_newer_child(step.state, number)
                 || step.since(signed.tried_at) >= backoff.pause(signed.tries - 1, step.seed()))
     }
 
+    /// A child goes in with its parent, or after it. One that a later child has superseded waits until the parent is
+    /// mined, since a parent of version 3 has room for only one.
     fn waits_for_parent(&self, state: &State, planned: &Planned) -> bool {
-        let Purpose::Child { parent } = &planned.purpose else { return false };
-        state.vault().flight_of(parent).is_some_and(|parent| self.tracker.is_open(parent.planned.number))
+        let Some(parent) = planned.parent().and_then(|txid| state.vault().flight_of(&txid)) else {
+            return false;
+        };
+        let (number, is_superseded) =
+            (parent.planned.number, parent.children.last().is_some_and(|newest| *newest != planned.txid));
+        self.tracker.is_open(number) || (is_superseded && self.tracker.sighting(number) != Sighting::Mined)
     }
 
+    /// A parent takes its newest child along. A child takes its parent, in case that was evicted unnoticed.
     fn submit(&mut self, step: &mut Step, planned: &Planned) {
-        let Some(transaction) = self.transaction(planned) else { return };
-        let (number, vault) = (planned.number, step.state.vault());
-        let child = vault.flight(number).and_then(|flight| vault.flight_of(&flight.child?));
-        let child =
-            child.filter(|_| self.signed[&number].needs_child).and_then(|c| self.transaction(&c.planned));
+        let (state, number) = (step.state, planned.number);
+        let Some(own) = self.transaction(planned) else { return };
+        let child = self.newest_signed_child(state, number);
+        let sent_with = child.map(|child| child.number);
+        if let Some(signed) = self.signed.get_mut(&number).filter(|signed| signed.sent_with != sent_with) {
+            (signed.sent_with, signed.tries) = (sent_with, 0);
+        }
+        let parent = planned.parent().and_then(|txid| state.vault().flight_of(&txid));
+        let parent = parent.filter(|parent| self.tracker.sighting(parent.planned.number) != Sighting::Mined);
+        let (transaction, child) = match parent.and_then(|parent| self.transaction(&parent.planned)) {
+            Some(parent) => (parent, Some(own)),
+            None => (own, child.and_then(|child| self.transaction(child))),
+        };
         self.submitting.insert(number, step.now);
         step.act(Action::Ledger(Question::Submit { number, transaction, child }));
+    }
+
+    fn newest_signed_child<'a>(&self, state: &'a State, parent: PlanNumber) -> Option<&'a Planned> {
+        let children = state.vault().flight(parent)?.children.iter().rev();
+        let mut children = children.filter_map(|txid| Some(&*state.vault().flight_of(txid)?.planned));
+        children.find(|child| self.is_signed(child.number))
+    }
+
+    fn has_newer_child(&self, state: &State, parent: PlanNumber) -> bool {
+        self.newest_signed_child(state, parent).map(|child| child.number) > self.signed[&parent].sent_with
     }
 
     fn transaction(&self, planned: &Planned) -> Option<Transaction> {
@@ -209,11 +242,10 @@ impl Relayer {
         match verdict {
             Err(error) if error.code() != Some(chain::code::ALREADY_IN_CHAIN) => {
                 tracing::debug!(%number, %error, "the ledger did not take a transaction");
-                signed.needs_child = !signed.needs_child && error.code() == Some(chain::code::REJECTED);
                 signed.was_refused = true;
             }
             _ => {
-                (signed.was_refused, signed.needs_child) = (false, false);
+                signed.was_refused = false;
                 self.tracker.taken(now, number);
             }
         }
@@ -229,7 +261,7 @@ impl Relayer {
         let ledger_ms = self.ledger_ms();
         for (number, signed) in self.signed.iter_mut().filter(|(_, signed)| signed.unshared) {
             let Some(Tracked { planned, .. }) = self.tracker.get_open(*number) else { continue };
-            if matches!(planned.purpose, Purpose::Payout | Purpose::Child { .. }) || signed.was_refused {
+            if planned.is_payout() || planned.parent().is_some() || signed.was_refused {
                 signed.unshared = false;
                 let call =
                     Call::Signed { number: planned.number, signatures: signed.signatures.clone(), ledger_ms };

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use federation::{Height, PlanNumber, Planned, Purpose};
+use federation::{Height, PlanNumber, Planned, Purpose, settlement::Sighting};
 
 use crate::{Action, Time, ledger::Question, step::Step, watcher::Chain};
 
@@ -55,8 +55,8 @@ pub(crate) struct Tracker {
     flights: BTreeMap<PlanNumber, Tracked>,
     /// Those that the ledger is not known to have taken.
     open: BTreeSet<PlanNumber>,
-    /// The payouts among them, so that finding the next takes no walk through a whole sweep.
-    open_payouts: BTreeSet<PlanNumber>,
+    /// The payouts and their children among them, so that finding the next takes no walk through a whole sweep.
+    open_urgent: BTreeSet<PlanNumber>,
     next_number: PlanNumber,
     settled_height: Height,
     chain_version: u64,
@@ -82,12 +82,21 @@ impl Tracker {
         self.open.iter().map(|number| &self.flights[number])
     }
 
-    pub fn open_payouts(&self) -> impl Iterator<Item = &Tracked> {
-        self.open_payouts.iter().map(|number| &self.flights[number])
+    pub fn open_urgent(&self) -> impl Iterator<Item = &Tracked> {
+        self.open_urgent.iter().map(|number| &self.flights[number])
     }
 
     pub fn get_open(&self, number: PlanNumber) -> Option<&Tracked> {
         self.open.get(&number).map(|number| &self.flights[number])
+    }
+
+    /// What we would tell the others of this flight.
+    pub fn sighting(&self, number: PlanNumber) -> Sighting {
+        match self.flights.get(&number).map(|tracked| tracked.standing) {
+            Some(Standing::Mined) => Sighting::Mined,
+            Some(Standing::Missing) => Sighting::Missing,
+            _ => Sighting::Pooled,
+        }
     }
 
     pub fn is_open(&self, number: PlanNumber) -> bool {
@@ -104,7 +113,7 @@ impl Tracker {
         if settled || reread {
             self.flights.retain(|number, _| vault.flight(*number).is_some());
             self.open.retain(|number| vault.flight(*number).is_some());
-            self.open_payouts.retain(|number| vault.flight(*number).is_some());
+            self.open_urgent.retain(|number| vault.flight(*number).is_some());
             self.next_number = PlanNumber(0);
         }
         for planned in vault.flights_from(self.next_number).map(|flight| &flight.planned) {
@@ -150,9 +159,9 @@ impl Tracker {
         self.is_in_doubt |= standing == Standing::Unknown;
         if !standing.is_taken() {
             self.open.insert(number);
-            self.open_payouts.extend(tracked.planned.is_payout().then_some(number));
+            self.open_urgent.extend(tracked.planned.is_urgent().then_some(number));
         } else if self.open.remove(&number) {
-            self.open_payouts.remove(&number);
+            self.open_urgent.remove(&number);
             if tracked.planned.purpose == Purpose::Sweep {
                 self.progress_at = now;
             }

@@ -8,12 +8,14 @@ use std::time::Duration;
 pub(crate) use chain::Chain;
 pub(crate) use chunks::Chunks;
 use federation::{
-    PlanNumber, State, Statement,
-    settlement::{MAX_REPORT_BLOCKS, Observation, Report},
+    State, Statement,
+    settlement::{MAX_REPORT_BLOCKS, Observation, Report, Sighting},
+    vault::Flight,
 };
 
 use crate::{
     Action, Time,
+    relayer::Relayer,
     step::Step,
     timing::{LAZY_REPORT_GAP, MIN_REPORT_GAP, ON_ITS_WAY},
 };
@@ -33,7 +35,7 @@ impl Watcher {
     }
 
     /// Posts a report if it would say something new, or to show that we are present.
-    pub fn report(&mut self, step: &mut Step, relayed: PlanNumber) {
+    pub fn report(&mut self, step: &mut Step, relayer: &Relayer) {
         let state = step.state;
         let heard = state.heard(&step.me).map(|heard| &*heard.report);
         let (quiet, posted) = match &self.posted {
@@ -45,11 +47,13 @@ impl Watcher {
         {
             return;
         }
-        let Some(report) = self.view(state, relayed) else { return };
+        let Some(report) = self.view(state, relayer) else { return };
         let is_on_its_way = posted.is_some_and(|posted| heard.is_none_or(|h| h.position < posted.position));
         let gap = match heard {
             // So the slower the log is, the fewer reports it gets.
             _ if is_on_its_way => ON_ITS_WAY,
+            // The next block is not read yet. A report now would take back, for a moment, all that is stuck.
+            Some(last) if !last.stuck.is_empty() && !self.chain.is_current => Duration::MAX,
             Some(last) if !has_news(&report, last) && !has_lazy_news(&report, last) => {
                 Duration::from_millis(state.params().presence_ms / 3)
             }
@@ -63,16 +67,23 @@ impl Watcher {
         }
     }
 
-    fn view(&self, state: &State, relayed: PlanNumber) -> Option<Report> {
+    fn view(&self, state: &State, relayer: &Relayer) -> Option<Report> {
         // A node that has no deep block at that height is behind or on a short fork, and has lost nothing. Its word
         // and n − t liars' would be enough for a halt.
         let height = state.agreed_height();
         let ours =
             self.chain.summary(height).filter(|_| self.chain.is_deep(state, height)).map(|block| block.hash);
+        let observation = self.observation(state)?;
+        // Until we have read up to the tip, anything may be mined.
+        let sight = |flight: &Flight| match self.chain.is_current {
+            true => relayer.tracker.sighting(flight.planned.number),
+            false => Sighting::Mined,
+        };
         Some(Report {
             position: state.position(),
-            observation: self.observation(state)?,
-            relayed,
+            observation,
+            relayed: relayer.relayed(state),
+            stuck: state.stuck_flights(&observation, sight),
             watched_keys: state.watched_keys().len() as u64,
             blocks: self.chain.deep_blocks(state).cloned().collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
@@ -85,9 +96,10 @@ impl Watcher {
 fn has_news(report: &Report, last: &Report) -> bool {
     (report.observation, report.watched_keys, report.lost) != (last.observation, last.watched_keys, last.lost)
         || report.blocks.iter().any(|block| !last.blocks.contains(block))
+        || report.stuck.iter().any(|stuck| last.stuck.binary_search(stuck).is_err())
 }
 
 /// Whether it shows progress that can wait a moment. A new fingerprint is such, so that a difference shows in seconds.
 fn has_lazy_news(report: &Report, last: &Report) -> bool {
-    (report.relayed, report.attestation) != (last.relayed, last.attestation)
+    (report.relayed, report.attestation, &report.stuck) != (last.relayed, last.attestation, &last.stuck)
 }

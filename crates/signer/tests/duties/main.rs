@@ -6,6 +6,7 @@ mod forged_state;
 mod network;
 mod payouts;
 mod relaying;
+mod rescues;
 mod signing;
 mod slow_links;
 mod sweeps;

@@ -58,6 +58,10 @@ pub struct World {
 impl World {
     /// Nodes from `members` on are spares. Nothing has happened yet.
     pub fn unfounded(members: usize, nodes: usize, coins: u64) -> Self {
+        Self::unfounded_with(Params::default(), members, nodes, coins)
+    }
+
+    pub fn unfounded_with(params: Params, members: usize, nodes: usize, coins: u64) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let (net, depositor) = (Network::new(nodes, &mut rng), Secret::generate(&mut rng));
         let opening = vec![(depositor.public().into(), Amount::from_sat(coins * COIN / 2))];
@@ -72,7 +76,7 @@ impl World {
         let charter = Charter {
             rules: federation::RULES,
             network: bitcoin::Network::Regtest,
-            params: Params { confirmation_depth: 2, grace_blocks: 2, pool_coins: 400, ..Params::default() },
+            params: Params { confirmation_depth: 2, grace_blocks: 2, pool_coins: 400, ..params },
             balances: Some(balances),
             replicas: vec![replica],
             committee: committee(&net, 0..members),
@@ -345,8 +349,8 @@ impl World {
         {
             return Err(refusal(chain::code::REJECTED));
         }
-        for tx in &package {
-            let verdict = self.ledger.send("signer", tx, Guards::default(), self.now_us());
+        let outcome = self.ledger.submit_package("signer", &package, Guards::default(), self.now_us());
+        for (tx, verdict) in package.iter().zip(outcome.unwrap().verdicts) {
             assert!(
                 !verdict.as_ref().is_err_and(|rejection| rejection.reason().contains("script")),
                 "{verdict:?}"

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result};
-use bitcoin::{Block, OutPoint, Transaction, Txid};
+use bitcoin::{Block, OutPoint, Transaction, Txid, transaction::Version};
 use chain::sim::nobody;
 use federation::{Height, settlement::Memo};
 use gateway::api::WithdrawalStatus::{Broadcast, Settled};
@@ -14,8 +14,6 @@ use super::{BLOCK_INTERVAL_MS, DEPOSIT, Scenario, eventually, new_account, with_
 
 /// Sixteen times what a payout has paid until then.
 const SPIKE_SAT_PER_VBYTE: f64 = 50.0;
-/// Core's limit on a cluster of unconfirmed transactions.
-const MAX_CLUSTER: u64 = 64;
 
 impl Scenario {
     async fn block(&self, height: Height) -> Result<Block> {
@@ -62,41 +60,57 @@ async fn ckbtc_a_payout_that_a_fee_spike_leaves_behind_is_mined_with_a_child() -
     scenario.finish_with_all_paid().await
 }
 
-/// The recipient hangs so many transactions on its payout that the ledger takes no child of ours.
+/// The recipient hangs the largest child that it can on its payout. Fees then rise, and stay up.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payout_that_its_recipient_pins_holds_up_no_later_one() -> Result<()> {
-    let (scenario, wallet) = (Scenario::start(&Options::quick()).await?, Wallet::new(1));
+async fn a_recipient_can_hold_up_neither_its_payout_nor_a_retirement() -> Result<()> {
+    let (scenario, wallet) = (Scenario::start(&with_spares(1)).await?, Wallet::new(1));
+    let ledger = scenario.ledger().client();
     scenario.ledger().mining(0).await?;
     let pinned = scenario.withdraw(&wallet.address(), Broadcast).await?;
-    let txid = pinned.txid.unwrap();
-    let (mut coin, mut value) = (OutPoint::new(txid, pinned.vout.unwrap()), pinned.amount.to_sat());
-    for _ in 1..MAX_CLUSTER {
-        let link = wallet.spend(&[(coin, value)], vec![wallet.output(value - 120)]);
-        coin = OutPoint::new(scenario.ledger().client().send_raw_transaction(&link).await?, 0);
-        value -= 120;
+    let coin = [(OutPoint::new(pinned.txid.unwrap(), pinned.vout.unwrap()), pinned.amount.to_sat())];
+    let pin = |version, outputs| wallet.spend_in(Version(version), &coin, vec![wallet.output(330); outputs]);
+    for too_much in [pin(2, 1), pin(3, 22)] {
+        let refusal = ledger.send_raw_transaction(&too_much).await.unwrap_err();
+        assert!(refusal.to_string().contains("TRUC-violation"), "{refusal}");
     }
+    // Together they pay just under the new rate.
+    let left = coin[0].1.saturating_sub(50_000).max(21 * 330);
+    let pin = wallet.spend_in(Version(3), &coin, vec![wallet.output(left / 21); 21]);
+    ledger.send_raw_transaction(&pin).await?;
     scenario.ledger().fee_market(SPIKE_SAT_PER_VBYTE, 1.0).await?;
     scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
 
-    let child_is_refused = async || {
-        let mut record = scenario.ledger().all_submissions(0).await?.into_iter();
-        Ok(record.find(|it| !it.accepted && it.transaction().is_ok_and(|child| spends_from(&child, txid))))
-    };
-    let refused = eventually("our child to be turned down", child_is_refused).await?;
-    assert!(
-        refused.reason.as_ref().is_some_and(|reason| reason.contains("too-large-cluster")),
-        "{refused:?}"
-    );
+    scenario.hand_over("s2-s5").await?;
     scenario.pays().await?;
-    assert_eq!(scenario.follow(&pinned, Broadcast).await?.status, Broadcast);
+    assert_eq!(scenario.follow(&pinned, Settled).await?.txid, pinned.txid);
+    scenario.finish_with_all_paid().await
+}
+
+/// Fees go above `max_fee_rate`, so that nothing can be done but to say so.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_evicted_payout_is_shown_as_such_and_raises_alarms_until_it_is_mined() -> Result<()> {
+    let scenario = Scenario::start(&with_spares(1)).await?;
+    scenario.ledger().mining(0).await?;
+    let payout = scenario.withdraw(&nobody(), Broadcast).await?;
+    assert!(!payout.evicted);
+    scenario.ledger().crowd(2_000.0).await?;
+    let is_evicted = async || Ok(scenario.follow(&payout, Broadcast).await?.evicted.then_some(()));
+    eventually("the payout to be shown as evicted", is_evicted).await?;
+
+    scenario.rotate("s2-s5").await?;
+    scenario.ledger().mine(4).await?;
+    scenario.await_alarm("transaction_stuck").await?;
+    scenario.await_alarm("retirement_stalled").await?;
 
     scenario.ledger().fee_market(1.0, 0.0).await?;
-    assert_eq!(scenario.follow(&pinned, Settled).await?.txid, Some(txid));
-    let is_gone = async || {
-        let flying = scenario.api.transactions().await?.items;
-        Ok(flying.iter().all(|it| it.txid != refused.txid).then_some(()))
-    };
-    eventually("the child to settle too", is_gone).await?;
+    scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
+    assert!(!scenario.follow(&payout, Settled).await?.evicted);
+    scenario.await_retirement().await?;
+    let alarms = scenario.api.alarms().await?.items;
+    assert!(
+        alarms.iter().all(|it| !["transaction_stuck", "retirement_stalled"].contains(&&*it.code)),
+        "{alarms:?}"
+    );
     scenario.finish_with_all_paid().await
 }
 

@@ -7,7 +7,8 @@ use federation::{
     Body, Card, Committee, Entry, FeeRate, Height, MemberIndex, PlanNumber, State, Statement,
     ceremony::{Ceremony, Findings, Phase},
     governance::{Action, Motion},
-    settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Summary, scan},
+    settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Sighting, Summary, scan},
+    vault::Flight,
 };
 use ledger::Ledger;
 use rand_chacha::ChaCha8Rng;
@@ -113,7 +114,13 @@ pub(super) fn report(state: &State, ledger: &Ledger, relayed: PlanNumber) -> (Re
     let (blocks, chunks): (Vec<Summary>, Vec<Vec<Chunk>>) =
         (state.agreed_height().0 + 1..=deep).take(MAX_REPORT_BLOCKS).map(scan_block).unzip();
     let watched_keys = state.watched_keys().len() as u64;
+    let sight = |flight: &Flight| match flight.planned.txid {
+        txid if ledger.chain().height_of(txid).is_some() => Sighting::Mined,
+        txid if ledger.mempool().get(txid).is_some() => Sighting::Pooled,
+        _ => Sighting::Missing,
+    };
     let report = Report {
+        stuck: state.stuck_flights(&observation, sight),
         position: state.position(),
         observation,
         relayed,

@@ -115,7 +115,7 @@ impl Meter {
             self.figures.sweep_p99_blocks = miner.tip().since(start);
         }
         for planned in ours.iter().map(AsRef::as_ref) {
-            if !matches!(planned.purpose, Purpose::Child { .. }) {
+            if planned.parent().is_none() {
                 self.market_fees += miner.rate.fee(planned.vbytes);
             }
             if miner.tip().since(planned.planned_tip.max(miner.last_rise)) > PROMPT_BLOCKS {

@@ -33,8 +33,8 @@ impl Market {
         FeeMarket { rate: Rate(sat_per_vbyte * 1_000), share }
     }
 
-    /// Whether a rise pushes whatever pays less out of the mempool.
-    pub(super) fn evicts(self) -> bool {
-        matches!(self, Self::Spike)
+    /// The mempool's floor beside these bids. In a spike it evicts and refuses all that would not be mined.
+    pub(super) fn floor(self, bids: FeeMarket) -> Rate {
+        if matches!(self, Self::Spike) { bids.rate } else { Rate(0) }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, anyhow};
-use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, Txid};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use federation::{Height, Timestamp, settlement::Memo};
 use ledger::model::{Ledger, Limits, Rate};
 
@@ -67,15 +67,9 @@ impl Miner {
     pub(super) fn move_market(&mut self, market: Market, block: u64) {
         let bids = market.at(block);
         self.ledger.set_fee_market(bids);
-        if std::mem::replace(&mut self.rate, bids.rate) >= bids.rate {
-            return;
-        }
-        self.last_rise = self.tip();
-        if market.evicts() {
-            let outbid =
-                self.ledger.mempool().entries().filter(|it| Rate::of(it.fee, it.tx.vbytes) < bids.rate);
-            let outbid: Vec<Txid> = outbid.map(|entry| entry.tx.txid).collect();
-            self.ledger.evict(Some(&outbid));
+        self.ledger.set_mempool_floor(market.floor(bids));
+        if std::mem::replace(&mut self.rate, bids.rate) < bids.rate {
+            self.last_rise = self.tip();
         }
     }
 

@@ -1,12 +1,12 @@
 //! An ideal signer and relayer: it submits what is planned at once, payouts in order, and again what goes missing.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{PlanNumber, Planned, Purpose, State, Timestamp};
+use federation::{PlanNumber, Planned, State, Timestamp};
 use ledger::model::{Guards, Ledger, Tx};
 
 const USER: &str = "relayer";
@@ -50,36 +50,36 @@ impl Relayer {
         if from == next {
             return taken;
         }
-        let is_queued = |planned: &Planned| self.queue.binary_search(&planned.number).is_ok();
-        for (planned, tx) in self.unmined.range(from..).map(|(_, it)| it).filter(|(it, _)| !is_queued(it)) {
-            // A child must not carry its parent past an earlier payout.
-            let parent = self.parent_of(planned, state);
-            if parent
-                .is_none_or(|(parent, _)| !is_queued(parent) || self.queue.front() == Some(&parent.number))
-            {
-                submit(ledger, parent.map(|(_, tx)| tx), tx, now);
-            }
+        // A child goes in with its parent, until that is mined.
+        let root = |planned: &Planned| {
+            let parent = planned.parent().and_then(|txid| state.vault().flight_of(&txid));
+            parent
+                .map(|it| it.planned.number)
+                .filter(|it| self.unmined.contains_key(it))
+                .unwrap_or(planned.number)
+        };
+        let due: BTreeSet<_> = self.unmined.range(from..).map(|(_, (planned, _))| root(planned)).collect();
+        for number in due.into_iter().filter(|number| self.queue.binary_search(number).is_err()) {
+            self.submit(number, ledger, state, now);
         }
-        while let Some((planned, tx)) = self.queue.front().map(|number| &self.unmined[number])
-            && submit(ledger, None, tx, now)
+        while let Some(&number) = self.queue.front()
+            && self.submit(number, ledger, state, now)
         {
-            taken.push(Arc::clone(planned));
+            taken.push(Arc::clone(&self.unmined[&number].0));
             self.queue.pop_front();
         }
         taken
     }
 
-    fn parent_of(&self, planned: &Planned, state: &State) -> Option<&(Arc<Planned>, Arc<Tx>)> {
-        let Purpose::Child { parent, .. } = &planned.purpose else { return None };
-        self.unmined.get(&state.vault().flight_of(parent)?.planned.number)
+    /// Submits a transaction with its newest child, and says whether the mempool has it afterwards.
+    fn submit(&self, number: PlanNumber, ledger: &mut Ledger, state: &State, now: Timestamp) -> bool {
+        let (vault, (_, tx)) = (state.vault(), &self.unmined[&number]);
+        let child = vault.flight(number).and_then(|flight| vault.flight_of(flight.children.last()?));
+        let child = child.map(|child| &self.unmined[&child.planned.number].1);
+        if ledger.mempool().get(child.unwrap_or(tx).txid).is_none() {
+            let package: Vec<_> = [tx].into_iter().chain(child).cloned().collect();
+            let _judged_below = ledger.submit_package(USER, &package, Guards::default(), now.0 * 1_000);
+        }
+        ledger.mempool().get(tx.txid).is_some()
     }
-}
-
-/// Whether the mempool has `tx` afterwards.
-fn submit(ledger: &mut Ledger, parent: Option<&Arc<Tx>>, tx: &Arc<Tx>, now: Timestamp) -> bool {
-    if ledger.mempool().get(tx.txid).is_none() {
-        let package: Vec<_> = parent.into_iter().chain([tx]).cloned().collect();
-        let _judged_below = ledger.submit_package(USER, &package, Guards::default(), now.0 * 1_000);
-    }
-    ledger.mempool().get(tx.txid).is_some()
 }

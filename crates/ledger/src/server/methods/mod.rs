@@ -63,7 +63,7 @@ pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -
         "sim_pay" => sim::pay(node, takes(&["outputs", "broadcast"])?).await,
         "sim_mining" => sim::mining(node, takes(&["interval_ms"])?).await,
         "sim_evict" => sim::evict(node, takes(&["txids"])?).await,
-        "sim_fee_market" => sim::fee_market(node, takes(&["sat_per_vbyte", "share"])?),
+        "sim_fee_market" => sim::fee_market(node, takes(&["sat_per_vbyte", "share", "floor"])?),
         "sim_submissions" => return sim::submissions(node, takes(&["from", "limit"])?).await,
 
         _ => Err(error(code::METHOD_NOT_FOUND, "Method not found")),

@@ -58,8 +58,15 @@ pub fn fee_market(node: &Node, params: Params) -> Answer {
         let problem = format!("sat_per_vbyte must be from 0 to {MAX_SAT_PER_VBYTE}, and share from 0 to 1");
         return Err(error(code::INVALID_PARAMETER, problem));
     }
-    let market = FeeMarket { rate: Rate((sat_per_vbyte * 1e3).round() as u64), share };
-    node.with(|ledger| ledger.set_fee_market(market));
+    let floor: f64 = params.optional("floor")?.unwrap_or(0.0);
+    if !(0.0..=sat_per_vbyte).contains(&floor) {
+        return Err(error(code::INVALID_PARAMETER, "floor must be from 0 to sat_per_vbyte"));
+    }
+    let rate = |sat_per_vbyte: f64| Rate((sat_per_vbyte * 1e3).round() as u64);
+    node.with(|ledger| {
+        ledger.set_fee_market(FeeMarket { rate: rate(sat_per_vbyte), share });
+        ledger.set_mempool_floor(rate(floor));
+    });
     Ok(Value::Null)
 }
 

@@ -1,0 +1,116 @@
+//! Which transactions get a fee-paying child, and on whose word. `signer/tests/duties/rescues.rs` has the ledger's side.
+
+use federation::{
+    Event, FeeRate, Params, Planned, Purpose, Statement,
+    governance::Action,
+    settlement::{Report, Stuck},
+    transaction::MAX_PAYOUT_VBYTES,
+};
+
+use crate::world::{BTC, World};
+
+fn children(world: &World) -> Vec<&Planned> {
+    world.planned().filter(|planned| planned.parent().is_some()).collect()
+}
+
+fn slow_ledger() -> World {
+    World::funded(Params { block_interval_ms: 600_000, pool_coins: 20, ..Params::default() }, &[BTC; 40])
+}
+
+#[test]
+fn a_payout_that_is_mined_and_not_settled_gets_no_child() {
+    let mut world = World::small();
+    world.withdraw(10_000);
+    world.advance(1);
+    world.market = FeeRate(50);
+    world.advance(10);
+    assert!(children(&world).is_empty());
+}
+
+/// The payout is mined, and one member of four says otherwise: once, or three times over.
+#[test]
+fn a_liar_buys_no_child() {
+    let mut world = World::small();
+    world.withdraw(10_000);
+    let stuck = Stuck { number: world.planned().last().unwrap().number, missing: true };
+    world.advance(1);
+    world.market = FeeRate(50);
+    world.report();
+    for (liars, list, bought) in [(0..1, vec![stuck; 3], 0), (0..2, vec![stuck], 0), (0..3, vec![stuck], 1)] {
+        let report = Report { stuck: list, ..world.honest_report() };
+        liars.for_each(|liar| world.say(liar, Statement::Report(report.clone())));
+        world.step();
+        assert_eq!(children(&world).len(), bought);
+    }
+}
+
+#[test]
+fn on_a_slow_ledger_one_modest_child_follows_a_climb() {
+    let mut world = slow_ledger();
+    world.withdraw(10_000);
+    let payout = world.planned().last().unwrap().clone();
+    for rate in [5, 10, 20, 20, 20] {
+        world.market = FeeRate(rate);
+        world.advance(1);
+    }
+    let [child] = children(&world)[..] else { panic!("{:#?}", children(&world)) };
+    assert_eq!(payout.fee + child.fee, FeeRate(27).of(payout.vbytes + child.vbytes + 1_000));
+}
+
+#[test]
+fn a_batch_pays_the_rate_at_its_close_and_stays_within_version_3() {
+    let mut world = World::funded(Params { batch_interval_ms: 5_000, ..Params::default() }, &[BTC; 40]);
+    world.withdraw(10_000);
+    for _ in 0..700 {
+        let request = world.request(10_000);
+        world.post(&request);
+    }
+    world.step();
+    world.market = FeeRate(40);
+    world.report();
+    world.wait(6_000);
+    let payouts: Vec<_> = world.planned().filter(|planned| planned.is_payout()).collect();
+    assert!(payouts.iter().all(|payout| payout.version == 3 && payout.vbytes <= MAX_PAYOUT_VBYTES));
+    assert_eq!(payouts.iter().map(|payout| payout.payments.len()).sum::<usize>(), 701);
+    assert!(payouts.last().is_some_and(|last| last.fee == FeeRate(52).of(last.vbytes)));
+}
+
+#[test]
+fn a_sweep_waits_out_a_spike_and_not_a_rate_that_stays() {
+    for (later, has_children) in [(FeeRate(1), false), (FeeRate(30), true)] {
+        let mut world = slow_ledger();
+        world.rotate(4..8);
+        world.market = FeeRate(30);
+        world.advance(6);
+        world.market = later;
+        world.advance(40);
+        assert_eq!((!children(&world).is_empty(), world.is_retired(0)), (has_children, true));
+    }
+}
+
+/// A large coin pays for its child itself, and a small one is topped up. A late one blocks nothing, and moves too.
+#[test]
+fn a_stuck_move_gets_a_child_and_its_deposit_can_be_released() {
+    for (amount, is_late, outputs) in [(BTC, false, 1), (40_000, false, 2), (BTC, true, 1)] {
+        let mut world = slow_ledger();
+        if is_late {
+            world.rotate(4..8);
+            world.advance(30);
+        }
+        let deposit = world.pay(&world.address(0), &[amount], None);
+        world.settle();
+        if !is_late {
+            world.rotate(4..8);
+        }
+        assert!(world.planned().any(|planned| matches!(planned.purpose, Purpose::Move { .. })));
+        world.market = FeeRate(100);
+        world.advance(60);
+        let child = children(&world).into_iter().find(|it| matches!(it.purpose, Purpose::Move { .. }));
+        assert_eq!((child.unwrap().change.len(), world.is_retired(0)), (outputs, true));
+        assert_eq!(world.count(|event| matches!(event, Event::HeldMoved { .. })), 1);
+
+        let before = world.balance(world.account());
+        world.vote(Action::Release { deposit, account: world.account() });
+        assert_eq!(world.balance(world.account()), before + amount);
+    }
+}

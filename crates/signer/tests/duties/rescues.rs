@@ -1,0 +1,170 @@
+//! Fees rise, the mempool evicts, and recipients pin. Payouts are mined all the same, within three blocks of the last rise.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, transaction::Version};
+use federation::{Params, Planned, transaction::DUST};
+use ledger::{
+    Wallet,
+    model::{FeeMarket, Guards, Rate, Tx},
+};
+
+use crate::world::{World, ms};
+
+/// With a block a second payouts have one change output, and with Bitcoin's pace two.
+const PACES_MS: [u64; 2] = [1_000, 600_000];
+
+/// The test mines its blocks itself.
+fn world_with(block_interval_ms: u64) -> World {
+    let mut world =
+        World::unfounded_with(Params { block_interval_ms, ..Params::default() }, 4, 4, 400).found(400);
+    world.mining = false;
+    world
+}
+
+impl World {
+    /// Returns the payout once the ledger has it.
+    fn pay_out(&mut self, amount: u64) -> Arc<Planned> {
+        let first = self.planned.len();
+        self.withdraw(amount);
+        let payout = |world: &World| world.planned[first..].iter().find(|(_, it)| it.is_payout()).cloned();
+        self.run_until("a payout", |world| payout(world).is_some());
+        self.waits_from(first);
+        payout(self).unwrap().1
+    }
+
+    /// Others fill every block at this rate, and if it `evicts`, the mempool too.
+    fn raise_fees(&mut self, sat_per_vbyte: u64, evicts: bool) {
+        let rate = Rate(sat_per_vbyte * 1_000);
+        self.ledger.set_fee_market(FeeMarket { rate, share: 1.0 });
+        self.ledger.set_mempool_floor(if evicts { rate } else { Rate(0) });
+    }
+
+    fn mine(&mut self, blocks: u64) {
+        for _ in 0..blocks {
+            self.ledger.mine(self.now_us());
+            self.run_for(ms(1_000));
+        }
+    }
+
+    fn is_mined(&self, planned: &Planned) -> bool {
+        self.ledger.chain().height_of(planned.txid).is_some()
+    }
+
+    fn children_of(&self, parent: &Planned) -> usize {
+        self.planned.iter().filter(|(_, planned)| planned.parent() == Some(parent.txid)).count()
+    }
+
+    /// Everything settles at today's fees, superseded children included.
+    fn finish(mut self) {
+        self.mining = true;
+        self.settle();
+    }
+}
+
+/// Each rise comes at the worst moment: when the payout has just been given a child.
+#[test]
+fn a_payout_outlasts_one_rise_after_another_up_to_the_maximum() {
+    for (pace_ms, evicts) in PACES_MS.into_iter().flat_map(|pace_ms| [(pace_ms, false), (pace_ms, true)]) {
+        let mut world = world_with(pace_ms);
+        let payout = world.pay_out(1_000);
+        for rate in [10, 60, 500] {
+            let before = world.children_of(&payout);
+            world.raise_fees(rate, evicts);
+            world.run_for(ms(200));
+            for _ in 0..2 {
+                if world.children_of(&payout) == before && before < payout.change.len() {
+                    world.mine(1);
+                }
+            }
+        }
+        assert!(!world.is_mined(&payout));
+        world.mine(3);
+        assert!(world.is_mined(&payout), "at {pace_ms} ms a block, evicting: {evicts}");
+        assert_eq!(world.children_of(&payout), if pace_ms == 1_000 { 1 } else { 2 });
+        world.finish();
+    }
+}
+
+/// All later payouts wait for this one, so its child must not wait for a block.
+#[test]
+fn a_payout_that_the_ledger_refuses_gets_its_child_before_the_next_block() {
+    let mut world = world_with(600_000);
+    world.withdraw(1_000);
+    world.run_until("a payout", |world| !world.planned.is_empty());
+    world.raise_fees(40, true);
+    world.pay_out(1_000);
+    assert_eq!(world.children_of(&world.planned[0].1), 1);
+}
+
+/// The change goes to the old key, whose other coins are swept at the new rate before any child is due.
+#[test]
+fn a_payout_with_330_sat_of_change_is_rescued_while_its_key_is_swept() {
+    let mut world = world_with(1_000);
+    let payout = world.pay_out(100_000 - 3 * 154 - 330);
+    assert_eq!(payout.change, [DUST]);
+    // Nobody's estimate shows why these blocks pass it over, and the sweep gets ahead of it.
+    world.rotate(0..4);
+    for _ in 0..8 {
+        world.ledger.evict(Some(&[payout.txid]));
+        world.mine(1);
+    }
+    assert!(world.state.vault().pool(payout.destination).is_none_or(|pool| pool.count() < 20));
+    world.raise_fees(500, true);
+    world.mine(3);
+    assert!(world.is_mined(&payout));
+    world.mining = true;
+    world.await_retirement();
+}
+
+/// Its change goes to the new key, which has no coin to add.
+#[test]
+fn an_old_keys_payout_brings_the_money_for_its_own_child() {
+    let mut world = world_with(1_000);
+    world.run_for(ms(1_500));
+    world.rotate(0..4);
+    let payout = world.pay_out(100_000 - 3 * 154 - 330);
+    assert_ne!(payout.signer, payout.destination);
+    world.raise_fees(200, true);
+    world.mine(3);
+    assert!(world.is_mined(&payout));
+}
+
+#[test]
+fn our_child_outbids_a_recipients_that_pays_just_too_little_to_be_mined() {
+    for (pace_ms, rate) in PACES_MS.into_iter().flat_map(|pace_ms| [(pace_ms, 20), (pace_ms, 480)]) {
+        let (mut world, wallet) = (world_with(pace_ms), Wallet::new(1));
+        let payout = world.pay_out(1_000_000);
+        let fee = rate * (payout.vbytes + 971) - payout.fee.to_sat() - 21;
+        let outputs = vec![wallet.output((1_000_000 - fee).div_ceil(21)); 21];
+        let pin =
+            Tx::new(wallet.spend_in(Version(3), &[(OutPoint::new(payout.txid, 0), 1_000_000)], outputs));
+        world.ledger.send("recipient", &pin, Guards::default(), world.now_us()).unwrap();
+        world.raise_fees(rate, false);
+        world.mine(1);
+        assert!(!world.is_mined(&payout));
+        world.mine(2);
+        assert!(world.is_mined(&payout) && world.ledger.chain().height_of(pin.txid).is_none());
+    }
+}
+
+#[test]
+fn a_payment_of_too_many_coins_for_version_3_needs_no_child() {
+    let mut world = World::unfounded_with(Params::default(), 4, 4, 2_000).found(2_000);
+    world.mining = false;
+    let payout = world.pay_out(18_000_000);
+    assert_eq!(payout.version, 2);
+    world.raise_fees(500, true);
+    world.mine(1);
+    assert!(world.is_mined(&payout));
+}
+
+#[test]
+fn an_evicted_sweep_is_mined_at_a_rate_that_stays() {
+    let mut world = world_with(1_000);
+    world.rotate(0..4);
+    world.run_for(ms(2_000));
+    world.raise_fees(30, true);
+    world.mining = true;
+    world.await_retirement();
+}
