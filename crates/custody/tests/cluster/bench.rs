@@ -51,3 +51,17 @@ async fn a_steady_run_on_an_attached_devnet_whose_depositors_have_no_balances() 
     assert_eq!(devnet.processes().len(), devnet.nodes().len());
     Ok(())
 }
+
+#[test]
+fn a_handover_with_an_absent_member_and_one_with_too_many() {
+    let size = "--signers 4 --replace 1 --coins 100 --depositors 100 --set block_interval_ms=250 --set pool_coins=50";
+    let bench = |plan: &str, code| {
+        let arguments = format!("bench handover {size} --warm-up 0 --absent 1 {plan}");
+        run(Command::new(CUSTODY).args(arguments.split(' ')), code)
+    };
+    let output = bench("--min-ready 3 --json", 0);
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("paused s"));
+    assert!(String::from_utf8_lossy(&bench("--json", 2).stderr).contains("can spare only 0"));
+}

@@ -11,12 +11,11 @@ use lab::{Devnet, History, Options, Recorder, Role, Rotation, evidence, load::Pr
 
 use crate::CUSTODY;
 
-const LIARS: usize = 21;
+pub const LIARS: usize = 21;
 const THRESHOLD: u16 = 43;
 
-/// Hands over under load, while the first 21 members tell these lies between them. The checker holds the history
-/// to every promise, the two minutes of P4 among them.
-async fn hand_over(coins: u64, lies: &[&[&str]]) -> Result<(Ceremony, History)> {
+/// A funded federation of 64, whose first 21 members tell these lies between them.
+pub async fn with_liars(coins: u64, lies: &[&[&str]]) -> Result<Devnet> {
     let devnet = Devnet::scratch(CUSTODY, &Options { signers: 64, coins, ..Options::default() })?;
     let signers = devnet.names(Role::Signer);
     for name in &signers {
@@ -30,7 +29,12 @@ async fn hand_over(coins: u64, lies: &[&[&str]]) -> Result<(Ceremony, History)> 
     for name in &signers {
         devnet.await_ready(name).await?;
     }
+    Ok(devnet)
+}
 
+/// Hands over under load, among liars. The checker holds the history to every promise, the two minutes of P4 among them.
+async fn hand_over(coins: u64, lies: &[&[&str]]) -> Result<(Ceremony, History)> {
+    let devnet = with_liars(coins, lies).await?;
     let recorder = Recorder::start(&devnet).await?;
     let load = recorder.load(Profile { seed: 1, ..Profile::default() }).await?;
     let rotation = devnet.rotate(&Rotation { min_ready: Some(THRESHOLD), ..Rotation::to("s1-s64")? }).await?;

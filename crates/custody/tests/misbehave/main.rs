@@ -4,6 +4,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
+mod absentees;
 mod liars;
 mod nonces;
 mod scan;

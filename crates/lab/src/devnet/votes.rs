@@ -69,8 +69,8 @@ impl Devnet {
         })
     }
 
-    /// Starts a ceremony, and returns once its last approval is on the log.
-    pub async fn rotate(&self, rotation: &Rotation) -> Result<Carried> {
+    /// The committee that a rotation proposes, if it is a valid one.
+    pub(crate) fn committee(&self, rotation: &Rotation) -> Result<Arc<Committee>> {
         let cards = self.cards()?;
         let card = |name: &String| {
             let card = cards.iter().find(|card| card.name == *name).cloned();
@@ -79,6 +79,12 @@ impl Devnet {
         let members = rotation.members.iter().map(card).collect::<Result<_, _>>()?;
         let committee = Arc::new(Committee::new(members, rotation.threshold, rotation.min_ready));
         committee.check().map_err(|error| Usage(error.to_string()))?;
+        Ok(committee)
+    }
+
+    /// Starts a ceremony, and returns once its last approval is on the log.
+    pub async fn rotate(&self, rotation: &Rotation) -> Result<Carried> {
+        let committee = self.committee(rotation)?;
         self.carry(|active| Action::Rotate { parent: rotation.parent.unwrap_or(active), committee }).await
     }
 

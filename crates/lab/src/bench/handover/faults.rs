@@ -16,9 +16,9 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Plan, usage::Usage};
 use crate::{
-    Devnet, Recorder, Role,
+    Devnet, Recorder, Role, Rotation,
     devnet::{
-        Carried, Metrics, Node,
+        self, Carried, Metrics, Node,
         signals::{SLOW_CYCLE, signal_all},
     },
     network::{self, InForce, Network, Region},
@@ -136,6 +136,24 @@ pub(super) struct Damage<'a> {
 impl<'a> Damage<'a> {
     pub(super) fn new(devnet: &'a Devnet, network: Option<&'a Network>) -> Self {
         Self { devnet, network, cuts: Vec::new(), killed: Vec::new(), paused: Vec::new(), slowed: Vec::new() }
+    }
+
+    /// Pauses `plan.absent` members of the proposed committee, and says which.
+    pub(super) fn keep_away(&mut self, proposed: &Rotation, plan: &Plan) -> Result<String> {
+        let committee = self.devnet.committee(proposed)?;
+        let spare = committee.members.len() - usize::from(committee.min_ready);
+        if usize::from(plan.absent) > spare {
+            let problem =
+                format!("--absent {}: the ceremony can spare only {spare}; see --min-ready", plan.absent);
+            return Err(devnet::Usage(problem).into());
+        }
+        let rng = &mut ChaCha8Rng::seed_from_u64(plan.seed);
+        let names: Vec<_> = proposed.members.choose_multiple(rng, plan.absent.into()).cloned().collect();
+        for name in &names {
+            self.paused.push(self.devnet.pid(name).with_context(|| format!("{name} does not run here"))?);
+            self.devnet.pause(name)?;
+        }
+        Ok(format!("paused {}", names.join(", ")))
     }
 
     /// Says what it did.

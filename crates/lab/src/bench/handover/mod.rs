@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 pub use faults::Fault;
+use federation::State;
 pub use figures::Figures;
 use serde::Serialize;
 pub use surge::Surge;
@@ -19,7 +20,7 @@ use self::{
     usage::{Usage, Used},
 };
 use crate::{
-    Answer, Devnet, History, LogGrowth, Recorder, Role, Violation,
+    Answer, Devnet, History, LogGrowth, Recorder, Role, Rotation, Violation,
     devnet::{self, Carried},
     eventually,
     flood::{self, Flood},
@@ -59,6 +60,12 @@ pub struct Plan {
     /// Members that each handover replaces with spare signers, as far as there are any.
     #[arg(long, value_name = "N", default_value_t = 3)]
     pub replace: u16,
+    /// Members of the new committee that are paused from before the proposal until after activation. The seed chooses them.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "steady")]
+    pub absent: u16,
+    /// Members that must prove their share before the new key activates [default: as for `devnet rotate`].
+    #[arg(long, value_name = "N", conflicts_with = "steady")]
+    pub min_ready: Option<u16>,
     /// A failure from mid-sweep to the end of each handover. It may be given several times.
     #[arg(long, value_enum, conflicts_with = "steady")]
     pub fault: Vec<Fault>,
@@ -279,10 +286,17 @@ async fn hand_over<'a>(
     usage: &mut Usage<'a>,
     say: &dyn Fn(String),
 ) -> Result<Carried> {
-    let rotation = devnet.rotate(&devnet.replacement(&recorder.state(), plan.replace.into())?).await?;
+    let proposed =
+        Rotation { min_ready: plan.min_ready, ..devnet.replacement(&recorder.state(), plan.replace.into())? };
+    let mut absence = faults::Damage::new(devnet, network);
+    if plan.absent > 0 {
+        say(absence.keep_away(&proposed, plan)?);
+    }
+    let rotation = devnet.rotate(&proposed).await?;
     load.burst(plan.burst);
     say(format!("the rotation to epoch {} is approved", rotation.epoch));
     let state = recorder.await_activation(&rotation).await?;
+    drop(absence);
     load.burst(plan.burst);
     say(format!("epoch {} is active", rotation.epoch));
     let mut damage = faults::Damage::new(devnet, network);
@@ -301,5 +315,9 @@ async fn hand_over<'a>(
     recorder.await_handover(&rotation).await?;
     say("the old epoch has retired".into());
     damage.heal().await?;
+    if plan.absent > 0 {
+        let all_ready = |state: &State| state.newest_ceremony().ready.len() == proposed.members.len();
+        recorder.wait_for("the members that were absent to prove their shares", all_ready).await?;
+    }
     Ok(rotation)
 }
