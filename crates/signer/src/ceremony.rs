@@ -3,10 +3,7 @@
 //! P5: a share exists only here and in the jobs that use it, and only while its key has something left to sign.
 //! After a restart it is derived again, from the dealings and escrows in the state and the encryption key in the key file.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use federation::{
     CeremonyId, Key, MemberIndex, MemberSet, Statement,
@@ -20,9 +17,6 @@ use threshold::{
 };
 
 use crate::{Action, Job, Lane, Mandate, Refusal, step::Step, timing::READ_KEYS};
-
-/// Escrows that we check at once. More would mostly be checks that other members' verdicts are about to make needless.
-const CHECKS_AT_ONCE: usize = 2;
 
 /// The ceremony duty.
 #[derive(Default)]
@@ -43,8 +37,7 @@ struct Seat {
     /// The dealers whose shares we have checked, or are checking.
     inspected: MemberSet,
     is_inspecting: bool,
-    /// The dealers whose escrows we are checking.
-    checking: BTreeSet<MemberIndex>,
+    is_checking_an_escrow: bool,
     /// Done without a share only if more than n − t members lied, or our state is forged.
     share: Work<Option<Arc<Share>>>,
     post_dealing: Retry,
@@ -70,10 +63,10 @@ enum Work<T> {
 }
 
 impl<T> Work<T> {
-    fn get_or_run(&mut self, step: &mut Step, lane: Lane, job: impl FnOnce() -> Job) -> Option<&T> {
+    fn get_or_run(&mut self, step: &mut Step, job: impl FnOnce() -> Job) -> Option<&T> {
         match self {
             Work::Due => {
-                step.act(Action::Run(lane, job()));
+                step.act(Action::Run(Lane::Urgent, job()));
                 *self = Work::Running;
                 None
             }
@@ -147,9 +140,10 @@ impl Ceremonies {
     }
 
     pub fn checked_escrow(&mut self, ceremony: CeremonyId, dealer: MemberIndex, is_valid: bool) {
-        if let Some(Seat { checking, verdict: Verdict { findings, .. }, .. }) = self.seats.get_mut(&ceremony)
+        if let Some(Seat { is_checking_an_escrow, verdict: Verdict { findings, .. }, .. }) =
+            self.seats.get_mut(&ceremony)
         {
-            checking.remove(&dealer);
+            *is_checking_an_escrow = false;
             if is_valid { &mut findings.valid_escrows } else { &mut findings.invalid_escrows }.insert(dealer);
         }
     }
@@ -172,7 +166,7 @@ impl Seat {
     fn deal(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
         let job = || Job::Deal { ceremony: ceremony.clone(), me, secret: secret.clone() };
         if ceremony.takes_dealing(me)
-            && let Some(dealing) = self.dealing.get_or_run(step, Lane::Urgent, job)
+            && let Some(dealing) = self.dealing.get_or_run(step, job)
             && step.may_post(&mut self.post_dealing)
         {
             step.act(Action::Post(Statement::Dealing { ceremony: ceremony.id, dealing: dealing.clone() }));
@@ -200,7 +194,7 @@ impl Seat {
         if matches!(ceremony.phase, Phase::Escrow { .. })
             && ceremony.lacks_escrow(me)
             && ceremony.unconfirmed(me).len() <= ceremony.committee.max_faulty()
-            && let Some(Some(escrow)) = self.escrow.get_or_run(step, Lane::Background, job)
+            && let Some(Some(escrow)) = self.escrow.get_or_run(step, job)
             && step.may_post(&mut self.post_escrow)
         {
             step.act(Action::Post(Statement::Escrow { ceremony: ceremony.id, escrow: escrow.clone() }));
@@ -209,19 +203,21 @@ impl Seat {
 
     /// Each member starts at the dealer after itself, and skips the escrows that enough others have vouched for. So
     /// the members share the work, with no list of who checks what that an absentee could leave a hole in.
+    ///
+    /// The checks have a cut-off, which the background lane of a busy machine could miss. So they run in the urgent
+    /// lane, one at a time, which leaves its other threads to payouts.
     fn check_escrows(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex) {
-        if !matches!(ceremony.phase, Phase::Escrow { .. }) {
+        if self.is_checking_an_escrow || !matches!(ceremony.phase, Phase::Escrow { .. }) {
             return;
         }
         let known = self.verdict.findings.with(ceremony.findings_of(me));
-        for (&dealer, _) in ceremony.escrows.range(me..).chain(ceremony.escrows.range(..me)) {
-            let is_due = self.checking.len() < CHECKS_AT_ONCE && dealer != me && !known.covers_escrow(dealer);
-            if is_due && !ceremony.is_sound(dealer) && self.checking.insert(dealer) {
-                step.act(Action::Run(
-                    Lane::Background,
-                    Job::CheckEscrow { ceremony: ceremony.clone(), dealer },
-                ));
-            }
+        let mut dealers =
+            ceremony.escrows.range(me..).chain(ceremony.escrows.range(..me)).map(|(dealer, _)| *dealer);
+        if let Some(dealer) =
+            dealers.find(|&it| it != me && !known.covers_escrow(it) && !ceremony.is_sound(it))
+        {
+            self.is_checking_an_escrow = true;
+            step.act(Action::Run(Lane::Urgent, Job::CheckEscrow { ceremony: ceremony.clone(), dealer }));
         }
     }
 
@@ -242,7 +238,7 @@ impl Seat {
     fn derive(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
         let Some(key) = ceremony.key() else { return };
         let job = || Job::Derive { ceremony: ceremony.clone(), key: key.clone(), me, secret: secret.clone() };
-        self.share.get_or_run(step, Lane::Urgent, job);
+        self.share.get_or_run(step, job);
     }
 
     fn prove(

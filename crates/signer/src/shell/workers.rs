@@ -14,6 +14,8 @@ use crate::{Input, Job, Lane};
 
 /// More would not help: a member's part of a whole sweep is a few core-seconds.
 const MAX_THREADS_PER_LANE: usize = 4;
+/// So that payouts have a thread while one makes an escrow and another checks one, however few cores there are.
+const MIN_THREADS_PER_LANE: usize = 3;
 
 pub(super) struct Workers {
     queues: Vec<queue::Sender<Job>>,
@@ -26,7 +28,9 @@ pub(super) fn run(job: Job) -> Input {
 
 impl Workers {
     pub fn start(results: &mpsc::Sender<Input>) -> io::Result<Self> {
-        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS_PER_LANE);
+        let threads = thread::available_parallelism()
+            .map_or(1, NonZero::get)
+            .clamp(MIN_THREADS_PER_LANE, MAX_THREADS_PER_LANE);
         let mut queues = Vec::new();
         for lane in Lane::ALL {
             let (sender, jobs) = queue::channel();
