@@ -30,6 +30,9 @@ struct Args {
     /// Instead of faults, has n-t of this many members tell the same lies throughout a handover.
     #[arg(long, value_name = "MEMBERS", value_parser = clap::value_parser!(u8).range(1..=128))]
     siege: Option<u8>,
+    /// With --siege: honest members are absent or slow, and the liars cheat them and then fall silent.
+    #[arg(long, requires = "siege")]
+    absentees: bool,
     /// Prints faults, events and the ledger's verdicts. Twice, it also prints every message.
     #[arg(long, action = ArgAction::Count, conflicts_with = "count")]
     trace: u8,
@@ -56,6 +59,7 @@ fn main() -> ExitCode {
     let play = |seed| {
         PLAYING.set(seed);
         let scenario = match (args.siege, args.profile) {
+            (Some(size), _) if args.absentees => Scenario::siege_with_absentees(seed, size.into()),
             (Some(size), _) => Scenario::siege(seed, size.into()),
             (None, FaultProfile::Classic) => Scenario::draw(seed),
             (None, FaultProfile::HostileLedger) => Scenario::hostile_ledger(seed),

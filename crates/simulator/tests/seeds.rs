@@ -26,6 +26,11 @@ fn liars_in_the_first_places_never_coordinate_the_proof_of_a_key() {
     [0, 3, 31, 39].into_par_iter().map(|seed| Scenario::siege(seed, 16)).for_each(passes);
 }
 
+#[test]
+fn a_key_outlasts_liars_that_cheat_the_absent() {
+    (0..12).into_par_iter().map(|seed| Scenario::siege_with_absentees(seed, 10)).for_each(passes);
+}
+
 /// The verdict on the first was wrong, and not the signer. Timing has changed since, and the second now meets the case.
 #[test]
 fn a_member_that_has_not_seen_the_activation_may_still_prove_the_key() {

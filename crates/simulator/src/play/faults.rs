@@ -90,6 +90,17 @@ impl World {
             }
             Fault::LostReplies => self.faults.lost_replies_until = self.faults.lost_replies_until.max(until),
             Fault::AbortVote => self.vote(&state, Action::Abort),
+            Fault::Absence => {
+                let (committee, until) =
+                    (&state.newest_ceremony().committee, self.now + self.scenario.absence);
+                for card in &committee.members[committee.min_ready.into()..] {
+                    self.signers.hosts[self.people.member(&card.identity)].paused_until = until;
+                }
+                self.faults.calm_from = self.faults.calm_from.max(until);
+            }
+            Fault::Desertion => {
+                self.scenario.corrupt.clone().into_iter().for_each(|liar| self.kill(liar, NEVER))
+            }
             _ => return None,
         }
         self.note(format_args!("FAULT {fault:?} for {span:?}"));

@@ -53,16 +53,19 @@ pub struct Outcome {
 
 impl World {
     /// Looks at each block of the log as it is made.
-    pub fn inspect(&mut self, before: &State, block: &Block) {
-        let was_proving = before.running_ceremony().is_some_and(|ceremony| ceremony.key().is_some());
-        if was_proving && block.state.watched_keys().len() > before.watched_keys().len() {
-            self.findings.count("keys changed by a late complaint");
-        }
+    pub fn inspect(&mut self, block: &Block) {
         for event in &block.record.events {
             if let Event::BlockSettled { height, .. } = event {
                 self.findings
                     .sightings
                     .push(Sighting { settled: *height, highest_tip: self.chain.highest_tip });
+            }
+            if let Event::DealerExcluded { member, reason, .. } = event
+                && !matches!(reason, Exclusion::Silent | Exclusion::NoEscrow)
+                && self.faults.forked_at.is_none()
+                && !self.scenario.corrupt.iter().any(|liar| name(*liar) == *member)
+            {
+                self.findings.failures.push(format!("{member} is honest, and was excluded for {reason:?}"));
             }
             milestone(event).into_iter().for_each(|what| self.findings.count(what));
         }
@@ -152,8 +155,8 @@ impl World {
         if self.findings.signed_without_mandate {
             failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
         }
-        // Liars alone must not stop a ceremony. One that does not abort has activated within its three deadlines.
-        if self.scenario.faults.is_empty()
+        // Liars alone must not stop a ceremony.
+        if self.scenario.allows_no_abort()
             && self.log.state().ceremonies().count() > self.scenario.committees.len()
         {
             failures.push("n−t liars made a ceremony abort".into());

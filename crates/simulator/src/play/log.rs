@@ -100,7 +100,7 @@ impl World {
             }
         }
         if index == 0 {
-            self.inspect(&before, &block);
+            self.inspect(&block);
             self.follow_phase(&block.state);
         }
     }

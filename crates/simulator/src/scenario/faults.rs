@@ -117,6 +117,10 @@ pub enum Fault {
     Split,
     /// The ledger replaces up to `seasoning_blocks` settled blocks, and their deposits never return.
     LostDeposits,
+    /// As many honest members of the new committee as its `min_ready` can spare freeze, for the scenario's `absence`.
+    Absence,
+    /// The corrupt signers fall silent for good.
+    Desertion,
 }
 
 impl Fault {

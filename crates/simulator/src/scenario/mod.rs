@@ -41,6 +41,8 @@ pub struct Scenario {
     pub(crate) plot: Vec<Lie>,
     /// Each strikes when its phase is entered for the time given, from 0.
     pub(crate) faults: Vec<(Phase, usize, Fault)>,
+    /// How long a [`Fault::Absence`] lasts.
+    pub(crate) absence: Duration,
     /// Whether signers are switched off as soon as the federation no longer needs them.
     pub(crate) operators_leave: bool,
     pub(crate) coins: usize,
@@ -92,6 +94,7 @@ impl Scenario {
             plot: Vec::new(),
             committees,
             faults,
+            absence: Duration::ZERO,
             // A retired key's sweep must be signed again if a deep reorganisation undoes it.
             operators_leave: !goes_deep && rng.gen_bool(0.7),
             coins: pick(rng, &[1, 3, 8, 12, 20, 40]),
@@ -135,6 +138,34 @@ impl Scenario {
         let plot = vec![pick(rng, in_ceremony), pick(rng, in_signing)];
         let (climate, faults) = (Climate::Tolerable, Vec::new());
         Self { climate, committees, corrupt, has_born_liars: true, plot, faults, ..Self::draw(seed) }
+    }
+
+    /// A siege that honest members miss, or come late to. The liars lie about escrows, and fall silent once the key is
+    /// active, so that every member that was away is needed.
+    pub fn siege_with_absentees(seed: u64, size: usize) -> Self {
+        let (mut siege, rng) = (Self::siege(seed, size), &mut ChaCha8Rng::seed_from_u64(seed));
+        rng.set_stream(3);
+        siege.committees[1].lenient = rng.gen_bool(0.4);
+        let mut plot = Vec::from_iter(Lie::ABOUT_ESCROWS.into_iter().chain([Lie::LastMoment]));
+        plot.retain(|lie| match lie {
+            Lie::CheatTheAbsent => true,
+            // These leave a liar without a share proof, and a higher `min_ready` cannot do without them all.
+            Lie::SelfAccusation | Lie::LastMoment => siege.committees[1].lenient && rng.gen_bool(0.5),
+            _ => rng.gen_bool(0.3),
+        });
+        let absence = ms(siege.params.phase_deadline_ms * pick(rng, &[1, 2, 4, 8, 16, 40, 40]) / 8);
+        let faults = vec![
+            (Phase::Dealing, 0, Fault::Absence),
+            (Phase::Grace, 0, Fault::Desertion),
+            (Phase::Sweeping, 0, Fault::Desertion),
+        ];
+        Self { plot, absence, faults, ..siege }
+    }
+
+    /// Whether every ceremony must activate: nothing fails, or honest members are only slow.
+    pub(crate) fn allows_no_abort(&self) -> bool {
+        let is_only_slow = !self.absence.is_zero() && self.absence <= ms(self.params.phase_deadline_ms / 2);
+        self.faults.is_empty() || is_only_slow
     }
 
     /// Enough payouts and sweeps at once to fill the signers' queues.
