@@ -55,9 +55,11 @@ def rotation(watcher, devnet):
     # One member has died, and one of its replacements never comes up.
     devnet.signal(["s3", "s19"], signal.SIGKILL)
     watcher.sees("#keys", "can stand 4 more failures")
-    devnet.custody("rotate", "--members", "s1,s2,s5-s19")
-    watcher.sees("#rotation .headline", "Waiting for s19,")
-    watcher.shoot("2-ceremony")
+    # A ceremony waits only for members that it needs, so one of those is late.
+    with devnet.paused("s18"):
+        devnet.custody("rotate", "--members", "s1,s2,s5-s19", "--min-ready", "16")
+        watcher.sees("#rotation .headline", "Waiting for s18, s19,")
+        watcher.shoot("2-ceremony")
     watcher.sees("#rotation", "excluded: did not deal")
     watcher.sees("#rotation [aria-current]", "grace")
     watcher.sees("#rotation", re.compile(r"Sweep of epoch 0.*[1-9],\d{3} settled"))

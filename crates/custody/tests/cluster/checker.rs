@@ -40,6 +40,7 @@ const LIES: &[Lie] = &[
         _ => None,
     })),
     (Promise::P2, "does not verify", |history| silence(history, |said| matches!(said, Statement::Dealing { .. }))),
+    (Promise::P2, "nor a valid escrow", |history| silence(history, |said| matches!(said, Statement::Verdict { .. }))),
     (Promise::P2, "never signed", |history| silence(history, |said| matches!(said, Statement::KeyProof { .. }))),
     (Promise::P2, "too few members", |history| silence(history, |said| matches!(said, Statement::ShareProof { .. }))),
     (Promise::P2, "too few custodians", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),

@@ -14,8 +14,9 @@ const DAVE: usize = 3;
 async fn a_stalled_ceremony_names_the_absent_member_and_is_aborted() {
     let mut founders = Founders::found().await;
     founders.operators[DAVE].hot.kill("signer").await;
-    founders.alice().run("custody motion new rotate --min-ready 3").await;
-    founders.vote([0, BOB, CAROL]).await;
+    // A ceremony waits only for members that it needs, and `motion check` would have warned of this one.
+    founders.alice().run("custody motion new rotate --min-ready 4").await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
     founders.alice().await_json("status", "/rotation/awaited", ["dave"]).await;
     let watch = async || founders.alice().run("timeout 2 custody watch 2>&1 || true").await;
     eventually("the live view", async || watch().await.contains("3 of 4  waiting for dave").then_some(()))

@@ -41,8 +41,11 @@ pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
             Event::CeremonyStarted { ceremony, .. } => {
                 (id, motion, started, dealers) = (*ceremony, carried.take(), block.position, BTreeSet::new());
             }
+            Event::Dealt { member, .. } => drop(dealers.insert(member.as_str())),
+            Event::DealerExcluded { member, .. } => drop(dealers.remove(member.as_str())),
             Event::ProvingOpened { dealers: counted, .. } => {
-                (dealers, fixed) = (counted.iter().map(String::as_str).collect(), block.position);
+                dealers.retain(|dealer| counted.iter().any(|name| name == dealer));
+                fixed = block.position;
             }
             &Event::Activated { epoch, group_key: key, .. } => {
                 let committee = match motion.map(|motion| &motion.action) {
