@@ -112,6 +112,12 @@ groups:
         annotations:
           summary: "At this rate, ledger fees take the reserve to its floor within three days."
           runbook: docs/runbook.md#stuck-fees
+      - alert: CustodyKeysExpiring
+        expr: max without (instance) (federation_alarm{code="keys_expiring"}) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A member's keys must be renewed by the next rotation."
+          runbook: docs/runbook.md#keys-expire
       - alert: CustodyMemberAbsent
         expr: max without (instance) (federation_member_present) == 0
         for: 15m

@@ -75,6 +75,15 @@ tests:
       - { expr: *firing, eval_time: 9m, exp_samples: [] }
       - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyFalseComplaint"}', value: 1 }] }
 
+  - name: CustodyKeysExpiring
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_alarm{code="keys_expiring",job="custody-x",instance="a"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyKeysExpiring"}', value: 1 }] }
+
   - name: CustodyPayoutsBehind
     interval: 1m
     input_series:

@@ -81,7 +81,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
     match command {
         Command::Draft { name, endpoint, custodian, key, out } => {
             let draft = Draft::new(&name, &endpoint, &passphrase.unlock(&key)?, custodian)?;
-            files::write(&out, "A member's card, which still needs `custody card sign`.", &draft)?;
+            draft.write(&out)?;
             format.print(&draft.summary())
         }
         Command::Sign { draft, key, out } => {

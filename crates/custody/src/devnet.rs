@@ -67,6 +67,14 @@ enum Command {
         #[arg(long, value_name = "EPOCH")]
         parent: Option<u64>,
     },
+    /// Give signers that have been rotated out new keys and cards, and restart them.
+    Renew {
+        #[command(flatten)]
+        folder: Folder,
+        /// Which, such as s1-s6,s9.
+        #[arg(long, value_name = "LIST")]
+        members: String,
+    },
     /// Abort the running ceremony, with the devnet's custodian keys.
     Abort(Folder),
     /// Carry any other motion, with the devnet's custodian keys.
@@ -170,6 +178,10 @@ async fn execute(command: Command) -> Result<(String, serde_json::Value)> {
             };
             let vote = open(&folder.dir)?.rotate(&rotation).await?;
             carried(format!("ceremony {} has started, for epoch {}", vote.ceremony, vote.epoch), &vote)
+        }
+        Command::Renew { folder, members } => {
+            let cards = open(&folder.dir)?.renew(&expand_names(&members)?).await?;
+            Ok((format!("renewed the keys of {members}"), json!({ "items": cards })))
         }
         Command::Abort(folder) => {
             let vote = open(&folder.dir)?.abort().await?;

@@ -1,10 +1,11 @@
-//! `custody keys`: makes key files, and shows their public halves.
+//! `custody keys`: makes and renews key files, and shows their public halves.
 
 use std::path::{Path, PathBuf};
 
 use federation::Key;
 use gateway::api::AccountName;
 use keys::{AccountKey, AnyKeys, CustodianKey, KeyFile, Passphrase, ReplicaKey, SignerKeys, WorkFactor};
+use operator::renewal::Renewal;
 use serde_json::json;
 
 use crate::options::PassphraseFile;
@@ -14,8 +15,10 @@ use crate::print::Format;
 #[command(after_help = "\
 Examples:
   custody keys new custodian --out custodian.key      (on the cold machine)
-  custody keys new signer --out signer.key --passphrase-file passphrase
-  custody keys show signer.key")]
+  custody keys new signer --out signer.key
+  custody keys show signer.key
+  custody keys renew --card alice.card --endpoint alice.example:7110 --out signer-2
+  custody keys passphrase signer.key")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -37,6 +40,38 @@ enum Command {
     Show { file: PathBuf },
     /// Give a signer a new encryption key for its next card. The old ones stay in the file.
     AddEncryption { file: PathBuf },
+    /// Replace a member's signer keys: write a key file, a configuration and a draft card for a second signer.
+    Renew {
+        /// The member's present card.
+        #[arg(long, value_name = "FILE")]
+        card: PathBuf,
+        /// The present signer's configuration.
+        #[arg(long, value_name = "FILE", default_value = "signer.toml")]
+        config: PathBuf,
+        /// Where others will reach the new signer. It listens on this port, and serves metrics on the next.
+        #[arg(long, value_name = "HOST:PORT")]
+        endpoint: String,
+        /// The folder to create.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten)]
+        next: NewPassphraseFile,
+        #[command(flatten)]
+        cost: Cost,
+    },
+    /// Change a key file's passphrase. Copies of the file still open with the old one.
+    Passphrase {
+        file: PathBuf,
+        #[command(flatten)]
+        next: NewPassphraseFile,
+    },
+}
+
+#[derive(clap::Args)]
+struct NewPassphraseFile {
+    /// A file with the new passphrase. Without it, CUSTODY_NEW_PASSPHRASE is used, or you are asked.
+    #[arg(long = "new-passphrase-file", id = "new_passphrase_file", value_name = "FILE")]
+    file: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -54,6 +89,12 @@ pub struct NewFile {
     /// The file to create. An existing one is never overwritten.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    #[command(flatten)]
+    cost: Cost,
+}
+
+#[derive(clap::Args)]
+struct Cost {
     /// Opening the file takes 2^N KiB of memory: 18 is 256 MiB and about a second.
     #[arg(long, value_name = "N", default_value = "18", env = "CUSTODY_WORK_FACTOR", value_parser = work_factor)]
     work_factor: WorkFactor,
@@ -66,7 +107,7 @@ fn work_factor(text: &str) -> Result<WorkFactor, String> {
 impl NewFile {
     pub fn create<K: KeyFile>(&self, passphrase_file: Option<&Path>) -> Result<K, keys::Error> {
         let keys = K::generate();
-        keys.create(&self.out, &Passphrase::choose(passphrase_file, &self.out)?, self.work_factor)?;
+        keys.create(&self.out, &Passphrase::choose(passphrase_file, &self.out)?, self.cost.work_factor)?;
         Ok(keys)
     }
 }
@@ -82,6 +123,21 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
             let keys = SignerKeys::add_encryption_key(&file, &Passphrase::find(passphrase.path(), &file)?)?;
             eprintln!("Back up {} again, and restart the signer so that it loads the key.", file.display());
             AnyKeys::Signer(keys)
+        }
+        Command::Renew { card, config, endpoint, out, next, cost } => {
+            let renewal = Renewal::new(operator::card::read(&card)?, &config, endpoint, out)?;
+            let old_passphrase = passphrase.path().map(Path::to_owned).or(renewal.old_passphrase_file());
+            renewal.check(&SignerKeys::unlock(renewal.old_key_file(), old_passphrase.as_deref())?)?;
+            let new = Passphrase::choose_next(next.file.as_deref(), &renewal.key_file())?;
+            return format.print(&renewal.write(&new, next.file.as_deref(), cost.work_factor)?);
+        }
+        Command::Passphrase { file, next } => {
+            let old = Passphrase::find(passphrase.path(), &file)?;
+            // Nobody should type a new passphrase twice, only to hear that the old one was wrong.
+            let keys = AnyKeys::open(&file, &old)?;
+            keys::change_passphrase(&file, &old, &Passphrase::choose_next(next.file.as_deref(), &file)?)?;
+            eprintln!("Back up {} again, and give its node the new passphrase.", file.display());
+            keys
         }
     };
     print_public(&keys, format)

@@ -90,6 +90,8 @@ pub enum Objection {
     NoCeremony,
     #[error(transparent)]
     Committee(#[from] BadCommittee),
+    #[error("the keys of {0} are older than `max_key_age_days`, and must be renewed")]
+    ExpiredKeys(String),
     #[error("the federation is not halted")]
     NotHalted,
     #[error("block {0} is not among the settled blocks that are still remembered")]
@@ -153,7 +155,9 @@ impl State {
                     self.active().is_some_and(|active| active.epoch == *parent),
                     Objection::Parent(*parent),
                 )?;
-                require(self.running_ceremony().is_none(), Objection::CeremonyRunning)
+                require(self.running_ceremony().is_none(), Objection::CeremonyRunning)?;
+                let expired: Vec<_> = self.expired_members(committee).map(|card| &*card.name).collect();
+                require(expired.is_empty(), Objection::ExpiredKeys(expired.join(", ")))
             }
             Action::Abort => require(self.running_ceremony().is_some(), Objection::NoCeremony),
             Action::Resume { height } => {

@@ -30,6 +30,7 @@ pub mod epochs;
 pub mod event;
 pub mod genesis;
 pub mod governance;
+mod key_age;
 pub mod params;
 pub mod planner;
 pub mod request;

@@ -48,6 +48,8 @@ pub struct Params {
     pub batch_interval_ms: u64,
     /// The time allowed for each phase of a ceremony.
     pub phase_deadline_ms: u64,
+    /// No rotation may use a signer's key that was first activated this long ago.
+    pub max_key_age_days: u64,
     /// How long a request can be decided, from the time in its id.
     pub request_lifetime_s: u64,
     /// How long a request may wait undecided for coins in flight, before it is refused.
@@ -83,6 +85,7 @@ impl Default for Params {
             max_fee_rate: FeeRate(500),
             batch_interval_ms: 85,
             phase_deadline_ms: 10_000,
+            max_key_age_days: 400,
             request_lifetime_s: 600,
             liquidity_patience_ms: 20_000,
             presence_ms: 15_000,
@@ -175,6 +178,7 @@ impl Params {
             ("min_deposit", self.min_deposit.to_sat(), self.least_min_deposit().to_sat(), coin),
             ("batch_interval_ms", self.batch_interval_ms, 0, crate::planner::MAX_BATCH_INTERVAL_MS),
             ("phase_deadline_ms", self.phase_deadline_ms, 100, DAY_MS),
+            ("max_key_age_days", self.max_key_age_days, 0, 3_650),
             ("request_lifetime_s", self.request_lifetime_s, 1, DAY_MS / 1_000),
             ("liquidity_patience_ms", self.liquidity_patience_ms, 0, DAY_MS),
             ("presence_ms", self.presence_ms, 1_000, DAY_MS),

@@ -16,12 +16,16 @@ const MAX_BYTES: u64 = 1 << 20;
 /// Refuses a file that other users have access to.
 pub(crate) fn read(path: &Path) -> Result<Zeroizing<Vec<u8>>, Problem> {
     let file = File::open(path)?;
-    let metadata = file.metadata()?;
-    let mode = metadata.permissions().mode() & 0o777;
+    let mode = file.metadata()?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
         return Err(Problem::Exposed(mode));
     }
-    let mut bytes = Zeroizing::new(Vec::with_capacity(metadata.len().min(MAX_BYTES) as usize + 1));
+    read_open(file)
+}
+
+/// Reads a secret, whoever else can.
+pub(crate) fn read_open(file: File) -> Result<Zeroizing<Vec<u8>>, Problem> {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(file.metadata()?.len().min(MAX_BYTES) as usize + 1));
     file.take(MAX_BYTES).read_to_end(&mut bytes)?;
     Ok(bytes)
 }

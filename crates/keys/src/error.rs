@@ -3,8 +3,6 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::PASSPHRASE_VARIABLE;
-
 /// What is wrong, and with which file. It reads as one line.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", file.display())]
@@ -27,8 +25,8 @@ pub enum Problem {
     Exposed(u32),
     #[error("wrong passphrase")]
     WrongPassphrase,
-    #[error("it needs a passphrase: name a passphrase file, or set {PASSPHRASE_VARIABLE}")]
-    NoPassphrase,
+    #[error("it needs a passphrase: name a passphrase file, or set {0}")]
+    NoPassphrase(&'static str),
     #[error("the passphrase is empty")]
     EmptyPassphrase,
     #[error("the two passphrases differ")]

@@ -1,8 +1,8 @@
-//! What every kind of key file can do: be created, and be opened.
+//! What every kind of key file can do: be created, be opened, and take another passphrase.
 
 use std::path::Path;
 
-use crate::sealing::Contents;
+use crate::sealing::{Contents, work_factor_of};
 use crate::{Error, Passphrase, Problem, RawSecret, WorkFactor, disk};
 
 /// One kind of key file.
@@ -38,6 +38,15 @@ pub trait KeyFile: Sized {
         let sealed = disk::read(path).map_err(|problem| problem.with(path))?;
         decrypt(&sealed, &Passphrase::find(passphrase_file, path)?).map_err(|problem| problem.with(path))
     }
+}
+
+/// Encrypts a file of any kind under another passphrase. A crash leaves it under one of the two.
+pub fn change_passphrase(path: &Path, old: &Passphrase, new: &Passphrase) -> Result<(), Error> {
+    let reseal = |sealed: &[u8]| {
+        let contents = Contents::unseal(sealed, old)?;
+        Ok((contents.seal(new, work_factor_of(sealed).ok_or(Problem::Damaged)?), ()))
+    };
+    disk::update(path, reseal).map_err(|problem| problem.with(path))
 }
 
 pub(crate) fn decrypt<K: KeyFile>(sealed: &[u8], passphrase: &Passphrase) -> Result<K, Problem> {

@@ -23,10 +23,12 @@ mod passphrase;
 mod sealing;
 
 pub use crate::error::{Error, Problem};
-pub use crate::file::KeyFile;
+pub use crate::file::{KeyFile, change_passphrase};
 pub use crate::kinds::{AccountKey, AnyKeys, CustodianKey, ReplicaKey, SignerKeys};
 pub use crate::passphrase::Passphrase;
 pub use crate::sealing::{RawSecret, WorkFactor};
 
 /// Holds the passphrase when no file is named.
 pub const PASSPHRASE_VARIABLE: &str = "CUSTODY_PASSPHRASE";
+/// Holds the passphrase that is to take its place, when no file is named.
+pub const NEW_PASSPHRASE_VARIABLE: &str = "CUSTODY_NEW_PASSPHRASE";

@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use keys::{CustodianKey, KeyFile, Passphrase, Problem, SignerKeys, WorkFactor};
+use keys::{CustodianKey, KeyFile, Passphrase, Problem, SignerKeys, WorkFactor, change_passphrase};
 use tempfile::TempDir;
 
 fn right() -> Passphrase {
@@ -66,4 +66,17 @@ fn a_passphrase_file_may_end_in_a_newline() {
     let file = folder.path().join("passphrase");
     Passphrase::new("right\n").save(&file).unwrap();
     SignerKeys::unlock(&path, Some(&file)).unwrap();
+}
+
+#[test]
+fn a_changed_passphrase_opens_the_same_keys_and_the_old_one_does_not() {
+    let ((folder, path, keys), next) = (signer_file(), Passphrase::new("next"));
+    let before = fs::read(&path).unwrap();
+    assert!(matches!(change_passphrase(&path, &next, &next).unwrap_err().problem, Problem::WrongPassphrase));
+    assert_eq!(fs::read(&path).unwrap(), before);
+
+    change_passphrase(&path, &right(), &next).unwrap();
+    assert_eq!(SignerKeys::open(&path, &next).unwrap().to_secrets(), keys.to_secrets());
+    assert!(matches!(SignerKeys::open(&path, &right()).unwrap_err().problem, Problem::WrongPassphrase));
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1, "a copy was left behind");
 }

@@ -42,6 +42,11 @@ impl Draft {
         })
     }
 
+    /// Writes it to a new file.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        files::write(path, "A member's card, which still needs `custody card sign`.", self)
+    }
+
     /// On the cold machine.
     pub fn sign(self, key: &CustodianKey) -> Result<Card> {
         let Self { name, endpoint, identity, encryption, custodian, signer_proofs: [first, second] } = self;

@@ -17,6 +17,7 @@ pub mod lists;
 pub mod log;
 pub mod motion;
 pub mod progress;
+pub mod renewal;
 pub mod status;
 mod words;
 

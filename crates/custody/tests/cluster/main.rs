@@ -8,6 +8,7 @@ mod checker;
 mod demo;
 mod devnet;
 mod hardening;
+mod keys;
 mod proxy;
 mod recovery;
 mod scenarios;

@@ -77,19 +77,28 @@ pub struct Founders {
 impl Founders {
     /// A 3-of-4 federation with four replicas and a funded reserve. Alice runs the gateway.
     pub async fn found() -> Self {
-        let founders = Self::found_without_money().await;
+        Self::found_with("").await
+    }
+
+    /// The same, with further options for `genesis assemble`.
+    pub async fn found_with(options: &str) -> Self {
+        let founders = Self::start(options).await;
         founders.fund_reserve().await;
         founders.fund_account().await;
         founders
     }
 
     pub async fn found_without_money() -> Self {
+        Self::start("").await
+    }
+
+    async fn start(options: &str) -> Self {
         let mut founders = Self::start_ledger().await;
         for _ in 0..4 {
             let operator = founders.add_operator().await;
             operator.hot.step("replica-card").await;
         }
-        founders.agree_on_genesis().await;
+        founders.agree_on_genesis(options).await;
         for operator in &founders.operators {
             operator.configure_signer().await;
             operator.configure_replica().await;
@@ -133,6 +142,7 @@ impl Founders {
         hot.set("NAME", name).set("ENDPOINT", ports[0]).set("PEER", ports[2]).set("CLIENT", ports[3]);
         hot.set("LEDGER", format!("http://{name}:password@{}", self.ledger_address));
         hot.set("CUSTODY_GATEWAY", format!("http://{}", self.gateway));
+        hot.set("CUSTODY_PASSPHRASE", format!("what {name} has sealed"));
         cold.set("NAME", name).set("CUSTODY_PASSPHRASE", format!("what {name} types"));
         let operator = self.operators.push_mut(Operator { name, hot, cold, ports });
         operator.make_card().await;
@@ -140,15 +150,16 @@ impl Founders {
     }
 
     /// Alice and Dave each assemble it, and everyone checks Alice's file against Dave's id.
-    async fn agree_on_genesis(&mut self) {
+    async fn agree_on_genesis(&mut self, options: &str) {
         for Operator { name, hot, .. } in &self.operators {
             for assembler in [0, 3].map(|index| &self.operators[index].hot) {
                 hot.carry(&format!("{name}.card"), assembler);
                 hot.carry(&format!("{name}.replica"), assembler);
             }
         }
-        self.alice().step("assemble").await;
-        let id = labelled(&self.operators[3].hot.step("assemble").await, "Federation id");
+        let assemble = format!("{} {options}", documents::step("assemble").trim_end());
+        self.alice().run(&assemble).await;
+        let id = labelled(&self.operators[3].hot.run(&assemble).await, "Federation id");
         self.hand_out("genesis.toml", 0);
         self.alice().carry("genesis.toml", &self.depositor);
         for Operator { hot, cold, .. } in &mut self.operators {

@@ -3,8 +3,8 @@
 use std::fs;
 
 use crate::documents::step;
-use crate::founders::{Founders, RECIPIENT};
-use crate::machine::eventually;
+use crate::founders::{Founders, Operator, RECIPIENT};
+use crate::machine::{Machine, eventually, labelled};
 
 const BOB: usize = 1;
 const CAROL: usize = 2;
@@ -210,4 +210,54 @@ async fn a_rotation_that_the_reserve_cannot_pay_for_fails_its_check_until_it_is_
     founders.alice().assert_fails(step("review"), "reserve: the sweep costs").await;
     founders.pay(&instructions, 10_000_000).await;
     founders.alice().retry("review").await;
+}
+
+/// With `max_key_age_days` at 0 the founders' keys have expired at once, so all four renew in one rotation.
+#[tokio::test]
+async fn expired_keys_are_renewed_with_one_command_and_a_second_signer() {
+    let mut founders = Founders::found_with("--set max_key_age_days=0").await;
+    assert!(founders.alice().step("status").await.contains("The keys of bob have expired"));
+    founders.alice().assert_fails("custody motion new rotate", "alice, bob, carol, dave are older").await;
+
+    let (ports, mut rotation) = (service::free_ports(8).unwrap(), "custody motion new rotate".to_owned());
+    let mut second_signers = Vec::new();
+    for index in 0..4 {
+        let Operator { name, hot, cold, .. } = &mut founders.operators[index];
+        hot.set("NEXT_ENDPOINT", ports.address(2 * index)).set("CUSTODY_NEW_PASSPHRASE", "next year's");
+        let old_identity = labelled(&hot.step("renew-keys").await, "4.");
+        hot.set("OLD_IDENTITY", old_identity).assert_fails(step("renew-keys"), "exists already").await;
+        let mut second = Machine::new(hot.file("signer-2"));
+        second.set("CUSTODY_PASSPHRASE", "next year's").start("signer");
+        second.carry(&format!("{name}.draft"), cold);
+        cold.run(&format!("custody card sign {name}.draft --out {name}-2.card")).await;
+        let card = format!("{name}-2.card");
+        rotation += &format!(" --remove {name} --add {card}");
+        founders.operators[index].cold.carry(&card, founders.alice());
+        second_signers.push(second);
+    }
+    founders.alice().run(&rotation).await;
+    founders.alice().retry("review").await;
+    founders.alice().assert_fails(step("may-retire-keys"), "still needed").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.alice().run("custody watch --epoch 1").await;
+    for operator in &mut founders.operators {
+        operator.hot.step("may-retire-keys").await;
+        operator.hot.kill("signer").await;
+    }
+    founders.assert_pays().await;
+}
+
+#[tokio::test]
+async fn a_signer_starts_under_a_changed_passphrase_that_systemd_hands_it() {
+    let mut founders = Founders::found().await;
+    let bob = &mut founders.operators[BOB].hot;
+    bob.assert_fails(step("change-passphrase"), "CUSTODY_NEW_PASSPHRASE").await;
+    bob.set("CUSTODY_NEW_PASSPHRASE", "changed").step("change-passphrase").await;
+    bob.assert_fails("custody keys show signer.key", "wrong passphrase").await;
+    bob.kill("signer").await;
+    // As systemd leaves it: the access list for the service's user shows in the group's bits.
+    bob.run("mkdir unsealed && printf changed > unsealed/passphrase && chmod 440 unsealed/passphrase").await;
+    bob.set("CREDENTIALS_DIRECTORY", bob.file("unsealed").display()).start("signer");
+    founders.operators[CAROL].hot.kill("signer").await;
+    founders.assert_pays().await;
 }

@@ -12,6 +12,7 @@ use crate::api::{
 const MAX_SETTLEMENT_LAG_BLOCKS: u64 = 12;
 /// A replica pauses for a moment whenever the log does, and a gateway that has just started has heard from none.
 const MAX_REPLICA_IDLE_MS: u64 = 5_000;
+const DAY_MS: u64 = 86_400_000;
 
 /// Every alarm there is, the most urgent first, with its message if it is raised.
 pub(crate) fn check(
@@ -101,6 +102,7 @@ pub(crate) fn check(
             Warning,
             when(lag > MAX_SETTLEMENT_LAG_BLOCKS, &format!("{lag} blocks are deep enough, but not settled.")),
         ),
+        ("keys_expiring", Warning, expiring_keys(state)),
         ("dealer_cheated", Warning, bad_shares(state)),
         ("ceremony_aborted", Warning, aborted(state)),
         ("members_absent", Warning, each_key(|key| key.margin > 0, "lacks")),
@@ -147,6 +149,15 @@ fn false_complaints(state: &State) -> Option<String> {
     sentences(authors.map(|(name, epoch)| {
         format!("{name} complained of a good share of epoch {epoch}, so its own share may be public.")
     }))
+}
+
+fn expiring_keys(state: &State) -> Option<String> {
+    sentences(state.expiring_members().map(
+        |(card, expiry)| match expiry.since(state.now()).div_ceil(DAY_MS) {
+            0 => format!("The keys of {} have expired, and no rotation can keep them.", card.name),
+            days => format!("The keys of {} expire within {days} days.", card.name),
+        },
+    ))
 }
 
 fn differing(state: &State) -> Option<String> {

@@ -13,6 +13,7 @@ mod placement;
 mod probes;
 mod process;
 mod readiness;
+mod renewal;
 pub(crate) mod signals;
 mod votes;
 mod watchdog;

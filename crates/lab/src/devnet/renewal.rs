@@ -1,0 +1,57 @@
+//! New key files for signers whose old ones have expired.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use federation::Card;
+use keys::{CustodianKey, KeyFile, Passphrase, SignerKeys, WorkFactor};
+
+use super::{
+    Devnet, Usage, follow,
+    layout::{CARDS, CUSTODIANS, KEY_FILE, PASSPHRASE},
+};
+
+impl Devnet {
+    /// Gives each of these signers a new key file and card, under the same name and custodian, and restarts it.
+    ///
+    /// A devnet has one process for each name, so they must have been rotated out first. Each old file stays in its
+    /// node's folder, named after its identity, since a late deposit could need it.
+    pub async fn renew(&self, names: &[String]) -> Result<Vec<Card>> {
+        let (state, mut cards) = (follow::caught_up(&self.federation).await?.state(), self.cards()?);
+        let mut places = Vec::new();
+        for name in names {
+            let place = cards.iter().position(|card| card.name == *name);
+            let place = place.ok_or_else(|| Usage(format!("the devnet has no signer {name}")))?;
+            ensure!(!state.is_serving(&cards[place].identity), "{name} is still needed: rotate it out first");
+            ensure!(self.dir.join(name).join(KEY_FILE).exists(), "the keys of {name} are on another host");
+            places.push(place);
+        }
+        let running = self.processes();
+        let running: Vec<_> = names
+            .iter()
+            .filter(|name| running.iter().any(|(node, _)| node.name == **name))
+            .cloned()
+            .collect();
+        self.kill_together(&running)?;
+        for &place in &places {
+            cards[place] = self.replace_keys(&cards[place])?;
+            fs::write(self.dir.join(CARDS), serde_json::to_vec_pretty(&cards)?)?;
+        }
+        self.start_together(&running)?;
+        for name in &running {
+            self.await_ready(name).await?;
+        }
+        Ok(places.into_iter().map(|place| cards[place].clone()).collect())
+    }
+
+    fn replace_keys(&self, old: &Card) -> Result<Card> {
+        let (folder, custodians) = (self.dir.join(&old.name), self.dir.join(CUSTODIANS));
+        let custodian = custodians.join(format!("{}.key", old.name));
+        let custodian = CustodianKey::unlock(custodian, Some(&custodians.join(PASSPHRASE)))?;
+        let (file, keys) = (folder.join(KEY_FILE), SignerKeys::generate());
+        let passphrase = Passphrase::find(Some(&folder.join(PASSPHRASE)), &file)?;
+        fs::rename(&file, folder.join(format!("{}.key", old.identity)))?;
+        keys.create(&file, &passphrase, WorkFactor::DEVNET)?;
+        Ok(Card::new(&old.name, &old.endpoint, &keys.identity, keys.newest_encryption(), &custodian.0))
+    }
+}
