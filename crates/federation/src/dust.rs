@@ -53,11 +53,11 @@ impl State {
             .of(SWEEPS_KEPT * Size::INPUT_VBYTES * free.chain(arriving).chain(young).count() as u64)
     }
 
-    /// Takes the small coins out of a sweep's inputs unless the reserve can spare their fee, with an output for each.
+    /// Takes the small coins out of a sweep's inputs unless the reserve can spare their fee.
     /// Returns whether it took any.
     pub(crate) fn drop_unaffordable_small_coins(&self, inputs: &mut Vec<Coin>) -> bool {
         let small = inputs.iter().filter(|coin| self.params.is_small(coin)).count();
-        let fee = self.sweep_fee_rate().of(Size::of(small, small as u64).vbytes());
+        let fee = self.sweep_fee_rate().of(Size::of(small, 1).vbytes());
         let is_unaffordable = small > 0 && fee > self.spare_reserve();
         inputs.retain(|coin| !is_unaffordable || !self.params.is_small(coin));
         is_unaffordable

@@ -52,6 +52,24 @@ fn small_coins_that_the_reserve_cannot_pay_for_wait_for_a_top_up_while_withdrawa
     }
 }
 
+/// Found by the simulator: the sweep asked for more than `sweep_cost` did, so it waited and no alarm said why.
+#[test]
+fn a_reserve_of_exactly_sweep_cost_hands_over_every_small_coin() {
+    let with_reserve = |reserve| {
+        let mut world = World::unfounded(Params { pool_coins: 20, ..Params::default() }, 20 * BTC - reserve);
+        world.finish_ceremony();
+        world.pay(&world.address(0), &[BTC; 20], Some(Memo::Reserve));
+        world.pay(&world.address(0), &[30_000; 200], MALLORY);
+        world.market = LASTING_RATE;
+        world.advance(20);
+        world
+    };
+    let mut world = with_reserve(with_reserve(0).state.sweep_cost().to_sat());
+    world.rotate(4..8);
+    world.advance(60);
+    assert!(world.is_retired(0) && world.state.books().reserve >= SignedAmount::ZERO);
+}
+
 /// Dust under the reserve memo counts in the reserve, so that may have been spent by the time that it is written off.
 #[test]
 fn writing_off_dust_waits_for_a_reserve_that_can_bear_it() {

@@ -46,6 +46,10 @@ impl World {
     }
 
     pub fn strike(&mut self, fault: Fault) {
+        // A hostile ledger waits for the vault to be funded. Nobody would bump the founders' own payment.
+        if self.scenario.is_ledger_hostile && self.people.schedule.is_none() {
+            return self.after(self.blocks(1), Due::Strike(fault));
+        }
         let longest = pick(&mut self.rng, &[300, 2_000, 2_000, 6_000, 12_000]);
         let span = self.up_to(ms(longest));
         let has_struck = self.strike_services(fault, span).or_else(|| self.strike_from_outside(fault));

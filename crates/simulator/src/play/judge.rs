@@ -107,6 +107,7 @@ impl World {
             Some(undone) if self.now >= self.faults.calm_from + patience => {
                 self.findings.failures.push(format!("{undone}, {patience:?} after the last fault"));
                 self.findings.is_over = true;
+                self.note(format_args!("{:?}", self.log.state().books()));
                 self.note_signers();
             }
             Some(_) => {}

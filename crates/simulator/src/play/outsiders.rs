@@ -112,9 +112,8 @@ impl World {
     /// never mined again.
     fn lose_deposits(&mut self, state: &State) -> bool {
         let (params, tip) = (&self.scenario.params, self.chain.tip().height);
-        // Members may be about to settle all that is deep enough. The first coins stay, or there would be no vault.
-        let is_steady =
-            self.people.schedule.is_some() && self.is_settled_on_chain(state) && !state.is_halted();
+        // Members may be about to settle all that is deep enough.
+        let is_steady = self.is_settled_on_chain(state) && !state.is_halted();
         if params.seasoning_blocks == 0 || !is_steady {
             return false;
         }
