@@ -13,7 +13,7 @@ use threshold::{
     signing::{self, Answer, PublicNonce, Request, SecretNonce, Session},
 };
 
-use crate::{LinkId, Mandate, Refusal, SessionId};
+use crate::{LinkId, Mandate, Refusal, Salt, SessionId};
 
 /// A computation that needs nothing but its own fields.
 #[allow(missing_docs, reason = "the fields are described with their variant")]
@@ -31,9 +31,9 @@ pub enum Job {
     /// Proves that we hold it.
     Prove { ceremony: CeremonyId, key: Arc<GroupKey>, share: Arc<Share>, observation: Observation },
     /// Fills a coordinator's order.
-    Nonces { link: LinkId, count: usize },
+    Nonces { link: LinkId, count: usize, salt: Salt },
     /// Makes nonces for orders yet to come.
-    Stockpile { count: usize },
+    Stockpile { count: usize, salt: Salt },
     /// Makes partial signatures, which uses up the nonces.
     Sign {
         link: LinkId,
@@ -79,7 +79,7 @@ impl Job {
                 Escrow::WEIGHT_PER_MEMBER * ceremony.escrows[dealer].members().len()
             }
             Job::Prove { .. } => 2,
-            Job::Nonces { count, .. } | Job::Stockpile { count } => *count,
+            Job::Nonces { count, .. } | Job::Stockpile { count, .. } => *count,
             Job::Sign { mandate, .. } | Job::Verify { mandate, .. } => mandate.message_count(),
             Job::Start { mandate, .. } => 2 * mandate.message_count(),
             Job::Finish { answered, .. } => answered.request().message_count(),
@@ -118,12 +118,12 @@ impl Job {
                 let proof = share.prove(&key, &observation.to_bytes(), rng);
                 Done::Proved(Statement::ShareProof { ceremony, observation, proof })
             }
-            Job::Nonces { link, count } => {
-                let (secret, public) = signing::nonces(count, rng);
+            Job::Nonces { link, count, salt } => {
+                let (secret, public) = salt.nonces(count, rng);
                 Done::Nonces { link, secret, public }
             }
-            Job::Stockpile { count } => {
-                let (secret, public) = signing::nonces(count, rng);
+            Job::Stockpile { count, salt } => {
+                let (secret, public) = salt.nonces(count, rng);
                 Done::Stockpiled { secret, public }
             }
             Job::Sign { link, session, mandate, share, request, nonces } => {

@@ -28,6 +28,7 @@ mod message;
 #[cfg(feature = "misbehave")]
 pub mod misbehave;
 mod relayer;
+mod salt;
 mod shell;
 mod signer;
 mod signing;
@@ -44,6 +45,7 @@ pub use job::{Done, Job};
 pub use link::{Lane, LinkId};
 pub use mandate::Mandate;
 pub use message::{Call, Refusal, Reply, SessionId, Subject};
+pub use salt::Salt;
 pub use shell::{Error, run, secure};
 pub use signer::{Signer, Status};
 pub use time::Time;

@@ -103,7 +103,7 @@ impl Signer {
     /// The signer with this identity and these encryption keys. It never sees its identity's secret.
     pub fn new(identity: Key, encryption_keys: Vec<Arc<Secret>>) -> Self {
         let mut duties = Duties::default();
-        duties.ceremonies.add_keys(encryption_keys);
+        duties.add_keys(encryption_keys);
         for lane in Lane::ALL {
             duties.coordinator.peers.dialled(Time::ZERO, LinkId::loopback(lane), identity, lane);
             duties.signing.accept(LinkId::loopback(lane), identity, lane);
@@ -159,7 +159,7 @@ impl Signer {
         }
         match (input, view.step(now, actions)) {
             (Input::Log { .. }, Some(mut step)) => duties.follow(&mut step),
-            (Input::Keys(keys), _) => duties.ceremonies.add_keys(keys),
+            (Input::Keys(keys), _) => duties.add_keys(keys),
             (Input::Dialled { link, peer, lane }, _) => {
                 duties.coordinator.peers.dialled(now, link, peer, lane)
             }
@@ -208,6 +208,12 @@ fn is_for_signing(input: &Input) -> bool {
 }
 
 impl Duties {
+    /// The newest comes last, as in the key file.
+    fn add_keys(&mut self, keys: Vec<Arc<Secret>>) {
+        self.stockpile.salts.secret = keys.last().cloned();
+        self.ceremonies.add_keys(keys);
+    }
+
     /// Works out, once for each state, which committees matter and so whom to be linked with.
     fn follow(&mut self, step: &mut Step) {
         let state = step.state;

@@ -185,7 +185,7 @@ impl Caller {
             Call::Ping(_) => None,
             Call::Order(count) => {
                 let Some((secret, public)) = stockpile.take(count) else {
-                    return Some(Job::Nonces { link, count });
+                    return Some(Job::Nonces { link, count, salt: stockpile.salts.next(step) });
                 };
                 self.supply(step, link, secret, public);
                 None

@@ -10,7 +10,7 @@ use std::time::Duration;
 use federation::epochs::EpochRecord;
 use threshold::signing::{PublicNonce, SecretNonce};
 
-use crate::{Action, Job, Lane, Time, step::Step, watcher::Chain};
+use crate::{Action, Job, Lane, Time, salt::Salts, step::Step, watcher::Chain};
 
 /// At 240 bytes each, 120 MiB. A larger vault's sweep has the rest made as it goes.
 const MAX_NONCES: usize = 1 << 19;
@@ -27,6 +27,8 @@ pub(crate) struct Stockpile {
     public: Vec<PublicNonce>,
     /// Whether a batch is being made. One at a time takes one thread, at the lowest priority.
     pub is_growing: bool,
+    /// For our own jobs, and for those that make what we lack.
+    pub salts: Salts,
 }
 
 impl Stockpile {
@@ -42,7 +44,8 @@ impl Stockpile {
         let lacking = wanted(step, chain).saturating_sub(self.count());
         if lacking >= MIN_BATCH {
             self.is_growing = true;
-            step.act(Action::Run(Lane::Background, Job::Stockpile { count: lacking.min(MAX_BATCH) }));
+            let job = Job::Stockpile { count: lacking.min(MAX_BATCH), salt: self.salts.next(step) };
+            step.act(Action::Run(Lane::Background, job));
         }
     }
 

@@ -6,6 +6,8 @@
 
 mod batch;
 mod curve;
+#[cfg(test)]
+mod differential;
 mod dleq;
 mod hash;
 pub mod keygen;

@@ -1,6 +1,6 @@
 //! The official vectors of BIPs 340, 341 and 374; `signing/vectors.rs` has those of BIP 445.
 //!
-//! They are not in this repository. `docs/cryptography.md` says where to get them, and how to run these tests.
+//! The files are in this crate's `vectors/`, with their sources and licences.
 
 use std::path::Path;
 
@@ -14,8 +14,7 @@ use crate::tweak::TweakedKey;
 use crate::{Secret, tagged_hash, verify};
 
 fn read(file: &str) -> String {
-    let folder = std::env::var_os("BIP_VECTORS").expect("BIP_VECTORS names the folder of vectors");
-    std::fs::read_to_string(Path::new(&folder).join(file)).unwrap()
+    std::fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("vectors").join(file)).unwrap()
 }
 
 pub fn json(file: &str) -> Value {
@@ -47,8 +46,8 @@ pub fn point(text: &str) -> Option<Point> {
     PublicKey::from_slice(&hex::decode(text).ok()?).ok().map(Point)
 }
 
-/// A "generator" that gives a vector's auxiliary bytes.
-struct Fixed([u8; 32]);
+/// A "generator" that always gives the same bytes, such as a vector's auxiliary ones.
+pub struct Fixed(pub [u8; 32]);
 
 impl CryptoRng for Fixed {}
 
@@ -68,7 +67,6 @@ impl RngCore for Fixed {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip340_signatures() {
     // We sign and verify only 32-byte hashes.
     let rows = csv("bip340/test-vectors.csv").into_iter().filter(|row| row[4].len() == 64);
@@ -96,7 +94,6 @@ fn bip340_signatures() {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip341_output_keys() {
     let mut without_scripts = 0;
     for case in list(&json("bip341/wallet-test-vectors.json")["scriptPubKey"]) {
@@ -118,7 +115,6 @@ fn bip341_output_keys() {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip341_tweaked_signing_keys() {
     let vectors = json("bip341/wallet-test-vectors.json");
     for case in list(&vectors["keyPathSpending"][0]["inputSpending"]) {
@@ -136,7 +132,6 @@ fn bip341_tweaked_signing_keys() {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip374_proving() {
     for [index, g, a, b, aux, message, expected, _] in csv("bip374/test_vectors_generate_proof.csv") {
         let prove = || {
@@ -150,7 +145,6 @@ fn bip374_proving() {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip374_verifying() {
     for [index, g, a, b, c, proof, message, result, _] in csv("bip374/test_vectors_verify_proof.csv") {
         let [g, a, b, c] = [g, a, b, c].map(|text| point(&text).unwrap());

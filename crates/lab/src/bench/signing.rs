@@ -54,11 +54,12 @@ impl Committee {
         let key = &self.0[0].0;
         let signers: Vec<_> = self.0.choose_multiple(&mut thread_rng(), key.threshold().into()).collect();
         let messages: Vec<[u8; 32]> = (0..batch).map(|_| rand::random()).collect();
+        let salt = Secret::generate(&mut thread_rng());
         let mut clock = Laps(ThreadTime::now());
 
         let (mut kept, mut sent) = (Vec::new(), Vec::new());
         for (_, share) in &signers {
-            let (secret, public) = signing::nonces(batch, &mut thread_rng());
+            let (secret, public) = signing::hedged_nonces(batch, &salt, &[0; 24], &mut thread_rng());
             kept.push(secret);
             sent.push((share.member(), postcard::to_stdvec(&public)?));
         }

@@ -215,3 +215,42 @@ fn a_retired_member_can_only_answer() {
         assert_eq!((!nonces.is_empty(), pong.is_some()), (is_serving, is_serving));
     }
 }
+
+/// The worst generator there is: its output never changes, and the coordinator knows it.
+struct Stuck;
+
+impl rand::CryptoRng for Stuck {}
+
+impl rand::RngCore for Stuck {
+    fn next_u32(&mut self) -> u32 {
+        0
+    }
+    fn next_u64(&mut self) -> u64 {
+        0
+    }
+    fn fill_bytes(&mut self, bytes: &mut [u8]) {
+        bytes.fill(0);
+    }
+    fn try_fill_bytes(&mut self, _: &mut [u8]) -> Result<(), rand::Error> {
+        unreachable!()
+    }
+}
+
+#[test]
+fn a_stuck_generator_repeats_no_nonce_within_an_order_between_orders_or_between_members() {
+    let (world, mut seen) = (World::funded(4, 4, 10), BTreeSet::new());
+    for node in &world.net.nodes {
+        let mut signer = signer::Signer::new(node.card.identity, vec![node.encryption.clone()]);
+        let log = Input::Log { state: world.state.clone(), caught_up: true };
+        let accepted = Input::Accepted { link: LINK, peer: node.card.identity, lane: Lane::Urgent };
+        let orders = [3, 3].map(|count| Input::Call(LINK, Call::Order(count)));
+        for action in signer.step(world.net.now, [log, accepted].into_iter().chain(orders)) {
+            if let Action::Run(_, job @ signer::Job::Nonces { link: LINK, .. }) = action
+                && let signer::Done::Nonces { public, .. } = job.run(&mut Stuck)
+            {
+                seen.extend(public.iter().map(|nonce| postcard::to_stdvec(nonce).unwrap()));
+            }
+        }
+    }
+    assert_eq!(seen.len(), 4 * 2 * 3);
+}

@@ -51,7 +51,11 @@ fn weights(
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha20Rng;
+
     use super::*;
+    use crate::differential::{pick, random_scalar, rounds};
     use crate::signing::nonces;
 
     fn batch() -> (Vec<Point>, Vec<AggregateNonce>, Vec<Scalar>) {
@@ -95,5 +99,31 @@ mod tests {
             hints[5] = moved(hints[5], ProjectivePoint::GENERATOR * -second);
             assert!(!are_right(&hints, &nonces, &coefficients));
         }
+    }
+
+    /// A coordinator chooses every point: equal, opposite, absent, and such that `R1 + b·R2` is infinity.
+    #[test]
+    fn hostile_hints_pass_exactly_if_all_are_right() {
+        let small = [1u64, 2, 3].map(Scalar::from).map(|it| [it, -it]).concat();
+        let points: Vec<_> = small.iter().map(|it| Point::generator().times(it).unwrap()).collect();
+        let mut passed = 0;
+        for round in 0..rounds() {
+            let rng = &mut ChaCha20Rng::seed_from_u64(round);
+            let (absent, wrong) = (pick(&[0.0, 0.3, 0.9], rng), pick(&[0.0, 0.02, 1.0], rng));
+            let count = rng.gen_range(MIN_BATCH..80);
+            let mut draw = || {
+                let half = |odds| Some(pick(&points, rng)).filter(|_| !rng.gen_bool(odds));
+                let nonce = AggregateNonce([absent / 3.0, absent].map(half));
+                let b = if rng.gen_bool(0.7) { pick(&small, rng) } else { random_scalar(rng) };
+                let guess = pick(&[nonce.0[0], Some(pick(&points, rng))], rng);
+                Some((if rng.gen_bool(wrong) { guess? } else { nonce.bind(&b)? }, nonce, b))
+            };
+            let (hints, nonces, coefficients): (Vec<_>, Vec<_>, Vec<_>) =
+                std::iter::repeat_with(&mut draw).flatten().take(count).collect();
+            let expected = (0..count).all(|i| nonces[i].bind(&coefficients[i]) == Some(hints[i]));
+            assert_eq!(are_right(&hints, &nonces, &coefficients), expected, "round {round}");
+            passed += u64::from(expected);
+        }
+        assert!((1..rounds()).contains(&passed), "both outcomes must occur");
     }
 }

@@ -18,10 +18,12 @@ mod nonce;
 mod signer;
 mod signer_set;
 #[cfg(test)]
+mod timing;
+#[cfg(test)]
 mod vectors;
 
 pub use coordinator::Session;
-pub use nonce::{PublicNonce, SecretNonce, nonces};
+pub use nonce::{PublicNonce, SecretNonce, hedged_nonces, nonces};
 use serde::{Deserialize, Serialize};
 pub use signer::sign;
 

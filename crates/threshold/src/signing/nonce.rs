@@ -6,8 +6,9 @@ use k256::Scalar;
 use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 
+use crate::Secret;
 use crate::curve::{Point, SecretScalar, random_bytes};
-use crate::hash::Hasher;
+use crate::hash::{Hasher, mask};
 
 /// The secret half of a nonce. It cannot be cloned or serialised, and signing takes it by value.
 ///
@@ -31,16 +32,43 @@ pub(super) struct AggregateNonce(pub [Option<Point>; 2]);
 
 /// Makes `count` nonces; the two lists match by position.
 ///
-/// They depend on `rng` alone, which must never repeat itself: outside tests, seed it from the system.
+/// They depend on `rng` alone, which must never repeat itself. A member with a real share uses [`hedged_nonces`].
 pub fn nonces(count: usize, rng: &mut (impl RngCore + CryptoRng)) -> (Vec<SecretNonce>, Vec<PublicNonce>) {
-    (0..count).map(|_| SecretNonce::from_random(&random_bytes(rng))).unzip()
+    (0..count).map(|_| SecretNonce::generate(&random_bytes(rng), None, &UNKNOWN_USE, &[])).unzip()
 }
 
+/// As [`nonces`], but they stay secret if `rng` can be predicted, and differ if it repeats while `label` does not.
+///
+/// BIP 445 mixes in the share. Ours are made before their key is known, so `secret` is the encryption key, which
+/// nobody can know without knowing the shares.
+pub fn hedged_nonces(
+    count: usize,
+    secret: &Secret,
+    label: &[u8],
+    rng: &mut (impl RngCore + CryptoRng),
+) -> (Vec<SecretNonce>, Vec<PublicNonce>) {
+    let secret = secret.to_bytes();
+    let generate = |index: u64| {
+        let extra = [label, &index.to_be_bytes()].concat();
+        SecretNonce::generate(&random_bytes(rng), Some(&secret), &UNKNOWN_USE, &extra)
+    };
+    (0..count as u64).map(generate).unzip()
+}
+
+/// How `NonceGen` encodes the absence of the signer's id, its public share, the key and the message.
+const UNKNOWN_USE: [u8; 4] = [0; 4];
+
 impl SecretNonce {
-    /// `NonceGen` with none of its optional arguments, since key and message are not known yet.
-    pub(super) fn from_random(random: &[u8; 32]) -> (Self, PublicNonce) {
-        const ABSENT_ARGUMENTS: [u8; 8] = [0; 8];
-        let seed = Hasher::new("BIP0445/nonce").with(random).with(ABSENT_ARGUMENTS);
+    /// `NonceGen`. `purpose` holds those four arguments, encoded.
+    pub(super) fn generate(
+        random: &[u8; 32],
+        secret: Option<&[u8; 32]>,
+        purpose: &[u8],
+        extra: &[u8],
+    ) -> (Self, PublicNonce) {
+        let masked = secret.map(|secret| mask("BIP0445/aux", secret, random));
+        let seed = Hasher::new("BIP0445/nonce").with(masked.as_deref().unwrap_or(random)).with(purpose);
+        let seed = seed.with((extra.len() as u32).to_be_bytes()).with(extra);
         let secret = [0, 1].map(|half| SecretScalar::new(seed.clone().with([half]).scalar()));
         let public = secret.each_ref().map(|k| k.public().expect("a hash is not zero"));
         (Self(secret), PublicNonce(public))

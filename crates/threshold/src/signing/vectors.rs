@@ -14,7 +14,7 @@ use crate::MemberIndex;
 use crate::curve::{Point, PublicScalar, SecretScalar};
 use crate::keygen::{GroupKey, Share};
 use crate::tweak::TweakedKey;
-use crate::vectors::{array, json, list, point, text};
+use crate::vectors::{Fixed, array, json, list, point, text};
 
 /// Errors in arguments that our API does not have. A `GroupKey` is only ever derived from checked dealings, never
 /// put together from parts, and each tweak and partial signature comes paired with its mode or its signer.
@@ -197,19 +197,28 @@ impl<'a> Case<'a> {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip445_nonce_generation() {
-    // Nonces are made before key and message are known, so only the case without them is ours.
-    let vectors = json("bip445/nonce_gen_vectors.json");
-    let case = list(&vectors["valid_tests"]).iter().find(|case| case["secshare"].is_null()).unwrap();
-    let (secret, public) = SecretNonce::from_random(&array(text(&case["rand"])));
-    let secret = hex::encode_upper(secret.0.each_ref().map(|half| *half.to_bytes()).as_flattened());
-    let public = hex::encode_upper(public.0.map(Point::compressed).as_flattened());
-    assert_eq!(json!([secret, public]), case["expected"]);
+    run("nonce_gen", &["valid_tests"], |Case { case, .. }| {
+        let bytes = |name: &str| case[name].as_str().map(|text| hex::decode(text).unwrap());
+        let id = case["signer_id"].as_u64().map(|id| (id as u32).to_be_bytes().to_vec());
+        let mut purpose = Vec::new();
+        for argument in [id, bytes("pubshare"), bytes("thresh_pk_xonly")].map(Option::unwrap_or_default) {
+            purpose.extend([argument.len() as u8].into_iter().chain(argument));
+        }
+        let message = |message: Vec<u8>| [&[1][..], &(message.len() as u64).to_be_bytes(), &message].concat();
+        purpose.extend(bytes("msg").map_or(vec![0], message));
+        let (share, extra) = (case["secshare"].as_str().map(array), bytes("extra_in").unwrap_or_default());
+        let (secret, public) =
+            SecretNonce::generate(&array(text(&case["rand"])), share.as_ref(), &purpose, &extra);
+        if share.is_none() {
+            assert_eq!(super::nonces(1, &mut Fixed(array(text(&case["rand"])))).1, [public]);
+        }
+        let secret = hex::encode_upper(secret.0.each_ref().map(|half| *half.to_bytes()).as_flattened());
+        Ok(json!([secret, hex::encode_upper(public.0.map(Point::compressed).as_flattened())]))
+    });
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip445_nonce_aggregation() {
     run("nonce_agg", &["valid_tests", "error_tests"], |case| {
         Ok(hex::encode_upper(case.aggregate_nonce()?.compressed().as_flattened()).into())
@@ -217,19 +226,16 @@ fn bip445_nonce_aggregation() {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip445_signing() {
     run("sign_verify", &["valid_tests", "sign_error_tests"], |case| case.sign_and_verify());
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip445_signing_under_tweaks() {
     run("tweak", &["valid_tests", "error_tests"], |case| case.sign_and_verify());
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip445_bad_partial_signatures() {
     run("sign_verify", &["verify_fail_tests", "verify_error_tests"], |case| {
         assert!(!case.accepts(number(&case.case["signer_index"]), &case.case["psig"])?);
@@ -238,7 +244,6 @@ fn bip445_bad_partial_signatures() {
 }
 
 #[test]
-#[ignore = "needs BIP_VECTORS"]
 fn bip445_aggregation() {
     run("sig_agg", &["valid_tests", "error_tests"], |case| {
         let read = |(index, partial): (usize, &Value)| {

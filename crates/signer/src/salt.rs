@@ -1,0 +1,51 @@
+//! What goes into nonces beside randomness, so that a weak generator alone does not give a share away.
+
+use std::sync::Arc;
+
+use rand::{CryptoRng, RngCore};
+use threshold::{
+    Secret,
+    signing::{self, PublicNonce, SecretNonce},
+};
+
+use crate::step::Step;
+
+/// The salt of one job's nonces.
+pub struct Salt {
+    secret: Option<Arc<Secret>>,
+    /// The job's number in this process. The log's position and our clock tell most processes apart.
+    label: [u64; 3],
+}
+
+impl Salt {
+    pub(crate) fn nonces(
+        self,
+        count: usize,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> (Vec<SecretNonce>, Vec<PublicNonce>) {
+        match self.secret {
+            Some(secret) => {
+                signing::hedged_nonces(count, &secret, self.label.map(u64::to_be_bytes).as_flattened(), rng)
+            }
+            None => signing::nonces(count, rng),
+        }
+    }
+}
+
+/// Gives each job another salt.
+#[derive(Default)]
+pub(crate) struct Salts {
+    /// Our newest encryption key. A key file always has one.
+    pub secret: Option<Arc<Secret>>,
+    given: u64,
+}
+
+impl Salts {
+    pub fn next(&mut self, step: &Step) -> Salt {
+        self.given += 1;
+        Salt {
+            secret: self.secret.clone(),
+            label: [self.given, step.state.position().0, step.now.as_nanos() as u64],
+        }
+    }
+}
