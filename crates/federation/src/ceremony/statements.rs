@@ -11,6 +11,10 @@ use threshold::keygen::{Complaint, Dealing, Escrow};
 use super::{Ceremony, Exclusion, Findings, Phase};
 use crate::{CeremonyId, Event, Key, MemberIndex, State, Statement, settlement::Observation};
 
+/// What each escrow adds to the time for checking, for each member that it is for. It is over twice what a core needs,
+/// so that an honest member is not named for being slow, even if it has to check every escrow of a large committee.
+const CHECKING_MS_PER_MEMBER: u64 = 20;
+
 impl Ceremony {
     /// Whether this member's complaint of this dealer could still change anything. This bounds the work that
     /// complaints cause: each one that is judged uses up a dealer or its author.
@@ -101,11 +105,12 @@ impl State {
         match Escrow::from_bytes(bytes).filter(fits) {
             Some(escrow) => {
                 let (member, later) = (ceremony.name(dealer), self.escrow_deadline(self.uptime));
+                let checking_ms = CHECKING_MS_PER_MEMBER * escrow.members().len() as u64;
                 let ceremony = self.ceremony_mut(id);
                 ceremony.escrows.insert(dealer, Arc::new(escrow));
                 // On thin links escrows come slowly. No dealer is given up on while they are still coming.
                 if let Phase::Escrow { deadline } = &mut ceremony.phase {
-                    *deadline = later.max(*deadline);
+                    *deadline = later.max(*deadline) + checking_ms;
                 }
                 self.emit(Event::Escrowed { ceremony: id, member });
             }

@@ -296,3 +296,14 @@ fn members_that_check_no_escrow_are_named() {
     world.finish_ceremony();
     assert_eq!(world.abort(), (AbortReason::TooFewReady, seats(4..16)));
 }
+
+#[test]
+fn the_time_for_checking_grows_with_the_work() {
+    let mut world = dealing(16);
+    world.set_up(seats(13..16), false);
+    world.play_until_escrow();
+    let before = world.ceremony().deadline().unwrap();
+    (0..13).for_each(|seat| world.escrow(MemberIndex(seat), seat.into()));
+    world.step();
+    assert_eq!(world.ceremony().deadline(), Some(before + 13 * 3 * 20));
+}

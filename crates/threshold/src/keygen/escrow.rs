@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Context, Dealing, polynomial::Polynomial};
-use crate::curve::{Point, PublicScalar, SecretScalar};
+use crate::curve::{Point, PublicScalar, SecretScalar, random_bytes};
 use crate::hash::Hasher;
 use crate::{MemberIndex, MemberSet, Secret};
 
@@ -78,7 +78,7 @@ impl Escrow {
     ) -> Option<Self> {
         let (subject, polynomial) =
             (Subject::new(context, dealing, members)?, dealing.polynomial(context, secret)?);
-        Some(subject.prove(&polynomial, subject.draw_rounds(rng)))
+        Some(subject.prove(&polynomial, subject.draw_rounds(&polynomial, rng)))
     }
 
     /// Whose shares it holds.
@@ -177,12 +177,15 @@ impl Subject {
         Some(Self { hash, members, keys })
     }
 
-    /// P5: rounds are drawn afresh for each escrow. One that was sealed in one and opened in another would reveal the shares.
-    pub fn draw_rounds(&self, rng: &mut (impl RngCore + CryptoRng)) -> Vec<Round> {
+    /// P5: a seed that was sealed in one escrow and opened in another would reveal the shares. So all seeds are hashed
+    /// from the subject, a secret and one draw. A generator that repeats itself can at worst give the same escrow again.
+    pub fn draw_rounds(&self, polynomial: &Polynomial, rng: &mut (impl RngCore + CryptoRng)) -> Vec<Round> {
+        let (secret, fresh) = (polynomial.0[0].to_bytes(), random_bytes(rng));
         let draw = |number| {
-            let mut seed = Zeroizing::new(Seed::default());
-            rng.fill_bytes(&mut *seed);
-            self.round(number, &seed, SecretScalar::times).expect("a hash is not zero")
+            let hash = self.hasher("ledgerline/keygen/escrow-seed/v1", number).with(&secret).with(&fresh);
+            let hash = Zeroizing::new(hash.finish());
+            let seed = hash.first_chunk().expect("a seed is shorter than a hash");
+            self.round(number, seed, SecretScalar::times).expect("a hash is not zero")
         };
         (0..ROUNDS).map(draw).collect()
     }

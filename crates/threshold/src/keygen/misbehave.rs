@@ -46,11 +46,12 @@ pub fn spoilt_escrow(
     rng: &mut (impl RngCore + CryptoRng),
 ) -> Option<Escrow> {
     let subject = Subject::new(context, dealing, members)?;
-    let mut rounds = subject.draw_rounds(rng);
+    let polynomial = dealing.polynomial(context, secret)?;
+    let mut rounds = subject.draw_rounds(&polynomial, rng);
     for round in rounds.iter_mut().take(spoilt) {
         *round.pads.last_mut()? = SecretScalar::random(rng);
     }
-    Some(subject.prove(&dealing.polynomial(context, secret)?, rounds))
+    Some(subject.prove(&polynomial, rounds))
 }
 
 /// An escrow whose rounds are all honest, but whose shares are those of another polynomial.
@@ -61,7 +62,8 @@ pub fn escrow_of_wrong_shares(
     rng: &mut (impl RngCore + CryptoRng),
 ) -> Option<Escrow> {
     let subject = Subject::new(context, dealing, members)?;
-    Some(subject.prove(&Polynomial::random(context.threshold.into(), rng), subject.draw_rounds(rng)))
+    let polynomial = Polynomial::random(context.threshold.into(), rng);
+    Some(subject.prove(&polynomial, subject.draw_rounds(&polynomial, rng)))
 }
 
 /// Two dealings whose shares for `victim` are both wrong, and right in their sum.

@@ -4,21 +4,23 @@ use k256::{AffinePoint, ProjectivePoint, Scalar};
 use rand::{CryptoRng, RngCore};
 
 use super::Context;
-use crate::curve::{Point, SecretScalar};
+use crate::curve::{Point, SecretScalar, random_bytes};
 use crate::hash::Hasher;
 use crate::{MemberIndex, Secret};
 
 pub(super) struct Polynomial(pub Vec<SecretScalar>);
 
 impl Polynomial {
-    /// A new polynomial, and the ephemeral key to deal it under.
+    /// A new polynomial, and the ephemeral key to deal it under. That key opens every share, so it does not rest on
+    /// the generator alone.
     pub fn fresh(
         context: &Context,
         dealer: MemberIndex,
         secret: &Secret,
         rng: &mut (impl RngCore + CryptoRng),
     ) -> (Self, SecretScalar) {
-        let ephemeral = SecretScalar::random(rng);
+        let hasher = keyed("ledgerline/keygen/ephemeral/v1", context, dealer, secret);
+        let ephemeral = SecretScalar::new(hasher.with(random_bytes(rng)).scalar());
         let ephemeral_key = ephemeral.public().expect("random scalars are not zero");
         (Self::derive(context, dealer, secret, ephemeral_key), ephemeral)
     }
@@ -26,11 +28,8 @@ impl Polynomial {
     /// The coefficients are hashed from the dealer's encryption key, so that it can make an escrow after a restart.
     /// The ephemeral key makes those of each dealing different.
     pub fn derive(context: &Context, dealer: MemberIndex, secret: &Secret, ephemeral_key: Point) -> Self {
-        let seeded = Hasher::new("ledgerline/keygen/coefficient/v1")
-            .with(secret.scalar().to_bytes())
-            .with(context.hash())
-            .with(dealer.to_bytes())
-            .with(ephemeral_key.to_bytes());
+        let seeded =
+            keyed("ledgerline/keygen/coefficient/v1", context, dealer, secret).with(ephemeral_key.to_bytes());
         let coefficient = |degree: u32| SecretScalar::new(seeded.clone().with(degree.to_be_bytes()).scalar());
         Self((0..context.threshold.into()).map(coefficient).collect())
     }
@@ -48,6 +47,11 @@ impl Polynomial {
     pub fn commitments(&self) -> Vec<Point> {
         self.0.iter().map(|coefficient| coefficient.public().expect("random scalars are not zero")).collect()
     }
+}
+
+/// The start of a hash that only this dealer can compute, and only for this ceremony.
+fn keyed(tag: &str, context: &Context, dealer: MemberIndex, secret: &Secret) -> Hasher {
+    Hasher::new(tag).with(secret.scalar().to_bytes()).with(context.hash()).with(dealer.to_bytes())
 }
 
 /// A polynomial "in the exponent". A sum of commitments may hold the point at infinity, and so may this.

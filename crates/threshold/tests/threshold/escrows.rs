@@ -114,3 +114,11 @@ fn a_dealer_escrows_only_its_own_dealing_and_only_to_the_keys_that_it_dealt_to()
     context.encryption_keys[4] = secrets[1].public();
     assert_eq!(Escrow::new(&context, &dealings[0], away, &secrets[0], &mut rng), None);
 }
+
+/// Whoever knew the ephemeral key could decrypt every share.
+#[test]
+fn a_dealings_ephemeral_key_does_not_follow_from_the_generator_alone() {
+    let Ceremony { context, secrets, rng } = Ceremony::new(3, 5, 0);
+    let deal = |secret| Dealing::deal(&context, LIAR, secret, &mut rng.clone()).to_bytes();
+    assert_ne!(deal(&secrets[2])[3 * 64..][..64], deal(&secrets[3])[3 * 64..][..64]);
+}

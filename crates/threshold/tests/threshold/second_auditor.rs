@@ -157,3 +157,28 @@ fn escrows_are_as_documented() {
     }
     assert_eq!(keygen_hash("escrow-challenge", &[&committed]), challenge);
 }
+
+/// A machine's memory image is restored, and its dealer escrows again, now that another verdict has come in.
+#[test]
+fn a_random_generator_that_repeats_reveals_no_share() {
+    let mut ceremony = Ceremony::new(T as u16, N as u16, 0);
+    let dealing = ceremony.deal(&members([2])).remove(0);
+    let Ceremony { context, secrets, rng } = &ceremony;
+    let [first, second] = [members([0]), members([0, 3])].map(|absent| {
+        let absent = absent.into_iter().collect();
+        Escrow::new(context, &dealing, absent, &secrets[2], &mut rng.clone()).unwrap().to_bytes()
+    });
+    let dealing = dealing.to_bytes();
+    let subject = keygen_hash("escrow", &[&context_hash(context), &index(2), &dealing, &first[..16]]);
+    for (round, seed) in (0..192).flat_map(|round| second[48..2_544].chunks(16).map(move |it| (round, it))) {
+        let e = keygen_hash("escrow-key", &[&subject, &index(round), seed]);
+        let round_key = &times_g(&e).serialize()[1..];
+        let Some(sealed) = first[2_544..].chunks(64).find(|sealed| sealed[..32] == *round_key) else {
+            continue;
+        };
+        let shared = times(context.encryption_keys[0].public_key(Parity::Even), &e).serialize();
+        let pad = keygen_hash("escrow-pad", &[&subject, &index(round), &index(0), round_key, &shared[1..]]);
+        let share = sum([times_g(&sealed[32..]), times_g(&pad).negate(SECP256K1)]);
+        assert_ne!(share, image(&dealing, 0), "anyone can compute member 0's share from round {round}");
+    }
+}
