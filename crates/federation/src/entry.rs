@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use threshold::{Claim, Hints, Secret, keygen::Complaint};
 
 use crate::{
-    CeremonyId, Checkpoint, Digest, Key, Request,
+    CeremonyId, Checkpoint, Digest, Key, PlanNumber, Request,
     ceremony::Findings,
     governance::Motion,
     settlement::{Chunk, Observation, Report},
@@ -65,6 +65,8 @@ pub enum Statement {
     Checkpoint(Checkpoint),
     /// A dealer's escrow, for the members that have not found its shares good.
     Escrow { ceremony: CeremonyId, escrow: Vec<u8> },
+    /// The signatures of the child with this number, from a member that lacks its parent's.
+    Signed { number: PlanNumber, signatures: Vec<Signature> },
 }
 
 impl Statement {

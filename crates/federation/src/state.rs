@@ -124,6 +124,7 @@ impl State {
             Statement::Report(report) => self.take_report(author, report),
             Statement::Chunk(chunk) => self.take_chunk(chunk),
             Statement::Checkpoint(checkpoint) => self.take_checkpoint(author, *checkpoint),
+            Statement::Signed { number, signatures } => self.take_signatures(author, *number, signatures),
         }
     }
 
@@ -212,6 +213,9 @@ impl State {
             Body::Statement(Statement::Chunk(chunk)) => self.is_stale_chunk(chunk),
             Body::Statement(Statement::Checkpoint(checkpoint)) => {
                 self.is_stale_checkpoint(author, checkpoint)
+            }
+            Body::Statement(Statement::Signed { number, .. }) => {
+                *number < self.vault.next_number() && !self.takes_signatures(author, *number)
             }
             Body::Statement(statement) => self.is_stale_in_ceremony(author, statement),
         }

@@ -14,7 +14,7 @@ use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, PlanNumber, Planned, coin::Coin};
+use crate::{Epoch, PlanNumber, Planned, Purpose, coin::Coin, published::Published};
 
 /// One epoch's settled coins that no transaction has been given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,9 +93,22 @@ pub struct Flight {
     pub passed: bool,
     /// Whether it was settled once, in a block that was then lost. The books count it as settled.
     pub orphaned: bool,
+    /// If it is a child, what the log has of its signatures.
+    pub published: Published,
 }
 
 impl Flight {
+    fn new(planned: Arc<Planned>) -> Self {
+        Self {
+            planned,
+            children: Vec::new(),
+            given: 0,
+            passed: false,
+            orphaned: false,
+            published: Published::default(),
+        }
+    }
+
     /// Whether later payouts must wait until the ledger has taken this one.
     pub fn holds_back_payouts(&self) -> bool {
         self.planned.is_payout() && !self.passed
@@ -103,12 +116,11 @@ impl Flight {
 
     /// The coins that it will add to the books when it settles.
     pub fn arriving(&self) -> impl DoubleEndedIterator<Item = Coin> {
-        self.planned.change_coins().take(self.free_outputs())
-    }
-
-    /// How many those are, which is also the most children that it can still have.
-    pub fn free_outputs(&self) -> usize {
-        if self.orphaned { 0 } else { self.planned.change.len() - self.given }
+        self.planned.change_coins().take(if self.orphaned {
+            0
+        } else {
+            self.planned.change.len() - self.given
+        })
     }
 
     /// Whether this epoch's operators must stay for it: to sign it, or to move on what it brings them.
@@ -163,6 +175,18 @@ impl Vault {
     /// The transaction with this id, while it is in flight.
     pub fn flight_of(&self, txid: &Txid) -> Option<&Flight> {
         self.flight(*self.numbers.get(txid)?)
+    }
+
+    /// The change of a flight that no transaction has been given, in order. An orphan's may all be spent.
+    pub(crate) fn outputs_for_children(&self, flight: &Flight) -> Vec<Coin> {
+        let Some(set_aside) = self.orphans.get(&flight.planned.txid) else {
+            return flight.arriving().collect();
+        };
+        // A moved coin is in a deposit's record, and no longer the move's to give.
+        let is_move = matches!(flight.planned.purpose, Purpose::Move { .. });
+        let mut coins: Vec<Coin> = set_aside.iter().map(|(_, coin)| *coin).filter(|_| !is_move).collect();
+        coins.sort_by_key(|coin| coin.outpoint.vout);
+        coins
     }
 
     /// The number that the next transaction will get.
@@ -248,14 +272,17 @@ impl Vault {
         assert_eq!(planned.number, self.next_number);
         self.next_number = planned.number + 1;
         if let Some(txid) = planned.parent() {
-            let parent = self.flight_mut(&txid);
             for coin in planned.inputs.iter().filter(|coin| coin.outpoint.txid == txid) {
-                assert_eq!(parent.arriving().next_back(), Some(*coin), "an output was given out twice");
-                parent.given += 1;
+                let last = self.outputs_for_children(&self.flights[&self.numbers[&txid]]).pop();
+                assert_eq!(last, Some(*coin), "an output was given out twice");
+                match self.orphans.get_mut(&txid) {
+                    Some(set_aside) => set_aside.retain(|(_, other)| other != coin),
+                    None => self.flight_mut(&txid).given += 1,
+                }
             }
-            parent.children.push(planned.txid);
+            self.flight_mut(&txid).children.push(planned.txid);
         }
-        self.fly(Flight { planned, children: Vec::new(), given: 0, passed: false, orphaned: false });
+        self.fly(Flight::new(planned));
     }
 
     fn fly(&mut self, flight: Flight) {
@@ -266,6 +293,11 @@ impl Vault {
     /// Ends the flight of a settled transaction, if it is ours.
     pub(crate) fn land(&mut self, txid: &Txid) -> Option<Flight> {
         self.flights.remove(&self.numbers.remove(txid)?)
+    }
+
+    pub(crate) fn published_mut(&mut self, number: PlanNumber) -> (&Planned, &mut Published) {
+        let flight = self.flights.get_mut(&number).expect("the caller has found it in flight");
+        (&flight.planned, &mut flight.published)
     }
 
     pub(crate) fn let_pass(&mut self, txid: &Txid) {
@@ -286,21 +318,28 @@ impl Vault {
         for (txid, planned) in lost {
             self.orphans.insert(*txid, Vec::new());
             if let Some(planned) = planned {
-                self.fly(Flight {
-                    planned: Arc::clone(planned),
-                    children: Vec::new(),
-                    given: 0,
-                    passed: false,
-                    orphaned: true,
-                });
+                self.fly(Flight { orphaned: true, ..Flight::new(Arc::clone(planned)) });
             }
         }
+        self.reunite_children();
         for (epoch, pool) in self.pools.clone() {
             for coin in pool.largest_first() {
                 if let Some(coins) = self.orphans.get_mut(&coin.outpoint.txid) {
                     coins.push((epoch, coin));
                     self.take(epoch, &[coin]);
                 }
+            }
+        }
+    }
+
+    /// A parent that flies again may need its children to get back into the mempool.
+    fn reunite_children(&mut self) {
+        let pairs = self.flights().filter_map(|flight| Some((flight.planned.parent()?, flight.planned.txid)));
+        for (parent, child) in pairs.collect::<Vec<_>>() {
+            if self.numbers.contains_key(&parent) {
+                let children = &mut self.flight_mut(&parent).children;
+                children.retain(|other| *other != child);
+                children.push(child);
             }
         }
     }

@@ -68,7 +68,8 @@ impl State {
         }
         // A child that is bought while fees climb is soon superseded. That is no matter if it pays the maximum, or if
         // the ledger has never taken its parent, so that all later payouts wait.
-        let cannot_wait = flight.free_outputs() == 1 || (missing && planned.number >= self.relayed());
+        let cannot_wait = self.vault.outputs_for_children(flight).len() == 1
+            || (missing && planned.number >= self.relayed());
         self.pays_less_than(flight, market) && (cannot_wait || !self.are_fees_climbing())
     }
 
@@ -82,21 +83,18 @@ impl State {
 
     /// The best child that we have the coins for. The reserve must last for `waiting` of them.
     fn draft_child(&self, parent: &Flight, waiting: u64) -> Option<Draft> {
-        let planned = &parent.planned;
+        let (planned, outputs) = (&parent.planned, self.vault.outputs_for_children(parent));
         // Payouts' children go first, as payouts do.
         let rate = self.params.clamp(FeeRate(self.payout_fee_rate().0 - u64::from(!planned.is_payout())));
         let rate = rate.max(self.market_fee_rate());
         let plain = Bid { rate, padding: 0 };
         // A recipient's child must be outbid. If that is not being mined, it pays less than this one does.
         let outbidding = Bid { rate, padding: if planned.is_payout() { MAX_CHILD_VBYTES } else { 0 } };
-        let last = Bid {
-            rate: if parent.free_outputs() == 1 { self.params.max_fee_rate } else { rate },
-            padding: 0,
-        };
+        let last = Bid { rate: if outputs.len() == 1 { self.params.max_fee_rate } else { rate }, padding: 0 };
 
         [(&[last, outbidding][..], waiting), (&[outbidding], waiting), (&[plain], 1)].into_iter().find_map(
             |(bids, count)| {
-                let draft = self.fund_child(parent, bids)?;
+                let draft = self.fund_child(planned, &outputs, bids)?;
                 let fee = draft.fee();
                 let cost = (fee * count).min(Amount::MAX_MONEY);
                 // Anyone can bring about a best-effort move, so its child must not cost what others need.
@@ -108,8 +106,8 @@ impl State {
 
     /// A child that meets all these bids. If the parent's output is too small, it adds settled coins of the same key,
     /// or else more outputs of the parent: a key that waits for its first sweep has no others.
-    fn fund_child(&self, flight: &Flight, bids: &[Bid]) -> Option<Draft> {
-        let (parent, output) = (&flight.planned, flight.arriving().next_back()?);
+    fn fund_child(&self, parent: &Planned, outputs: &[Coin], bids: &[Bid]) -> Option<Draft> {
+        let output = *outputs.last()?;
         let fee = |inputs: usize, outputs: u64| {
             let vbytes = parent.vbytes + Size::of(inputs, outputs).vbytes();
             let totals = bids.iter().map(|bid| bid.rate.of(vbytes + bid.padding));
@@ -121,7 +119,7 @@ impl State {
             pool.cover(|coins| fee(1 + coins, outputs) + DUST - have, max_inputs(parent) - 1)
         };
         let more_outputs = || {
-            let outputs: Vec<Coin> = flight.arriving().rev().take(max_inputs(parent)).collect();
+            let outputs: Vec<Coin> = outputs.iter().rev().take(max_inputs(parent)).copied().collect();
             let count = (2..=outputs.len()).find(|n| value_of(&outputs[..*n]) >= fee(*n, 1) + DUST)?;
             Some(outputs[1..count].to_vec())
         };

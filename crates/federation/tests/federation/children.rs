@@ -114,3 +114,44 @@ fn a_stuck_move_gets_a_child_and_its_deposit_can_be_released() {
         assert_eq!(world.balance(world.account()), before + amount);
     }
 }
+
+#[test]
+fn the_log_keeps_a_childs_signatures_only_if_they_are_valid_and_gives_a_liar_one_try() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 40]);
+    world.withdraw(10_000);
+    world.market = FeeRate(50);
+    world.advance(1);
+    let child = children(&world)[0].clone();
+    let [valid, other] =
+        [child.sighashes(0..1)[0], [0; 32]].map(|message| world.sign_together(message).unwrap());
+    for (author, signatures, is_kept) in [
+        (0, vec![other], false),
+        (0, vec![valid], false),
+        (1, vec![], false),
+        (11, vec![valid], false),
+        (2, vec![valid], true),
+    ] {
+        world.say(author, Statement::Signed { number: child.number, signatures });
+        world.step();
+        let published = &world.state.vault().flight(child.number).unwrap().published;
+        assert_eq!(published.signatures, is_kept.then(|| vec![valid]));
+    }
+}
+
+#[test]
+fn a_payout_that_a_deep_reorganisation_undoes_gets_a_child_if_its_change_is_unspent() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 40]);
+    let fork = world.tip();
+    world.withdraw(10_000);
+    world.settle();
+    let [payout] = &world.reorganise(world.tip().since(fork) as usize)[..] else { panic!("one payout") };
+    world.market = FeeRate(50);
+    world.mempool.push((payout.clone(), 3, None));
+    while !world.state.is_halted() {
+        world.advance(1);
+    }
+    world.vote(Action::Resume { height: fork });
+    world.advance(10);
+    assert_eq!(children(&world).len(), 1);
+    assert!(world.state.vault().orphans().next().is_none() && world.state.vault().flights().next().is_none());
+}

@@ -50,6 +50,7 @@ fn statements_are_encoded_as_documented() {
             Statement::Report(report),
             format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 {bb} 01 04 01"),
         ),
+        (Statement::Signed { number: PlanNumber(4), signatures: vec![proof] }, format!("0a 04 01 40{ee}")),
         (
             Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),
             format!("07 09 01 20{aa} ac02 e807 01 01 01{bb} 00"),

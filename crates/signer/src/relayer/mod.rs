@@ -12,7 +12,8 @@ use std::{
 };
 
 use bitcoin::{Transaction, secp256k1::schnorr::Signature};
-use federation::{PlanNumber, Planned, State, settlement::Sighting};
+use federation::{PlanNumber, Planned, State, Statement, settlement::Sighting};
+use service::Retry;
 use threshold::MAX_MEMBERS;
 pub(crate) use tracker::{Standing, Tracked, Tracker};
 
@@ -23,7 +24,7 @@ use crate::{
     mandate::lane_of,
     step::Step,
     time::wave,
-    timing::{RESUBMIT, RESUBMIT_STANDING_BY},
+    timing::{REPOST, RESUBMIT, RESUBMIT_STANDING_BY},
 };
 
 /// The most submissions under way at once, besides the next payout's.
@@ -56,6 +57,8 @@ struct Signed {
     was_refused: bool,
     /// The child that it was last submitted with. A newer one starts its backoff afresh.
     sent_with: Option<PlanNumber>,
+    /// When to publish it on the log again.
+    post: Retry,
 }
 
 impl Signed {
@@ -68,6 +71,7 @@ impl Signed {
             tried_at: Time::ZERO,
             was_refused: false,
             sent_with: None,
+            post: Retry::default(),
         }
     }
 }
@@ -127,6 +131,7 @@ impl Relayer {
         self.excuse_blocked_payouts(step);
         let (state, on_call) = (step.state, turns.is_on_call());
         let misses = wave(turns.rank().unwrap_or(MAX_MEMBERS)).max(1);
+        self.exchange_children(step, misses);
         let is_eager = |tracked: &Tracked| {
             self.signed
                 .get(&tracked.planned.number)
@@ -157,6 +162,29 @@ impl Relayer {
             self.submit(step, &planned);
         }
         self.tracker.check(step, waiting);
+    }
+
+    /// A stuck parent may get in only with its child, whose signatures have not reached those who hold the parent's: the
+    /// two committees of a handover may be cut off from each other. So a child that cannot be submitted goes to the log.
+    fn exchange_children(&mut self, step: &mut Step, misses: u32) {
+        let (state, seed) = (step.state, step.seed());
+        for tracked in self.tracker.open() {
+            let (number, vault) = (tracked.planned.number, state.vault());
+            let Some(parent) = tracked.planned.parent().and_then(|txid| vault.flight_of(&txid)) else {
+                continue;
+            };
+            let (Some(child), parent) = (vault.flight(number), parent.planned.number) else { continue };
+            if let Some(signatures) = &child.published.signatures {
+                self.signed.entry(number).or_insert_with(|| Signed::new(signatures.clone()));
+            } else if !self.signed.contains_key(&parent)
+                && self.tracker.sighting(parent) == Sighting::Missing
+                && let Some(signed) = self.signed.get_mut(&number)
+                && (signed.eager || tracked.misses >= misses)
+                && signed.post.is_due(step.now, REPOST, seed)
+            {
+                step.act(Action::Post(Statement::Signed { number, signatures: signed.signatures.clone() }));
+            }
+        }
     }
 
     /// Nobody can submit the payouts behind one that is unsigned or refused, so their stand-bys' wait has not begun.

@@ -168,3 +168,18 @@ fn an_evicted_sweep_is_mined_at_a_rate_that_stays() {
     world.mining = true;
     world.await_retirement();
 }
+
+/// The old committee signs the payout and the new one its child, and the ledger takes neither alone.
+#[test]
+fn a_parent_and_its_child_meet_although_their_committees_cannot() {
+    let mut world = World::funded(4, 8, 400);
+    world.mining = false;
+    world.net.reaches = |one, other| one / 4 == other / 4;
+    world.run_for(ms(1_500));
+    world.rotate(4..8);
+    let payout = world.pay_out(1_000);
+    assert_ne!(payout.signer, payout.destination);
+    world.raise_fees(40, true);
+    world.mine(3);
+    assert!(world.is_mined(&payout));
+}
