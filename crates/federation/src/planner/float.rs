@@ -51,6 +51,9 @@ impl State {
     pub(super) fn float_count(&self, epoch: Epoch) -> usize {
         let Some(pool) = self.vault.pool(epoch).filter(|_| self.can_sign(epoch)) else { return 0 };
         let kept = pool.value().checked_sub(self.liquidity().beyond(SWEEP_FLOAT_PERCENT)).unwrap_or_default();
-        pool.count_to_reach(kept, usize::MAX).expect("the whole pool is worth that much")
+        let count =
+            |value| pool.count_to_reach(value, usize::MAX).expect("the whole pool is worth that much");
+        // The last tenth may take an eighth more coins. Else thousands of crumbs would stay to make up for one payout.
+        count(kept).min((count(kept / 10 * 9) * 9).div_ceil(8))
     }
 }

@@ -33,6 +33,15 @@ fn a_run_during_a_handover_is_paid_without_delay() {
 }
 
 #[test]
+fn a_heavy_tailed_vault_keeps_its_float_in_less_than_one_coin_in_a_hundred() {
+    for seed in 1..=4 {
+        let figures = Scenario::ledgerline("test", 1_000).play(&[], seed).unwrap();
+        assert!(figures.correct && figures.sweep_p99_blocks <= 3, "{figures:#?}");
+        assert!(figures.handover_overhead_vbytes < 30_000, "{figures:#?}");
+    }
+}
+
+#[test]
 fn deposits_do_not_pile_up() {
     let scenario = Scenario { deposit_rate: 10.0, blocks: 200, handover_at: 100, ..small(20_000) };
     let figures = play(&scenario, &[("max_coins", 4_000), ("seasoning_blocks", 2)]);
