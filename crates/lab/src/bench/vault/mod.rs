@@ -25,7 +25,7 @@ use serde::Serialize;
 /// What to measure.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Plan {
-    /// Play only the scenarios whose names start with this: fast-blocks, slow-blocks, full-blocks, run (run-equal-1s to
+    /// Play only the scenarios whose names start with this: fast-blocks, slow-blocks, slow-deposits, full-blocks, run (run-equal-1s to
     /// run-heavy-10m), fee-market or quarter.
     #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
     pub scenario: String,

@@ -99,7 +99,8 @@ pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {
     let fourteen_hours = |name| Scenario { blocks: 84, handover_at: 24, ..bitcoin(name) };
     let mut all = vec![
         Scenario { deposit_rate: 2.0, ..Scenario::ledgerline("fast-blocks", SECOND_MS) },
-        Scenario { block_vbytes: UNLIMITED_VBYTES, deposit_rate: 2.0, ..fourteen_hours("slow-blocks") },
+        Scenario { block_vbytes: UNLIMITED_VBYTES, ..fourteen_hours("slow-blocks") },
+        Scenario { block_vbytes: UNLIMITED_VBYTES, deposit_rate: 2.0, ..fourteen_hours("slow-deposits") },
         Scenario {
             market: Market::Flat { share: 0.5 },
             withdrawal_rate: 10.0,
