@@ -58,8 +58,8 @@ impl Call {
 /// From the signer that accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// Answers a ping.
-    Pong,
+    /// Answers a ping, and says how far the sender is from a quorum, in steps of 20 ms.
+    Pong(u32),
     /// Fills one order.
     Nonces(Vec<PublicNonce>),
     /// Answers a request to sign.

@@ -247,6 +247,7 @@ impl Duties {
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
         let turns = Turns::new(step, &self.coordinator.peers, &self.live);
         self.rank = turns.rank();
+        self.signing.remoteness = turns.active().map_or(u32::MAX, |turn| turn.remoteness);
         self.relayer.reconcile(step, &turns);
         self.relayer.share(step, |lane| self.coordinator.peers.links_to_others(lane));
         // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.

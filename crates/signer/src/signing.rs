@@ -30,6 +30,8 @@ const LOG_WAIT: Duration = Duration::from_secs(5);
 pub(crate) struct Signing {
     callers: BTreeMap<LinkId, Caller>,
     pub answers: u64,
+    /// What our pongs claim.
+    pub remoteness: u32,
 }
 
 /// The far end of an accepted link.
@@ -95,7 +97,7 @@ impl Signing {
                 *position <= step.state.position() && step.state.is_serving(&caller.peer)
             };
             if caller.ping.take_if(is_due).is_some() {
-                step.act(Action::Reply(link, Reply::Pong));
+                step.act(Action::Reply(link, Reply::Pong(self.remoteness)));
             }
         }
     }

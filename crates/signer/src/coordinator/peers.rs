@@ -25,6 +25,10 @@ pub(super) struct Peer {
     lines: [Option<Line>; 2],
     /// How long its last pong or urgent answer took, on the present link.
     latency: Option<Duration>,
+    /// Its quickest pong.
+    pub distance: Option<Duration>,
+    /// How far it claims to be from a quorum.
+    pub remoteness: u32,
     /// When that came.
     pub heard_at: Time,
     pinged_at: Option<Time>,
@@ -166,7 +170,11 @@ impl Peer {
         Some(debts.map(|since| now - since).fold(self.latency?, Duration::max))
     }
 
-    pub fn ponged(&mut self, now: Time) {
+    pub fn ponged(&mut self, now: Time, remoteness: u32) {
+        self.remoteness = remoteness;
+        if let Some(asked) = self.pinged_at {
+            self.distance = Some(self.distance.unwrap_or(Duration::MAX).min(now - asked));
+        }
         if let Some(asked) = self.pinged_at.take() {
             self.heard(now, asked);
         }

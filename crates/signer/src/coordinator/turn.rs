@@ -20,13 +20,25 @@ pub(crate) struct Turn {
     pub pace: Pace,
     /// How many members come before us and are answering. The lead has rank 0.
     pub rank: usize,
+    /// How far we are from a quorum, in steps of 20 ms.
+    pub remoteness: u32,
 }
 
 impl Turn {
     fn new(step: &Step, peers: &Peers, committee: &Committee) -> Option<Self> {
         let (me, pace) = (committee.member(&step.me)?, Pace::measure(step, peers, committee));
-        let rank = (0..me.0).filter(|member| !pace.is_silent(MemberIndex(*member), Duration::ZERO)).count();
-        Some(Self { me, pace, rank })
+        let peer = |member| peers.get(&committee.card(member).identity);
+        let distance =
+            |member| peer(member).and_then(|peer| peer.distance).unwrap_or(Duration::from_secs(60));
+        let mut distances: Vec<_> = pace.members().map(distance).collect();
+        let quorum = *distances.select_nth_unstable(committee.threshold() - 1).1;
+        let remoteness = quorum.as_millis() as u32 / 20;
+        let is_before_us = |member: &MemberIndex| {
+            *member != me && peer(*member).is_some_and(|peer| (peer.remoteness, *member) < (remoteness, me))
+        };
+        let rank =
+            pace.members().filter(is_before_us).filter(|member| !pace.is_silent(*member, Duration::ZERO));
+        Some(Self { me, rank: rank.count(), pace, remoteness })
     }
 }
 

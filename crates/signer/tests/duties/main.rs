@@ -5,6 +5,7 @@ mod ceremony;
 mod forged_state;
 mod network;
 mod payouts;
+mod regions;
 mod relaying;
 mod rescues;
 mod signing;

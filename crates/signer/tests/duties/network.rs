@@ -23,6 +23,8 @@ pub enum Vice {
     CorruptsAnswers,
     NeverCoordinates,
     NeverSubmits,
+    /// It does what it can to be taken for the nearest member, and then coordinates nothing.
+    ClaimsToBeNear,
     ForgesSignatures,
     /// Those with one of these vices take turns: one spoils a session, and the others answer it.
     HangsUp,
@@ -56,8 +58,8 @@ pub struct Node {
 pub struct Network {
     pub nodes: Vec<Node>,
     pub now: Time,
-    /// Each four members are in one of four regions, 70 to 210 ms apart. The log and the ledger are in the last.
-    pub wide: bool,
+    /// How long a message takes from one node to another. The log and the ledger are where [`CENTRE`] is.
+    pub one_way_ms: fn(usize, usize) -> u64,
     /// How much longer the replies that a coordinator gets from a member take.
     pub lag: fn(usize, usize) -> Duration,
     /// Whether two nodes can link with each other.
@@ -115,7 +117,7 @@ impl Network {
         Self {
             nodes: (0..size).map(node).collect(),
             now: Duration::from_secs(1),
-            wide: false,
+            one_way_ms: |_, _| 1,
             lag: |_, _| Duration::ZERO,
             reaches: |_, _| true,
             liars_idle: false,
@@ -136,8 +138,7 @@ impl Network {
     }
 
     pub fn delay(&self, from: usize, to: usize) -> Duration {
-        let apart = (from / 4 % 4).abs_diff(to / 4 % 4) as u64;
-        Duration::from_millis(if self.wide { (35 * apart).max(1) } else { 1 })
+        Duration::from_millis((self.one_way_ms)(from, to))
     }
 
     pub fn deliver(&mut self, to: usize, after: Duration, input: Input) {
@@ -168,7 +169,10 @@ impl Network {
     pub fn call(&mut self, link: LinkId, mut call: Call) {
         let Some(&(from, to)) = self.links.get(&link) else { return };
         match (&mut call, self.nodes[from].vice) {
-            (Call::Sign { .. }, Some(Vice::NeverCoordinates | Vice::ForgesSignatures)) => return,
+            (
+                Call::Sign { .. },
+                Some(Vice::NeverCoordinates | Vice::ForgesSignatures | Vice::ClaimsToBeNear),
+            ) => return,
             (Call::Sign { .. }, Some(_)) if self.liars_idle => return,
             (Call::Sign { session, request, .. }, _) => {
                 if self.liars_pass_trials && request.message_count() == 1 {
@@ -193,7 +197,7 @@ impl Network {
         }
         *left -= 1;
         if let Some(link) = pongs.pop_front() {
-            self.deliver(coordinator, Duration::from_millis(5), Input::Reply(link, Reply::Pong));
+            self.deliver(coordinator, Duration::from_millis(5), Input::Reply(link, Reply::Pong(0)));
         }
     }
 
@@ -215,7 +219,10 @@ impl Network {
         let reply = match (reply, self.nodes[from].vice) {
             (Reply::Answer(id, answer), _) if self.trials.remove(&(link, id)) => Reply::Answer(id, answer),
             (Reply::Answer(..), Some(Vice::WithholdsAnswers | Vice::Lurks)) => return,
-            (Reply::Pong, Some(Vice::Lurks)) => return self.lurking.entry(to).or_default().0.push_back(link),
+            (Reply::Pong(_), Some(Vice::ClaimsToBeNear)) => Reply::Pong(0),
+            (Reply::Pong(_), Some(Vice::Lurks)) => {
+                return self.lurking.entry(to).or_default().0.push_back(link);
+            }
             (Reply::Nonces(_), Some(Vice::WithholdsNonces)) => return,
             (Reply::Nonces(_), Some(Vice::HangsUpOnOrders)) if self.background.contains(&link) => {
                 self.close(link);

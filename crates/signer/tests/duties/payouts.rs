@@ -112,7 +112,8 @@ fn payouts_wait_out_the_loss_of_a_quorum() {
 #[test]
 fn a_lead_far_from_the_ledger_is_helped_and_a_lost_region_costs_little() {
     let mut world = World::unfounded(16, 16, 400);
-    world.net.wide = true;
+    // Each four members are in one of four regions in a row, 70 ms apart, and the ledger is in the last.
+    world.net.one_way_ms = |from, to| (35 * (from / 4).abs_diff(to / 4) as u64).max(1);
     let mut world = world.found(400);
     world.waits_over(ms(2_000));
     // Alone, the lead and its stand-bys could submit one payout in each 210 ms, and they come every 100.

@@ -1,0 +1,60 @@
+//! Payouts with members on four continents, in the worst order: the first of them is the furthest from the ledger.
+
+use crate::{
+    network::Vice,
+    world::{World, ms, worst},
+};
+
+const MEMBERS: usize = 28;
+/// One way, between Asia, Europe, the west and the east. Members are dealt to them in turn. The ledger is in the east.
+const DELAYS_MS: [[u64; 4]; 4] = [[1, 105, 55, 85], [105, 1, 75, 45], [55, 75, 1, 35], [85, 45, 35, 1]];
+const FIRST_IN_THE_EAST: usize = 3;
+
+fn in_regions() -> World {
+    let mut world = World::unfounded(MEMBERS, MEMBERS, 400);
+    world.net.one_way_ms = |from, to| DELAYS_MS[from % 4][to % 4];
+    let mut world = world.found(400);
+    world.run_for(ms(10_000));
+    world.waits_over(ms(1_000));
+    world
+}
+
+/// The east's quorum is a round trip of 90 ms away.
+#[test]
+fn a_payout_is_as_quick_as_the_best_placed_region_can_make_it() {
+    let mut world = in_regions();
+    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+    assert!(world.submissions.values().all(|count| *count <= 8), "{:?}", world.submissions.values());
+}
+
+#[test]
+fn a_member_that_claims_to_be_near_everyone_slows_nothing() {
+    let mut world = in_regions();
+    world.net.nodes[0].vice = Some(Vice::ClaimsToBeNear);
+    world.run_for(ms(11_000));
+    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+}
+
+#[test]
+fn an_idle_liar_in_the_best_place_costs_little() {
+    let mut world = in_regions();
+    world.net.nodes[FIRST_IN_THE_EAST].vice = Some(Vice::NeverCoordinates);
+    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+}
+
+#[test]
+fn a_pause_in_the_best_place_costs_one_timeout() {
+    let mut world = in_regions();
+    world.net.nodes[FIRST_IN_THE_EAST].paused = true;
+    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+    assert!(worst(&world.waits_over(ms(1_000))) <= 700);
+}
+
+#[test]
+fn a_region_that_is_cut_off_costs_one_timeout() {
+    for region in 0..3 {
+        let mut world = in_regions();
+        (region..MEMBERS).step_by(4).for_each(|node| world.net.nodes[node].paused = true);
+        assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+    }
+}
