@@ -60,6 +60,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [One machine for each node, on one site and in four regions](real-machines.md)
 - [Distances and thin links on one host](a-network-on-one-host.md)
 - [One standing lead, or a new one for each payout](standing-or-rotating-lead.md)
+- [Each region has a lead, and they race](choosing-the-lead.md)
 - [Members take turns, and a payout hedges early](taking-turns.md)
 
 ## Trying to break it

@@ -149,11 +149,11 @@ impl Flooder {
             Kind::SmallOrders => return vec![Call::Order(SMALL_ORDER); CALLS_AT_ONCE],
             Kind::LargeOrders => return vec![Call::Order(MAX_MESSAGES); 4],
             Kind::Requests => return self.requests(&state, round),
-            Kind::Pings => vec![Call::Ping(Position(0)); CALLS_AT_ONCE],
+            Kind::Pings => vec![Call::Ping { position: Position(0), challenge: 0 }; CALLS_AT_ONCE],
             Kind::Signatures => {
                 let (number, signatures) =
                     (state.vault().next_number(), vec![self.credentials.identity.sign(&[0; 32])]);
-                vec![Call::Signed { number, signatures, ledger_ms: 0 }; CALLS_AT_ONCE]
+                vec![Call::Signed { number, signatures }; CALLS_AT_ONCE]
             }
         };
         calls.push(Call::Order(0));

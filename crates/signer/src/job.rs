@@ -48,7 +48,7 @@ pub enum Job {
     /// Adds up its answers, and verifies the result.
     Finish { session: SessionId, answered: Box<Session> },
     /// Verifies the signatures that a peer has shared.
-    Verify { link: LinkId, number: PlanNumber, mandate: Mandate, signatures: Vec<Signature>, ledger_ms: u32 },
+    Verify { link: LinkId, number: PlanNumber, mandate: Mandate, signatures: Vec<Signature> },
 }
 
 /// The result of the [`Job`] in the same place.
@@ -65,7 +65,7 @@ pub enum Done {
     Signed { link: LinkId, session: SessionId, answer: Result<Answer, Refusal> },
     Started { session: SessionId, started: Result<Box<Session>, signing::Error> },
     Finished { session: SessionId, signatures: Result<Vec<Signature>, signing::Error> },
-    Verified { link: LinkId, number: PlanNumber, signatures: Option<Vec<Signature>>, ledger_ms: u32 },
+    Verified { link: LinkId, number: PlanNumber, signatures: Option<Vec<Signature>> },
 }
 
 impl Job {
@@ -135,14 +135,14 @@ impl Job {
                 Done::Started { session, started }
             }
             Job::Finish { session, answered } => Done::Finished { session, signatures: answered.finish() },
-            Job::Verify { link, number, mandate, signatures, ledger_ms } => {
+            Job::Verify { link, number, mandate, signatures } => {
                 let (key, messages) = (mandate.key().output_key(), mandate.messages());
                 let valid = signatures.len() == messages.len()
                     && messages
                         .iter()
                         .zip(&signatures)
                         .all(|(m, signature)| threshold::verify(&key, m, signature));
-                Done::Verified { link, number, signatures: valid.then_some(signatures), ledger_ms }
+                Done::Verified { link, number, signatures: valid.then_some(signatures) }
             }
         }
     }

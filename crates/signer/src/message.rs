@@ -32,22 +32,22 @@ pub struct SessionId(pub u64);
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Call {
     /// Asks for a pong once the peer has reached this position, so that a peer which lags looks slow.
-    Ping(Position),
+    /// The pong repeats the `challenge`, so that no peer can look nearer than it is by answering before it is asked.
+    Ping { position: Position, challenge: u32 },
     /// Orders this many nonces. A link's nonces are numbered from 0, in the order in which they are delivered.
     Order(usize),
     /// Asks for partial signatures on `subject`'s messages from `first_message` on, made with the nonces from
     /// `first_nonce` on. The request says how many.
     Sign { session: SessionId, subject: Subject, first_message: usize, first_nonce: u64, request: Request },
     /// Shares a transaction's signatures, so that anyone can relay it. The receiver verifies them.
-    /// `ledger_ms` is how far the sender is from its ledger node: a receiver that is much nearer submits at once.
-    Signed { number: PlanNumber, signatures: Vec<Signature>, ledger_ms: u32 },
+    Signed { number: PlanNumber, signatures: Vec<Signature> },
 }
 
 impl Call {
     /// How many signatures or nonces it is for.
     pub(crate) fn size(&self) -> usize {
         match self {
-            Call::Ping(_) => 0,
+            Call::Ping { .. } => 0,
             Call::Order(count) => *count,
             Call::Sign { request, .. } => request.message_count(),
             Call::Signed { signatures, .. } => signatures.len(),
@@ -58,7 +58,7 @@ impl Call {
 /// From the signer that accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// Answers a ping, and says how far the sender is from a quorum, in steps of 20 ms.
+    /// Answers the ping with this challenge.
     Pong(u32),
     /// Fills one order.
     Nonces(Vec<PublicNonce>),

@@ -73,8 +73,10 @@ pub struct Status {
     pub chain_height: Option<Height>,
     /// Whether the federation still needs it.
     pub serving: bool,
-    /// Its place among the coordinators of payouts. The lead has 0.
+    /// Its place among its neighbours that coordinate payouts. A lead has 0.
     pub rank: Option<usize>,
+    /// Whether another member got the newest payout signed first.
+    pub was_outrun: bool,
     /// The keys that it holds a share of.
     pub shares: usize,
     /// The nonces that it has made ahead.
@@ -187,6 +189,7 @@ impl Signer {
             chain_height: watcher.chain.tip.map(|tip| tip.height),
             serving: state.is_serving(&self.view.me),
             rank: *rank,
+            was_outrun: relayer.was_outrun,
             shares: ceremonies.shares_held(),
             stockpile: stockpile.count(),
             peers: coordinator.peers.links_to_others(Lane::Urgent).count(),
@@ -247,7 +250,6 @@ impl Duties {
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
         let turns = Turns::new(step, &self.coordinator.peers, &self.live);
         self.rank = turns.rank();
-        self.signing.remoteness = turns.active().map_or(u32::MAX, |turn| turn.remoteness);
         self.relayer.reconcile(step, &turns);
         self.relayer.share(step, |lane| self.coordinator.peers.links_to_others(lane));
         // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
@@ -259,7 +261,7 @@ impl Duties {
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, &self.relayer);
             if let Some(turn) = turns.active() {
-                self.watcher.chunks.post(step, &self.watcher.chain, turn.rank, turn.pace.patience());
+                self.watcher.chunks.post(step, &self.watcher.chain, turn.place, turn.pace.patience());
             }
         }
         self.coordinator.tick()
@@ -297,10 +299,10 @@ impl Duties {
             Done::Finished { session, signatures } => {
                 self.coordinator.finished(step, session, signatures, &mut self.relayer);
             }
-            Done::Verified { link, number, signatures, ledger_ms } => {
+            Done::Verified { link, number, signatures } => {
                 self.signing.verified(link);
                 if let Some(signatures) = signatures {
-                    self.relayer.received(step.now, number, signatures, ledger_ms);
+                    self.relayer.received(step.now, number, signatures);
                 }
             }
         }

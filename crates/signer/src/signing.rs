@@ -30,8 +30,6 @@ const LOG_WAIT: Duration = Duration::from_secs(5);
 pub(crate) struct Signing {
     callers: BTreeMap<LinkId, Caller>,
     pub answers: u64,
-    /// What our pongs claim.
-    pub remoteness: u32,
 }
 
 /// The far end of an accepted link.
@@ -42,7 +40,8 @@ struct Caller {
     is_open: bool,
     stock: BTreeMap<u64, SecretNonce>,
     next_nonce: u64,
-    ping: Option<Position>,
+    /// The position that its ping waits for, and its challenge.
+    ping: Option<(Position, u32)>,
     waiting: Vec<(Time, Call)>,
     /// The weight of each running job. We do not know which ends, so the lightest is struck off.
     running: Vec<usize>,
@@ -84,7 +83,7 @@ impl Signing {
         let has_room = self.has_room_for(link, &call);
         let Some(caller) = self.callers.get_mut(&link) else { return };
         match call {
-            Call::Ping(position) => caller.ping = Some(position),
+            Call::Ping { position, challenge } => caller.ping = Some((position, challenge)),
             call if has_room => caller.waiting.push((now, call)),
             call => actions.extend(refuse(link, &call, Refusal::Busy)),
         }
@@ -93,11 +92,11 @@ impl Signing {
     /// Answers those whose position the log has reached.
     fn answer_pings(&mut self, step: &mut Step) {
         for (&link, caller) in &mut self.callers {
-            let is_due = |position: &mut Position| {
+            let is_due = |(position, _): &mut (Position, _)| {
                 *position <= step.state.position() && step.state.is_serving(&caller.peer)
             };
-            if caller.ping.take_if(is_due).is_some() {
-                step.act(Action::Reply(link, Reply::Pong(self.remoteness)));
+            if let Some((_, challenge)) = caller.ping.take_if(is_due) {
+                step.act(Action::Reply(link, Reply::Pong(challenge)));
             }
         }
     }
@@ -184,7 +183,7 @@ impl Caller {
         stockpile: &mut Stockpile,
     ) -> Option<Job> {
         match call {
-            Call::Ping(_) => None,
+            Call::Ping { .. } => None,
             Call::Order(count) => {
                 let Some((secret, public)) = stockpile.take(count) else {
                     return Some(Job::Nonces { link, count, salt: stockpile.salts.next(step) });
@@ -203,10 +202,10 @@ impl Caller {
                 job.map_err(|refusal| step.act(Action::Reply(link, Reply::Answer(session, Err(refusal)))))
                     .ok()
             }
-            Call::Signed { number, signatures, ledger_ms } => {
+            Call::Signed { number, signatures } => {
                 let flight = step.state.vault().flight(number).filter(|_| !relayer.is_signed(number))?;
                 let mandate = Mandate::find(step.state, Subject::of(&flight.planned)).ok()?;
-                Some(Job::Verify { link, number, mandate, signatures, ledger_ms })
+                Some(Job::Verify { link, number, mandate, signatures })
             }
         }
     }
@@ -233,7 +232,7 @@ fn refuse(link: LinkId, call: &Call, refusal: Refusal) -> Option<Action> {
     match call {
         Call::Sign { session, .. } => Some(Action::Reply(link, Reply::Answer(*session, Err(refusal)))),
         Call::Order(_) => Some(Action::Reply(link, Reply::Nonces(Vec::new()))),
-        Call::Ping(_) | Call::Signed { .. } => None,
+        Call::Ping { .. } | Call::Signed { .. } => None,
     }
 }
 
@@ -245,7 +244,7 @@ fn is_early(step: &Step, ceremonies: &Ceremonies, call: &Call) -> bool {
             matches!(share, Err(Refusal::Behind))
         }
         Call::Signed { number, .. } => *number >= step.state.vault().next_number(),
-        Call::Ping(_) | Call::Order(_) => false,
+        Call::Ping { .. } | Call::Order(_) => false,
     }
 }
 

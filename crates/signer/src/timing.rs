@@ -60,6 +60,8 @@ pub(crate) const MAX_LOG_STEP: Duration = ms(500);
 
 // Stand-bys.
 
+/// Members within this round trip of each other are neighbours, however near their quorum is, and share one lead.
+pub(crate) const SAME_SITE: Duration = ms(20);
 /// A key's proof is seen to be done only on the log, so each wave of stand-bys allows this much for that.
 pub(crate) const PROOF_PATIENCE: Duration = ms(300);
 /// Shorter pauses between sweeps that reach the ledger come with any handover.

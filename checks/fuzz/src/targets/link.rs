@@ -32,15 +32,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     vec![
         tagged(0, &handshake),
         tagged(1, [&[0, 48][..], &[9; 48]].concat()),
-        tagged(2, encode(&Call::Ping(Position(7)))),
-        tagged(
-            2,
-            encode(&Call::Signed {
-                number: Default::default(),
-                signatures: card.proofs.into(),
-                ledger_ms: 1,
-            }),
-        ),
+        tagged(2, encode(&Call::Ping { position: Position(7), challenge: 1 })),
+        tagged(2, encode(&Call::Signed { number: Default::default(), signatures: card.proofs.into() })),
         tagged(3, encode(&Reply::Nonces(threshold::signing::nonces(2, &mut rng()).1))),
         tagged(4, encode(&(health, card.proofs[0]))),
     ]

@@ -89,7 +89,7 @@ impl Coordinator {
         let Some((peer, lane)) = self.peers.at(link) else { return };
         self.sessions.wake(lane);
         match reply {
-            Reply::Pong(remoteness) => peer.ponged(step.now, remoteness),
+            Reply::Pong(challenge) => peer.ponged(step.now, challenge),
             Reply::Nonces(nonces) => peer.delivered(step.now, lane, nonces),
             Reply::Answer(id, answer) => self.sessions.answered(step, &mut self.peers, link, id, answer),
         }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use federation::{Committee, MemberIndex};
+use federation::{Card, Committee, MemberIndex};
 
 use super::Peers;
 use crate::{
     step::Step,
-    timing::{MAX_TIMEOUT, MIN_TIMEOUT},
+    timing::{MAX_TIMEOUT, MIN_TIMEOUT, SAME_SITE},
 };
 
 /// A committee's members, measured against one another.
@@ -16,6 +16,9 @@ use crate::{
 /// minority cannot stretch it, and on a host where everyone is slow no one looks dead.
 pub(crate) struct Pace {
     delays: Vec<Duration>,
+    distances: Vec<Duration>,
+    /// Members within this round trip of us are our neighbours.
+    radius: Duration,
     pub timeout: Duration,
     pub has_quorum: bool,
 }
@@ -23,12 +26,22 @@ pub(crate) struct Pace {
 impl Pace {
     /// How this committee's members are answering just now.
     pub(super) fn measure(step: &Step, peers: &Peers, committee: &Committee) -> Self {
-        let delay =
-            |identity| peers.get(identity).and_then(|peer| peer.delay(step.now)).unwrap_or(Duration::MAX);
-        let delays: Vec<Duration> = committee.members.iter().map(|card| delay(&card.identity)).collect();
-        let quorum = *delays.clone().select_nth_unstable(committee.threshold() - 1).1;
-        let timeout = quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT);
-        Self { delays, timeout, has_quorum: quorum < MAX_TIMEOUT }
+        let of = |card: &Card| {
+            let peer = peers.get(&card.identity);
+            let (delay, distance) =
+                (peer.and_then(|peer| peer.delay(step.now)), peer.and_then(|peer| peer.distance));
+            (delay.unwrap_or(Duration::MAX), distance.unwrap_or(Duration::MAX))
+        };
+        let (delays, distances): (Vec<_>, Vec<_>) = committee.members.iter().map(of).unzip();
+        let of_quorum = |all: &[Duration]| *all.to_vec().select_nth_unstable(committee.threshold() - 1).1;
+        let quorum = of_quorum(&delays);
+        Self {
+            radius: SAME_SITE + of_quorum(&distances) / 3,
+            timeout: quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT),
+            has_quorum: quorum < MAX_TIMEOUT,
+            delays,
+            distances,
+        }
     }
 
     pub(super) fn members(&self) -> impl ExactSizeIterator<Item = MemberIndex> {
@@ -37,6 +50,11 @@ impl Pace {
 
     pub(super) fn delay(&self, member: MemberIndex) -> Duration {
         self.delays[usize::from(member)]
+    }
+
+    /// Whether a member is so near, beside the way to a quorum, that it can get a payout signed about as soon as we can.
+    pub(super) fn is_neighbour(&self, member: MemberIndex) -> bool {
+        self.distances[usize::from(member)] <= self.radius
     }
 
     /// Whether a member is unreachable, or later than the timeout by more than `grace`.

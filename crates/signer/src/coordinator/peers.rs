@@ -25,12 +25,10 @@ pub(super) struct Peer {
     lines: [Option<Line>; 2],
     /// How long its last pong or urgent answer took, on the present link.
     latency: Option<Duration>,
-    /// Its quickest pong.
-    pub distance: Option<Duration>,
-    /// How far it claims to be from a quorum.
-    pub remoteness: u32,
     /// When that came.
     pub heard_at: Time,
+    /// Its quickest pong on that link. Load can make it slow, but only distance makes it always slow.
+    pub distance: Option<Duration>,
     pinged_at: Option<Time>,
     /// When it last held up background work.
     late_at: Option<Time>,
@@ -78,7 +76,7 @@ impl Peers {
             peer.shun(now);
         }
         if lane == Lane::Urgent {
-            (peer.latency, peer.pinged_at) = (None, None);
+            (peer.latency, peer.distance, peer.pinged_at) = (None, None, None);
         }
         self.links.remove(&link);
     }
@@ -132,7 +130,10 @@ impl Peers {
                 && (peer.heard_at < since || peer.latency.is_none_or(|latency| latency > STALE_PONG))
             {
                 peer.pinged_at = Some(step.now);
-                step.act(Action::Call(line.link, Call::Ping(step.state.position())));
+                step.act(Action::Call(
+                    line.link,
+                    Call::Ping { position: step.state.position(), challenge: challenge(step.now) },
+                ));
             }
         }
     }
@@ -170,13 +171,17 @@ impl Peer {
         Some(debts.map(|since| now - since).fold(self.latency?, Duration::max))
     }
 
-    pub fn ponged(&mut self, now: Time, remoteness: u32) {
-        self.remoteness = remoteness;
-        if let Some(asked) = self.pinged_at {
-            self.distance = Some(self.distance.unwrap_or(Duration::MAX).min(now - asked));
-        }
-        if let Some(asked) = self.pinged_at.take() {
-            self.heard(now, asked);
+    pub fn ponged(&mut self, now: Time, echo: u32) {
+        match self.pinged_at.filter(|asked| echo == challenge(*asked)) {
+            Some(asked) => {
+                self.heard(now, asked);
+                self.pinged_at = None;
+                if !self.has_lied(now) {
+                    self.distance = Some(self.distance.unwrap_or(Duration::MAX).min(now - asked));
+                }
+            }
+            // It is guessing, and must not get a second guess.
+            None => self.blame(now),
         }
     }
 
@@ -270,4 +275,9 @@ impl Line {
         self.first_nonce += count as u64;
         (first, self.stock.drain(..count).collect())
     }
+}
+
+/// The nanosecond at which a ping left, which nobody far away can know before it arrives.
+fn challenge(pinged_at: Time) -> u32 {
+    pinged_at.subsec_nanos()
 }

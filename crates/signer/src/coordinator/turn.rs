@@ -1,6 +1,9 @@
 //! Whose turn it is to coordinate. Nothing is elected: each member works it out from what it sees, and when two
 //! disagree the worst outcome is a second set of signatures on the same transaction.
 //!
+//! A member leads if none of its neighbours comes before it. So each region has a lead, they race for every payout, and
+//! the best placed wins without anyone having to know which that is, or to believe a claim.
+//!
 //! A key's transactions are coordinated by its own committee, which is needed to sign them anyway. So an old and a new
 //! committee need not reach each other. The members of a retired epoch only answer, and the active committee asks them.
 
@@ -11,34 +14,27 @@ use federation::{CeremonyId, Committee, Epoch, MemberIndex, Planned};
 use super::{Peers, pace::Pace};
 use crate::step::Step;
 
-/// The lead and this many stand-bys are on call: they hold nonces, and submit payouts at once.
-const STAND_BYS: usize = 2;
+/// A lead and this many stand-bys are on call: they hold nonces, and submit payouts at once.
+const STAND_BYS: usize = 1;
 
 /// Our place in one committee, at one moment.
 pub(crate) struct Turn {
     pub me: MemberIndex,
     pub pace: Pace,
-    /// How many members come before us and are answering. The lead has rank 0.
+    /// How many members come before us and are answering.
+    pub place: usize,
+    /// How many of those are our neighbours. A lead has rank 0.
     pub rank: usize,
-    /// How far we are from a quorum, in steps of 20 ms.
-    pub remoteness: u32,
 }
 
 impl Turn {
     fn new(step: &Step, peers: &Peers, committee: &Committee) -> Option<Self> {
         let (me, pace) = (committee.member(&step.me)?, Pace::measure(step, peers, committee));
-        let peer = |member| peers.get(&committee.card(member).identity);
-        let distance =
-            |member| peer(member).and_then(|peer| peer.distance).unwrap_or(Duration::from_secs(60));
-        let mut distances: Vec<_> = pace.members().map(distance).collect();
-        let quorum = *distances.select_nth_unstable(committee.threshold() - 1).1;
-        let remoteness = quorum.as_millis() as u32 / 20;
-        let is_before_us = |member: &MemberIndex| {
-            *member != me && peer(*member).is_some_and(|peer| (peer.remoteness, *member) < (remoteness, me))
-        };
-        let rank =
-            pace.members().filter(is_before_us).filter(|member| !pace.is_silent(*member, Duration::ZERO));
-        Some(Self { me, rank: rank.count(), pace, remoteness })
+        let before_us =
+            || (0..me.0).map(MemberIndex).filter(|member| !pace.is_silent(*member, Duration::ZERO));
+        let (place, rank) =
+            (before_us().count(), before_us().filter(|member| pace.is_neighbour(*member)).count());
+        Some(Self { me, pace, place, rank })
     }
 }
 
@@ -87,7 +83,12 @@ impl Turns {
         self.epochs.values().map(|turn| turn.rank).min()
     }
 
-    /// Whether we are the lead or one of its first stand-bys, in an epoch or in the running ceremony.
+    /// Our best place in any epoch.
+    pub fn place(&self) -> Option<usize> {
+        self.epochs.values().map(|turn| turn.place).min()
+    }
+
+    /// Whether we are a lead or one of its first stand-bys, in an epoch or in the running ceremony.
     pub fn is_on_call(&self) -> bool {
         self.epochs.values().chain(&self.next).any(|turn| turn.rank <= STAND_BYS)
     }

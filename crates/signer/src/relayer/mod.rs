@@ -6,10 +6,7 @@
 
 mod tracker;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Transaction, secp256k1::schnorr::Signature};
 use federation::{PlanNumber, Planned, State, Statement, settlement::Sighting};
@@ -29,18 +26,15 @@ use crate::{
 
 /// The most submissions under way at once, besides the next payout's.
 const MAX_UNORDERED: usize = 4;
-/// Payouts are submitted one by one, so a relayer this much further from the ledger than we are needs our help.
-const FAR_MS: u32 = 25;
 
 /// The relayer duty.
 #[derive(Default)]
 pub(crate) struct Relayer {
     pub tracker: Tracker,
     signed: BTreeMap<PlanNumber, Signed>,
-    /// The submissions under way, and when each began.
-    submitting: BTreeMap<PlanNumber, Time>,
-    /// How long the ledger node took over the last few calls.
-    round_trips: VecDeque<Duration>,
+    submitting: BTreeSet<PlanNumber>,
+    /// Whether the newest payout's signatures came from another member, before any session of ours had finished.
+    pub was_outrun: bool,
 }
 
 /// Verified signatures for a transaction in flight.
@@ -104,33 +98,28 @@ impl Relayer {
     /// Takes the signatures from a session of our own.
     pub fn made(&mut self, number: PlanNumber, signatures: Vec<Signature>) {
         tracing::trace!(%number, "signed");
+        self.was_outrun &= !self.is_payout(number);
         self.signed.insert(number, Signed { eager: true, unshared: true, ..Signed::new(signatures) });
     }
 
     /// Takes signatures that a peer has shared, once they are verified.
-    pub fn received(
-        &mut self,
-        now: Time,
-        number: PlanNumber,
-        signatures: Vec<Signature>,
-        sender_ledger_ms: u32,
-    ) {
-        let eager = sender_ledger_ms > self.ledger_ms().saturating_mul(2).saturating_add(FAR_MS);
+    pub fn received(&mut self, now: Time, number: PlanNumber, signatures: Vec<Signature>) {
         if !self.is_signed(number) {
-            self.signed.insert(number, Signed { eager, ..Signed::new(signatures) });
+            self.signed.insert(number, Signed::new(signatures));
             self.tracker.wait_again(now, number);
+            self.was_outrun |= self.is_payout(number);
         }
     }
 
-    fn ledger_ms(&self) -> u32 {
-        self.round_trips.iter().min().map_or(0, |least| least.as_millis() as u32)
+    fn is_payout(&self, number: PlanNumber) -> bool {
+        self.tracker.get_open(number).is_some_and(|tracked| tracked.planned.is_payout())
     }
 
     /// Submits what is due.
     pub fn reconcile(&mut self, step: &mut Step, turns: &Turns) {
         self.excuse_blocked_payouts(step);
         let (state, on_call) = (step.state, turns.is_on_call());
-        let misses = wave(turns.rank().unwrap_or(MAX_MEMBERS)).max(1);
+        let misses = wave(turns.place().unwrap_or(MAX_MEMBERS)).max(1);
         self.exchange_children(step, misses);
         let is_eager = |tracked: &Tracked| {
             self.signed
@@ -208,7 +197,7 @@ impl Relayer {
         let Some(signed) = self.signed.get(&number) else { return false };
         let backoff = if eager { RESUBMIT } else { RESUBMIT_STANDING_BY };
         (eager || tracked.misses >= misses)
-            && !self.submitting.contains_key(&number)
+            && !self.submitting.contains(&number)
             && (signed.tries == 0
                 || self.has_newer_child(step.state, number)
                 || step.since(signed.tried_at) >= backoff.pause(signed.tries - 1, step.seed()))
@@ -240,7 +229,7 @@ impl Relayer {
             Some(parent) => (parent, Some(own)),
             None => (own, child.and_then(|child| self.transaction(child))),
         };
-        self.submitting.insert(number, step.now);
+        self.submitting.insert(number);
         step.act(Action::Ledger(Question::Submit { number, transaction, child }));
     }
 
@@ -259,12 +248,8 @@ impl Relayer {
     }
 
     pub fn submitted(&mut self, now: Time, number: PlanNumber, verdict: Result<(), chain::Error>) {
-        let began = self.submitting.remove(&number);
-        if let Some(began) = began.filter(|_| verdict.is_ok()) {
-            tracing::trace!(%number, took_ms = (now - began).as_millis(), "submitted");
-            self.round_trips.truncate(7);
-            self.round_trips.push_front(now - began);
-        }
+        self.submitting.remove(&number);
+        tracing::trace!(%number, is_taken = verdict.is_ok(), "submitted");
         let Some(signed) = self.signed.get_mut(&number) else { return };
         (signed.tries, signed.tried_at) = (signed.tries.saturating_add(1), now);
         match verdict {
@@ -286,13 +271,11 @@ impl Relayer {
         step: &mut Step,
         links_to_others: impl Fn(Lane) -> L,
     ) {
-        let ledger_ms = self.ledger_ms();
         for (number, signed) in self.signed.iter_mut().filter(|(_, signed)| signed.unshared) {
             let Some(Tracked { planned, .. }) = self.tracker.get_open(*number) else { continue };
             if planned.is_payout() || planned.parent().is_some() || signed.was_refused {
                 signed.unshared = false;
-                let call =
-                    Call::Signed { number: planned.number, signatures: signed.signatures.clone(), ledger_ms };
+                let call = Call::Signed { number: planned.number, signatures: signed.signatures.clone() };
                 links_to_others(lane_of(planned)).for_each(|link| step.act(Action::Call(link, call.clone())));
             }
         }

@@ -12,8 +12,8 @@ const GAUGES: &[Metric] = &[
         s.chain_height.unwrap_or_default().0
     }),
     ("signer_serving", "1 while an unretired epoch or the running ceremony needs it.", |s| s.serving.into()),
-    ("signer_payout_lead", "1 while it takes itself for the lead coordinator.", |s| {
-        (s.rank == Some(0)).into()
+    ("signer_payout_lead", "1 while it leads payouts, and no other region's lead is quicker.", |s| {
+        (s.rank == Some(0) && !s.was_outrun).into()
     }),
     ("signer_shares", "The keys that it holds a share of.", |s| s.shares as u64),
     ("signer_stockpile", "The nonces that it has made ahead of a sweep.", |s| s.stockpile as u64),

@@ -78,8 +78,8 @@ pub struct Network {
     serial: u64,
     links: BTreeMap<LinkId, (usize, usize)>,
     background: BTreeSet<LinkId>,
-    /// For each coordinator, the links on which lurkers owe it a pong, and how many are yet to show up.
-    lurking: BTreeMap<usize, (VecDeque<LinkId>, usize)>,
+    /// For each coordinator, the pongs that lurkers owe it, and how many are yet to show up.
+    lurking: BTreeMap<usize, (VecDeque<Input>, usize)>,
     /// The sessions that a liar has spoilt, by their coordinator.
     spoilt: BTreeSet<(usize, SessionId)>,
     /// For each coordinator, the answers that wait for their sessions to be dropped, oldest first.
@@ -181,8 +181,12 @@ impl Network {
                 self.partials_asked += request.message_count() as u64;
                 self.ambush(from, to);
             }
-            (Call::Ping(_), Some(Vice::ForgesSignatures)) => self.forge(link, to),
+            (Call::Ping { .. }, Some(Vice::ForgesSignatures)) => self.forge(link, to),
             _ => {}
+        }
+        if matches!(call, Call::Ping { .. }) && self.nodes[to].vice == Some(Vice::ClaimsToBeNear) {
+            // It has foreseen the ping, though not to the nanosecond.
+            self.deliver(from, Duration::from_millis(1), Input::Reply(link, Reply::Pong(1)));
         }
         self.deliver(to, self.delay(from, to), Input::Call(link, call));
     }
@@ -196,8 +200,8 @@ impl Network {
             return;
         }
         *left -= 1;
-        if let Some(link) = pongs.pop_front() {
-            self.deliver(coordinator, Duration::from_millis(5), Input::Reply(link, Reply::Pong(0)));
+        if let Some(pong) = pongs.pop_front() {
+            self.deliver(coordinator, Duration::from_millis(5), pong);
         }
     }
 
@@ -206,11 +210,7 @@ impl Network {
         let first = self.nodes[to].signer.as_ref().unwrap().status().relayed;
         for number in (0..20).map(|ahead| first + ahead) {
             let signatures = vec![self.nodes[to].card.proofs[0]];
-            self.deliver(
-                to,
-                Duration::ZERO,
-                Input::Call(link, Call::Signed { number, signatures, ledger_ms: 0 }),
-            );
+            self.deliver(to, Duration::ZERO, Input::Call(link, Call::Signed { number, signatures }));
         }
     }
 
@@ -219,9 +219,8 @@ impl Network {
         let reply = match (reply, self.nodes[from].vice) {
             (Reply::Answer(id, answer), _) if self.trials.remove(&(link, id)) => Reply::Answer(id, answer),
             (Reply::Answer(..), Some(Vice::WithholdsAnswers | Vice::Lurks)) => return,
-            (Reply::Pong(_), Some(Vice::ClaimsToBeNear)) => Reply::Pong(0),
-            (Reply::Pong(_), Some(Vice::Lurks)) => {
-                return self.lurking.entry(to).or_default().0.push_back(link);
+            (pong @ Reply::Pong(_), Some(Vice::Lurks)) => {
+                return self.lurking.entry(to).or_default().0.push_back(Input::Reply(link, pong));
             }
             (Reply::Nonces(_), Some(Vice::WithholdsNonces)) => return,
             (Reply::Nonces(_), Some(Vice::HangsUpOnOrders)) if self.background.contains(&link) => {

@@ -20,7 +20,7 @@ fn a_payout_takes_one_round_trip_and_one_session() {
     let waits = world.waits_over(ms(6_000));
     assert!(worst(&waits) <= 8);
     assert_eq!(world.net.total(|s| s.sessions) - sessions, waits.len() as u64);
-    assert!(submitted(&world) - submissions <= 3 * waits.len() + 2, "only the lead and two stand-bys submit");
+    assert!(submitted(&world) - submissions <= 3 * waits.len() + 2, "only those on call submit");
 }
 
 #[test]

@@ -23,7 +23,9 @@ fn in_regions() -> World {
 #[test]
 fn a_payout_is_as_quick_as_the_best_placed_region_can_make_it() {
     let mut world = in_regions();
-    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+    assert!(worst(&world.waits_over(ms(3_000))) <= 110);
+    let winners = world.net.total(|s| (s.rank == Some(0) && !s.was_outrun).into());
+    assert_eq!((world.net.total(|s| (s.rank == Some(0)).into()), winners), (4, 1));
     assert!(world.submissions.values().all(|count| *count <= 8), "{:?}", world.submissions.values());
 }
 
@@ -32,22 +34,22 @@ fn a_member_that_claims_to_be_near_everyone_slows_nothing() {
     let mut world = in_regions();
     world.net.nodes[0].vice = Some(Vice::ClaimsToBeNear);
     world.run_for(ms(11_000));
-    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+    assert!(worst(&world.waits_over(ms(3_000))) <= 110);
 }
 
 #[test]
 fn an_idle_liar_in_the_best_place_costs_little() {
     let mut world = in_regions();
     world.net.nodes[FIRST_IN_THE_EAST].vice = Some(Vice::NeverCoordinates);
-    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
+    assert!(worst(&world.waits_over(ms(3_000))) <= 200);
 }
 
 #[test]
 fn a_pause_in_the_best_place_costs_one_timeout() {
     let mut world = in_regions();
     world.net.nodes[FIRST_IN_THE_EAST].paused = true;
-    assert!(worst(&world.waits_over(ms(3_000))) <= 700);
-    assert!(worst(&world.waits_over(ms(1_000))) <= 700);
+    assert!(worst(&world.waits_over(ms(3_000))) <= 450);
+    assert!(worst(&world.waits_over(ms(1_000))) <= 110);
 }
 
 #[test]

@@ -135,7 +135,7 @@ fn rebroadcasts_of_a_rejected_payout_back_off_and_never_stop() {
     world.run_for(ms(120_000));
     world.submissions.clear();
     world.run_for(ms(60_000));
-    // The three members that are on call try every few seconds, and the others once or twice a minute.
+    // The members that are on call try every few seconds, and the others once or twice a minute.
     assert!((20..=110).contains(&most_submissions(&world)), "{} submissions", most_submissions(&world));
     world.fee_floor = None;
     assert!(world.run_until("the payout", is_all_there) <= ms(3_100));

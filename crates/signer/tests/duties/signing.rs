@@ -211,7 +211,8 @@ fn a_retired_member_can_only_answer() {
         node.give(Input::Closed(LINK));
         node.give(node.accepted(LINK, caller));
         let Some(Reply::Nonces(nonces)) = node.give(Input::Call(LINK, Call::Order(16))) else { panic!() };
-        let pong = node.give(Input::Call(LINK, Call::Ping(federation::Position(0))));
+        let pong =
+            node.give(Input::Call(LINK, Call::Ping { position: federation::Position(0), challenge: 0 }));
         assert_eq!((!nonces.is_empty(), pong.is_some()), (is_serving, is_serving));
     }
 }

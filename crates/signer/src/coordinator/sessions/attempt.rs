@@ -116,12 +116,16 @@ impl Attempt {
             gone.is_empty() && step.since(open.asked_at) < WRITE_OFF_AFTER
         });
         let (quorum, pace) = (committee.threshold(), Pace::measure(step, peers, committee));
-        if !self.sessions.iter().all(|open| self.is_stalled(step, open, &pace)) {
+        let is_stalled = self.sessions.iter().all(|open| self.is_stalled(step, open, &pace));
+        // Ask everyone at once who is still there, so that many stalled members cost one timeout and not one each. A
+        // payout asks halfway through its timeout, so that the pongs are in when that ends.
+        let stalled_at = self.sessions.last().map_or(Time::ZERO, |open| open.asked_at);
+        if is_stalled || self.mandate.lane() == Lane::Urgent && step.since(stalled_at) > pace.timeout / 2 {
+            peers.probe(step, stalled_at);
+        }
+        if !is_stalled {
             return Need::Patience;
         }
-        // Ask everyone at once who is still there, so that many stalled members cost one timeout and not one each.
-        let stalled_at = self.sessions.last().map_or(Time::ZERO, |open| open.asked_at);
-        peers.probe(step, stalled_at);
         let is_awaited =
             |member| self.sessions.iter().flat_map(Open::missing).any(|cosigner| cosigner.member == member);
         let mut candidates = team::candidates(step, &self.mandate, peers, &pace, stalled_at, in_vain);
