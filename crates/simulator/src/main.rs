@@ -62,6 +62,7 @@ fn main() -> ExitCode {
             (Some(size), _) if args.absentees => Scenario::siege_with_absentees(seed, size.into()),
             (Some(size), _) => Scenario::siege(seed, size.into()),
             (None, FaultProfile::Classic) => Scenario::draw(seed),
+            (None, FaultProfile::ThinLinks) => Scenario::thin_links(seed),
             (None, FaultProfile::HostileLedger) => Scenario::hostile_ledger(seed),
         };
         let outcome = simulator::run(scenario, trace);

@@ -9,6 +9,11 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn on_thin_links_they_keep_them_too_and_no_link_drowns() {
+    (0..12).into_par_iter().map(Scenario::thin_links).for_each(passes);
+}
+
+#[test]
 fn a_seed_reproduces_its_run_exactly() {
     let play = || (100..108).into_par_iter().map(|seed| run(Scenario::draw(seed), Trace::Off));
     let (first, second): (Vec<_>, Vec<_>) = (play().collect(), play().collect());

@@ -71,6 +71,8 @@ pub enum FaultProfile {
     Classic,
     /// Fees rise, transactions are evicted and pinned, dust arrives, blocks are slow, and the committees are split.
     HostileLedger,
+    /// The classic faults, where every node's link has so little capacity that a handover fills it.
+    ThinLinks,
 }
 
 /// What can go wrong.

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use rand::{Rng, seq::IteratorRandom};
 use signer::{Input, Lane, LinkId};
 
+use super::capacity::size;
 use crate::{
     scenario::{Member, name},
     time::ms,
@@ -77,8 +78,15 @@ impl World {
     }
 
     pub fn send(&mut self, id: LinkId, to: End, message: Input) {
-        let Some(pids) = self.links.open.get(&id).map(|link| link.pids) else { return };
-        let delay = self.latency() + self.slowness(pids[1 - to as usize]);
+        let Some(&Link { pids, members, .. }) = self.links.open.get(&id) else { return };
+        let [sender, receiver] = [1 - to as usize, to as usize].map(|end| Place::Member(members[end]));
+        let bytes = || match &message {
+            Input::Call(_, call) => size(call),
+            Input::Reply(_, reply) => size(reply),
+            _ => 0,
+        };
+        let delay =
+            self.latency() + self.slowness(pids[1 - to as usize]) + self.transmit(sender, receiver, bytes);
         let queue = &mut self.links.open.get_mut(&id).expect("it is open").queues[to as usize];
         queue.push_back((self.now + delay, message));
         if queue.len() == 1 {

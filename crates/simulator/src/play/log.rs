@@ -20,11 +20,15 @@ use crate::{
 /// The time between empty blocks, while something waits on the log's clock and while nothing does.
 const URGENT_PACE: Duration = ms(150);
 const IDLE_PACE: Duration = ms(400);
+/// An entry is sent to each of them.
+const REPLICAS: usize = 4;
+/// A header and a certificate.
+const EMPTY_BLOCK_BYTES: usize = 300;
 
 impl World {
     /// Sends an entry on its way to the log.
     pub fn post(&mut self, from: Place, branch: usize, entry: Vec<u8>) {
-        let mut delay = self.latency();
+        let mut delay = self.latency() + self.transmit(from, Place::Log, || entry.len() * REPLICAS);
         if self.now < self.faults.disorder_until {
             // A tolerable bulletin censors no one, and is quicker than a ceremony's deadline.
             let is_tolerable = self.scenario.climate == Climate::Tolerable;
@@ -86,8 +90,10 @@ impl World {
         let header: [&[u8]; 3] = [&parent.hash, &timestamp.0.to_be_bytes(), &[index as u8]];
         let parts: Vec<&[u8]> = header.into_iter().chain(bytes.iter().map(Vec::as_slice)).collect();
         let hash = threshold::tagged_hash("simulator/block", &parts);
+        let bytes = EMPTY_BLOCK_BYTES + bytes.iter().map(Vec::len).sum::<usize>();
         let record = LogBlock { position: state.position(), time_us, entries, events };
-        let block = Arc::new(Block { hash, made_at: self.now, timestamp, state: Arc::new(state), record });
+        let block =
+            Arc::new(Block { hash, made_at: self.now, bytes, timestamp, state: Arc::new(state), record });
         branch.blocks.push(Arc::clone(&block));
         branch.is_hurried = false;
 

@@ -7,6 +7,7 @@ use follower::anchor::{Guard, Step};
 use lab::history::NonceUse;
 use signer::{
     Action, Input, Job, Lane, Signer,
+    ledger::Question,
     misbehave::{Evidence, Liar},
 };
 
@@ -164,7 +165,9 @@ impl World {
                 self.after(delay, Due::Run(pid, Box::new(job)));
             }
             Action::Ledger(question) => {
-                let delay = self.latency() + self.slowness(pid);
+                let sending =
+                    self.transmit(Place::Member(member), Place::Ledger, || question_bytes(&question));
+                let delay = self.latency() + self.slowness(pid) + sending;
                 self.after(delay, Due::Ask(pid, Box::new(question)));
             }
         }
@@ -190,9 +193,13 @@ impl World {
 
     /// Tells a process that there are blocks to read.
     pub fn offer_blocks(&mut self, pid: Pid) {
+        self.offer_blocks_after(pid, Duration::ZERO);
+    }
+
+    fn offer_blocks_after(&mut self, pid: Pid, download: Duration) {
         if self.signers.process(pid).is_some_and(|process| !std::mem::replace(&mut process.is_reading, true))
         {
-            let delay = self.latency() + self.slowness(pid);
+            let delay = self.latency() + self.slowness(pid) + download;
             self.after(delay, Due::ReadLog(pid));
         }
     }
@@ -209,7 +216,9 @@ impl World {
             return;
         }
         let (blocks, mut signable) = (&self.log.branches[host.branch].blocks, None);
+        let (member, mut bytes) = (host.member, 0);
         for block in blocks.iter().skip(process.position + 1).take(RUN_BLOCKS) {
+            bytes += block.bytes;
             match process.guard.observe(&block.state, block.hash, &block.record.events) {
                 Ok(Step::Wait) => {}
                 Ok(Step::Go) => signable = Some(block),
@@ -226,14 +235,31 @@ impl World {
             process.position += 1;
         }
         let is_behind = process.position + 1 < blocks.len();
+        let signable = signable.cloned();
+        let download = self.transmit(Place::Log, Place::Member(member), || bytes);
         if let Some(block) = signable {
-            let caught_up = !is_behind && self.now < block.made_at + STALE_AFTER;
-            let state = Arc::clone(&block.state);
-            self.give(pid, Input::Log { state, caught_up });
+            let caught_up = !is_behind && self.now + download < block.made_at + STALE_AFTER;
+            let input = Input::Log { state: Arc::clone(&block.state), caught_up };
+            if download.is_zero() {
+                self.give(pid, input)
+            } else {
+                self.after(download, Due::Input(pid, Box::new(input)))
+            }
         }
         if is_behind {
-            self.offer_blocks(pid);
+            self.offer_blocks_after(pid, download);
         }
+    }
+}
+
+/// JSON-RPC carries transactions and their ids as hex.
+fn question_bytes(question: &Question) -> usize {
+    2 * match question {
+        Question::Submit { transaction, child, .. } => {
+            child.iter().chain([transaction]).map(|it| it.total_size()).sum()
+        }
+        Question::Mempool(txids) => 32 * txids.len(),
+        Question::Tip { .. } | Question::Block { .. } => 0,
     }
 }
 

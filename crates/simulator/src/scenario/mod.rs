@@ -57,6 +57,8 @@ pub struct Scenario {
     pub(crate) max_orders: usize,
     /// The usual time for a message to arrive.
     pub(crate) latency: Duration,
+    /// What each member can send, and receive, over all its links together. `None` is no limit.
+    pub(crate) link_kbit_per_s: Option<u64>,
     /// The time between blocks of a busy log.
     pub(crate) log_pace: Duration,
     pub(crate) blocks_at_random: bool,
@@ -104,11 +106,21 @@ impl Scenario {
             usual_fee_rate: FeeRate(0),
             is_ledger_hostile: false,
             latency: ms(pick(rng, &[1, 1, 5, 20, 60])),
+            link_kbit_per_s: None,
             log_pace: ms(pick(rng, &[25, 50, 80])),
             blocks_at_random: rng.gen_bool(0.3),
         };
         let scenario = if rng.gen_ratio(1, 40) { scenario.crowded() } else { scenario };
         if climate == Climate::Severe && rng.gen_ratio(1, 8) { scenario.ambushed() } else { scenario }
+    }
+
+    /// The same seed's scenario, on links so thin that its few coins fill them as 40,000 would a real one.
+    pub fn thin_links(seed: u64) -> Self {
+        let (usual, rng) = (Self::draw(seed), &mut ChaCha8Rng::seed_from_u64(seed));
+        rng.set_stream(3);
+        let scenario = if rng.gen_ratio(1, 8) { usual.crowded() } else { usual };
+        let kbit_per_s = pick(rng, &[250, 500, 1_000]) * if scenario.coins > 100 { 4 } else { 1 };
+        Self { link_kbit_per_s: Some(kbit_per_s), ..scenario }
     }
 
     /// Bad shares, for members that may well sleep through the verdicts. By chance, that is one seed in 2,000.

@@ -16,6 +16,8 @@ pub(crate) enum End {
 pub(crate) struct Links {
     pub open: BTreeMap<LinkId, Link>,
     pub made: u64,
+    /// On thin links: when each member's outgoing and incoming queues will be empty.
+    pub empty_at: BTreeMap<Member, [Time; 2]>,
 }
 
 /// The arrays are indexed by [`End`].

@@ -25,6 +25,8 @@ pub(crate) struct Branch {
 pub(crate) struct Block {
     pub hash: Hash,
     pub made_at: Time,
+    /// Its size for a reader.
+    pub bytes: usize,
     pub timestamp: Timestamp,
     pub state: Arc<State>,
     pub record: LogBlock,
@@ -34,7 +36,8 @@ impl Log {
     pub fn new(state: State) -> Self {
         let record = LogBlock { position: Position(0), time_us: 0, entries: Vec::new(), events: Vec::new() };
         let (hash, state) = (state.id().0, Arc::new(state));
-        let genesis = Arc::new(Block { hash, made_at: Time::ZERO, timestamp: Timestamp(0), state, record });
+        let genesis =
+            Arc::new(Block { hash, made_at: Time::ZERO, bytes: 0, timestamp: Timestamp(0), state, record });
         Self {
             branches: vec![Branch { blocks: vec![genesis], waiting: Vec::new(), is_hurried: false }],
             seen: Vec::new(),
