@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// 5,000 returns a second. That is more than one gateway gets accepted, and turning them all away again takes a
-/// fraction of one core.
-const SPACING: Duration = Duration::from_micros(200);
+/// 10,000 returns a second. That is all that a federation accepts, so that one gateway alone keeps it busy. Turning them
+/// all away again takes about one core.
+const SPACING: Duration = Duration::from_micros(100);
 /// The queue grows no longer, since those in it may have gone away or be forgers.
 const LONGEST: Duration = Duration::from_secs(60);
 
@@ -42,8 +42,8 @@ mod tests {
     fn a_crowd_is_asked_back_at_an_even_rate_and_a_latecomer_in_a_second() {
         let (turns, now) = (Turns::default(), Instant::now());
         let mut returns = [0; 61];
-        (0..100_000).for_each(|_| returns[turns.take(now) as usize] += 1);
-        assert_eq!((returns[0], &returns[2..20], returns[21]), (0, &[5_000; 18][..], 0));
+        (0..200_000).for_each(|_| returns[turns.take(now) as usize] += 1);
+        assert_eq!((returns[0], &returns[2..20], returns[21]), (0, &[10_000; 18][..], 0));
         assert!((0..1_000_000).all(|_| turns.take(now) <= 60));
         assert_eq!(turns.take(now + LONGEST), 1);
     }

@@ -13,12 +13,13 @@ use gateway::{
     client::Error,
 };
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{Answer, PATIENCE, lock};
 
 /// Fewer than there are ports to connect from.
 const MAX_OPEN_CALLS: u64 = 20_000;
+const QUEUEING_REPEATS: usize = 16;
 
 /// How the load's clients behave.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +56,8 @@ pub(crate) struct Clients {
     client: gateway::Client,
     /// One for each call that may be open. A request that is pausing holds none.
     slots: Semaphore,
+    /// Only so many repeats queue for a slot at once, so that a backlog does not make new requests late.
+    queueing_repeats: Semaphore,
     turn: AtomicUsize,
 }
 
@@ -67,6 +70,7 @@ impl Clients {
             urls: urls.to_vec(),
             client: gateway::Client::new(urls),
             slots: Semaphore::new(slots as usize),
+            queueing_repeats: Semaphore::new(QUEUEING_REPEATS),
             turn: AtomicUsize::new(0),
         }
     }
@@ -74,6 +78,11 @@ impl Clients {
     /// A client of each gateway alone.
     pub(crate) fn gateways(&self) -> impl Iterator<Item = gateway::Client> {
         self.urls.iter().map(|url| gateway::Client::new([url]))
+    }
+
+    async fn slot(&self, is_repeat: bool) -> SemaphorePermit<'_> {
+        let _in_the_queue = if is_repeat { Some(self.queueing_repeats.acquire().await) } else { None };
+        self.slots.acquire().await.expect("the semaphore is never closed")
     }
 
     /// When the request was first sent, and every answer up to the first final one.
@@ -84,7 +93,7 @@ impl Clients {
         };
         let (sent_us, answers) = (OnceLock::new(), Mutex::new(Vec::new()));
         let send = async |gateway| {
-            let _slot = self.slots.acquire().await.expect("the semaphore is never closed");
+            let _slot = self.slot(sent_us.get().is_some()).await;
             sent_us.get_or_init(service::now_us);
             let answer = client.withdraw_at(gateway, request).await;
             lock(&answers).push(describe(&answer));

@@ -1,6 +1,6 @@
 //! What members tell the log of their ledger nodes.
 
-use federation::{Digest, Statement, settlement::Report};
+use federation::{Digest, Params, Statement, settlement::Report};
 use signer::{Mandate, Subject};
 
 use crate::world::{World, ms};
@@ -15,6 +15,19 @@ fn an_idle_member_only_sends_heartbeats() {
     assert!((8..=12).contains(&(world.entries - entries)), "{}", world.entries - entries);
     let present = world.net.nodes.iter().map(|node| world.state.is_present(&node.card.identity));
     assert_eq!(present.collect::<Vec<_>>(), [true, true, true, true, false]);
+}
+
+/// Ten requests a second would fill this backlog between two reports that waited for a ledger block to ride with.
+#[test]
+fn a_busy_federation_reports_what_it_has_paid_before_the_backlog_seems_full() {
+    let mut world =
+        World::unfounded_with(Params { max_backlog: 10, ..Params::default() }, 4, 4, 100).found(100);
+    (world.mining, world.loaded) = (false, true);
+    for _ in 0..50 {
+        world.run_for(ms(100));
+        assert!(world.state.backlog() < 10, "{}", world.state.backlog());
+    }
+    assert!(world.state.next_sequence().0 > 40);
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub struct Plan {
     #[arg(long = "on-503", value_enum, value_name = "CHOICE")]
     pub on_503: Option<On503>,
     /// Which gateway a request goes to first.
-    #[arg(long, value_enum, value_name = "CHOICE", default_value = "in-turn")]
+    #[arg(long, value_enum, value_name = "CHOICE", default_value = "nearest")]
     pub gateway_choice: GatewayChoice,
     /// Load before the first rotation. Meanwhile the signers, who have only just been funded, make their nonces.
     #[arg(long, value_name = "SECONDS", default_value_t = 5, conflicts_with = "steady")]
