@@ -65,3 +65,17 @@ fn a_handover_with_an_absent_member_and_one_with_too_many() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("paused s"));
     assert!(String::from_utf8_lossy(&bench("--json", 2).stderr).contains("can spare only 0"));
 }
+
+/// The wait is held only to what the distances allow, which no busy machine can break.
+#[test]
+fn bursts_and_a_cut_region_on_far_thin_links() {
+    let size = "--signers 4 --replace 1 --coins 300 --depositors 100 --set confirmation_depth=1 --set grace_blocks=2 --set pool_coins=200";
+    let plan = "--network regions --link-mbit 20 --rate 10 --warm-up 0 --burst 100 --deposit-burst 1000 --fault cut-west";
+    let report =
+        json(Command::new(CUSTODY).args(["bench", "handover"]).args(size.split(' ').chain(plan.split(' '))));
+    let figure = |name: &str| report[name].as_f64().unwrap();
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    assert!(figure("sent") > 300.0 && figure("wait_p50_ms") > 200.0, "{report:#}");
+    assert!(figure("log_stall_max_ms") > 70.0 && figure("run_cpu_s") > figure("signer_cpu_s"), "{report:#}");
+    assert!(figure("replica_received_per_log_byte") > 1.0, "{report:#}");
+}

@@ -33,7 +33,7 @@ use crate::{
     Devnet, Options, Recorder, Role, evidence, hostile,
     load::Profile,
     lock,
-    network::{Network, Shape},
+    network::{Network, Places, Shape},
 };
 
 const WARM_UP: Duration = Duration::from_secs(2);
@@ -77,7 +77,11 @@ pub async fn run(
     let (options, plan) = &with_profile(options, plan);
     let devnet = Devnet::scratch(binary, &with_defaults(options, plan))?;
     let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
-    let network = Network::install(binary, &devnet, Shape::default(), &script.exposed)?;
+    let network = if plan.profile == FaultProfile::ThinLinks {
+        Network::install(binary, &devnet, thin_links(options), &devnet.names(Role::Signer))
+    } else {
+        Network::install(binary, &devnet, Shape::default(), &script.exposed)
+    }?;
     for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
         fs::write(devnet.clock_file(&node.name), 0_i64.to_le_bytes())?;
     }
@@ -119,7 +123,8 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
     let faults = if plan.faults.is_empty() { plan.profile.kinds() } else { plan.faults.clone() };
     let plan = Plan { faults, ..plan.clone() };
     if plan.profile != FaultProfile::HostileLedger {
-        return (options.clone(), plan);
+        let regions = options.regions || plan.profile == FaultProfile::ThinLinks;
+        return (Options { regions, ..options.clone() }, plan);
     }
     let mut hostile = Options { set: Vec::new(), ..options.clone() }
         .with("block_interval_ms", 2_000)
@@ -131,6 +136,11 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
         .with("pool_coins", 200);
     hostile.set.extend(options.set.iter().cloned());
     (hostile, Plan { replace: options.signers, lies: Vec::new(), ..plan })
+}
+
+/// 20 Mbit/s at full size. A smaller federation has less to say, and needs thinner links to fill them.
+fn thin_links(options: &Options) -> Shape {
+    Shape { places: Some(Places::Regions), link_mbit: Some((u32::from(options.signers) * 20 / 64).max(5)) }
 }
 
 fn with_defaults(options: &Options, plan: &Plan) -> Options {

@@ -139,7 +139,7 @@ impl FaultProfile {
     /// The kinds that it draws from.
     pub(super) fn kinds(self) -> Vec<Kind> {
         match self {
-            Self::Classic => {
+            Self::Classic | Self::ThinLinks => {
                 let all = <Kind as clap::ValueEnum>::value_variants().iter().copied();
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }
