@@ -226,12 +226,6 @@ impl Vault {
         self.trace([*txid].into()).filter_map(|(flight, is_stranded)| is_stranded.then_some(flight))
     }
 
-    /// The transactions in flight that descend from an orphan.
-    pub(crate) fn stranded_by_orphans(&self) -> BTreeSet<Txid> {
-        let traced = self.trace(self.orphans().copied().collect());
-        traced.filter_map(|(flight, is_stranded)| is_stranded.then_some(flight.planned.txid)).collect()
-    }
-
     /// The transactions in flight that do not descend from an abandoned deposit. Nothing waits for the others.
     pub(crate) fn awaited_flights(&self) -> impl Iterator<Item = &Flight> {
         self.trace(self.abandoned.clone())

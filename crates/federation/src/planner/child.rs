@@ -36,8 +36,8 @@ impl State {
         if due.is_empty() {
             return;
         }
-        // A child of what an orphan strands could be stranded for good too, with the coins that top it up.
-        let stranded = self.vault.stranded_by_orphans();
+        // A child of what a lost deposit strands could be stranded for good too, with the coins that top it up.
+        let stranded = self.vault.lost_with_deposits();
         due.retain(|flight| !stranded.contains(&flight.planned.txid));
         due.sort_by_key(|flight| !flight.planned.is_payout());
 

@@ -45,46 +45,48 @@ impl State {
     ) -> Draft {
         let paid: Amount = payments.iter().map(|payment| payment.amount).sum();
         let bare = payments.iter().fold(Size::default(), |size, payment| size.with_payment(&payment.script));
-        // Version 3 cannot hold it, so its recipient could pin it. It pays the maximum at once, and needs no child.
-        let is_oversized = bare.with_inputs(inputs.len()).with_change(1).vbytes() > MAX_PAYOUT_VBYTES;
-        let limit = if is_oversized { self.max_vbytes() } else { self.max_vbytes().min(MAX_PAYOUT_VBYTES) };
-        let room = |size: Size, each: u64| limit.saturating_sub(size.vbytes() + 2) / each;
-
-        // The market may have risen while the batch was open.
-        let wanted_rate =
-            if is_oversized { self.params.max_fee_rate } else { fee_rate.max(self.payout_fee_rate()) };
-        let is_affordable =
-            |state: &Self, size: Size| state.can_afford(wanted_rate.of(size.vbytes()) * RESERVE_MARGIN);
-
         let (size, surplus) = (bare.with_inputs(inputs.len()).with_change(1), value_of(&inputs) - paid);
-        let room_for_coins = room(size, Size::INPUT_VBYTES) as usize;
-        let extra = if is_oversized && is_affordable(self, size) {
-            let need = |coins| wanted_rate.of(size.with_inputs(coins).vbytes()) + DUST;
-            let pool = self.vault.pool(signer).filter(|_| surplus < need(0));
-            pool.and_then(|pool| pool.cover(|coins| need(coins) - surplus, room_for_coins))
-                .unwrap_or_default()
+        let is_oversized = size.vbytes() > MAX_PAYOUT_VBYTES;
+        let (better_rate, more_coins) = if is_oversized {
+            // Its recipient could keep any child out. At the maximum it needs none.
+            (self.params.max_fee_rate, self.coins_to_prepay(signer, size, surplus))
         } else {
-            self.coin_for_children(signer, size, surplus, fee_rate)
-                .filter(|_| room_for_coins > 0)
-                .into_iter()
-                .collect()
+            // The market may have risen while the batch was open.
+            (
+                fee_rate.max(self.payout_fee_rate()),
+                Vec::from_iter(self.coin_for_children(signer, size, surplus, fee_rate)),
+            )
         };
-        self.vault.take(signer, &extra);
-        inputs.extend(extra);
+        self.vault.take(signer, &more_coins);
+        inputs.extend(more_coins);
 
         let (size, surplus) = (bare.with_inputs(inputs.len()), value_of(&inputs) - paid);
-        let most = if is_oversized { 1 } else { room(size, Size::CHANGE_VBYTES).max(1) };
-        let pieces = self.piece_count(surplus).max(self.rescue_outputs(size, fee_rate)).min(most);
-        let raised =
-            self.cut_into_change(surplus, pieces, size, wanted_rate).filter(|_| is_affordable(self, size));
-        let change = raised.or_else(|| self.cut_into_change(surplus, pieces, size, fee_rate));
-        Draft {
-            purpose: Purpose::Payout,
-            signer,
-            inputs,
-            payments,
-            change: change.expect("acceptance left room for change"),
-        }
+        let wanted = self.piece_count(surplus).max(self.rescue_outputs(size, fee_rate));
+        let pieces = wanted.min(self.room_in_payout(size) / Size::CHANGE_VBYTES);
+        let cut_at = |rate| self.cut_into_change(surplus, pieces, size, rate);
+        let change = cut_at(better_rate)
+            .filter(|_| self.can_easily_pay(better_rate, size))
+            .or_else(|| cut_at(fee_rate));
+        let change = change.expect("acceptance left room for change");
+        Draft { purpose: Purpose::Payout, signer, inputs, payments, change }
+    }
+
+    /// The vbytes that can be added to a payout of version 3. Two are kept for a longer count of inputs or outputs.
+    fn room_in_payout(&self, size: Size) -> u64 {
+        self.max_vbytes().min(MAX_PAYOUT_VBYTES).saturating_sub(size.vbytes() + 2)
+    }
+
+    fn can_easily_pay(&self, rate: FeeRate, size: Size) -> bool {
+        self.can_afford(rate.of(size.vbytes()) * RESERVE_MARGIN)
+    }
+
+    /// The further coins that a payout needs to pay `max_fee_rate`, if we have them.
+    fn coins_to_prepay(&self, signer: Epoch, size: Size, surplus: Amount) -> Vec<Coin> {
+        let rate = self.params.max_fee_rate;
+        let need = |coins| rate.of(size.with_inputs(coins).vbytes()) + DUST;
+        let room = self.max_vbytes().saturating_sub(size.vbytes() + 2) / Size::INPUT_VBYTES;
+        let pool = self.vault.pool(signer).filter(|_| surplus < need(0) && self.can_easily_pay(rate, size));
+        pool.and_then(|pool| pool.cover(|coins| need(coins) - surplus, room as usize)).unwrap_or_default()
     }
 
     /// An old key's payout sends its change to a key that may have no settled coin to top a child up with. If that
@@ -96,7 +98,8 @@ impl State {
         surplus: Amount,
         fee_rate: FeeRate,
     ) -> Option<Coin> {
-        let pool = self.vault.pool(signer).filter(|_| signer != self.active_epoch())?;
+        let has_room = self.room_in_payout(size) >= Size::INPUT_VBYTES;
+        let pool = self.vault.pool(signer).filter(|_| has_room && signer != self.active_epoch())?;
         let outputs = self.rescue_outputs(size, fee_rate);
         let vbytes = size.with_inputs(1).with_change(outputs - 1).vbytes();
         let lack = (self.rescue_cost(vbytes) * outputs).checked_sub(surplus)?;

@@ -117,7 +117,18 @@ pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {
             ..Scenario::ledgerline(&format!("run-{spread}-{pace}"), interval_ms)
         }));
     }
-    all.push(Scenario { market: Market::Spike, withdrawal_rate: 10.0, ..fourteen_hours("fee-market") });
+    for (shape, market) in [("", Market::Spike), ("-jump", Market::Jump), ("-climb", Market::Climb)] {
+        let name = format!("fee-market{shape}");
+        let slow = Scenario { name, market, withdrawal_rate: 10.0, ..fourteen_hours("") };
+        let fast = [("20s", 20 * SECOND_MS), ("1s", SECOND_MS)].map(|(pace, block_interval_ms)| Scenario {
+            name: format!("{}-{pace}", slow.name),
+            block_interval_ms,
+            random_blocks: false,
+            withdrawal_rate: 50.0,
+            ..slow.clone()
+        });
+        all.extend([slow].into_iter().chain(fast));
+    }
     // Fewer and larger withdrawals take out about as much as the deposits bring.
     all.push(Scenario {
         withdrawal_rate: 0.05,
