@@ -70,7 +70,8 @@ impl State {
         // the ledger has never taken its parent, so that all later payouts wait.
         let cannot_wait = self.vault.outputs_for_children(flight).len() == 1
             || (missing && planned.number >= self.relayed());
-        self.pays_less_than(flight, market) && (cannot_wait || !self.are_fees_climbing())
+        self.pays_less_than(flight, market)
+            && (cannot_wait || self.params.children_wait == 0 || !self.are_fees_climbing())
     }
 
     /// Whether a flight, together with its newest child, pays less than this rate.
