@@ -66,7 +66,7 @@ pub struct Params {
     pub max_coins: u64,
     /// On trial: the least number of change outputs, or 0 to weigh their cost against the risk.
     pub change_outputs: u64,
-    /// On trial: 1 if a child waits until fees stop climbing, and 0 if not.
+    /// On trial: 1 if a child waits until fees stop climbing, 0 if not, and 2 if it bids twice the market instead.
     pub children_wait: u64,
     /// Blocks and entries between two snapshots, which is what a restart replays.
     pub snapshot_interval: u64,

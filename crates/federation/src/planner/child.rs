@@ -71,7 +71,7 @@ impl State {
         let cannot_wait = self.vault.outputs_for_children(flight).len() == 1
             || (missing && planned.number >= self.relayed());
         self.pays_less_than(flight, market)
-            && (cannot_wait || self.params.children_wait == 0 || !self.are_fees_climbing())
+            && (cannot_wait || self.params.children_wait != 1 || !self.are_fees_climbing())
     }
 
     /// Whether a flight, together with its newest child, pays less than this rate.
@@ -88,6 +88,9 @@ impl State {
         // Payouts' children go first, as payouts do.
         let rate = self.params.clamp(FeeRate(self.payout_fee_rate().0 - u64::from(!planned.is_payout())));
         let rate = rate.max(self.market_fee_rate());
+        let doubles = self.params.children_wait == 2 && planned.is_payout();
+        let rate =
+            if doubles { self.params.clamp(FeeRate(2 * self.market_fee_rate().0)).max(rate) } else { rate };
         let plain = Bid { rate, padding: 0 };
         // A recipient's child must be outbid. If that is not being mined, it pays less than this one does.
         let outbidding = Bid { rate, padding: if planned.is_payout() { MAX_CHILD_VBYTES } else { 0 } };

@@ -12,6 +12,8 @@ use crate::{
 
 /// We insure against one rise in fees that outruns a transaction's margin in this much time.
 const RISE_EVERY_MS: u64 = 3_600_000;
+/// A spare output is not weighed at all if it costs one part in this many. So a sweep has one, whose margin is thin.
+const NEGLIGIBLE: u64 = 20;
 /// A payout pays more than was set aside at acceptance only if the reserve could pay this many times as much.
 const RESERVE_MARGIN: u64 = 10;
 
@@ -30,7 +32,7 @@ impl State {
         let premium = fee_rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES);
         let exposure_ms = self.params.block_interval_ms.min(RISE_EVERY_MS);
         let risk = self.rescue_cost(size.vbytes()) * exposure_ms / RISE_EVERY_MS;
-        if premium < risk { 2 } else { 1 }
+        if premium < risk || premium * NEGLIGIBLE <= fee_rate.of(size.vbytes()) { 2 } else { 1 }
     }
 
     /// What an output must hold for a child that takes a transaction of this size to `max_fee_rate`.

@@ -28,6 +28,7 @@ pub struct Figures {
     pub wait_max_ms: f64,
     pub overhead_vbytes_per_withdrawal: f64,
     pub fees_over_market: f64,
+    pub payout_fees_over_market: f64,
     pub handover_blocks: u64,
     pub sweep_p99_blocks: u64,
     pub handover_vbytes: u64,
@@ -47,6 +48,7 @@ impl Figures {
         }
         combine!(u64::saturating_add => sent, refused, late);
         combine!(f64::max => wait_p99_ms, wait_max_ms, overhead_vbytes_per_withdrawal, fees_over_market);
+        combine!(f64::max => payout_fees_over_market);
         combine!(u64::max => handover_blocks, sweep_p99_blocks, handover_vbytes, handover_overhead_vbytes);
         combine!(u64::max => handover_fees, coins_at_start, coins_at_most, coins_at_end, young_coins_at_end);
         // Fewer coins would make the handover easier.
@@ -65,6 +67,9 @@ pub(super) struct Meter {
     fees: u64,
     /// What all but the children would have cost at the rate of the block that mined them.
     market_fees: u64,
+    /// The same two for payouts and their children alone, which a sweep would hide.
+    payout_fees: u64,
+    payout_market_fees: u64,
     /// The tip at activation, while the old epoch has not retired.
     handover: Option<Height>,
     /// The coins that the ledger showed at activation, and that are not spent yet.
@@ -93,6 +98,7 @@ impl Meter {
     /// A child's fee counts once it is signed, as anyone may yet get it mined.
     pub(super) fn planned(&mut self, planned: &Planned) {
         self.fees += planned.fee.to_sat();
+        self.payout_fees += if planned.is_urgent() { planned.fee.to_sat() } else { 0 };
         if planned.purpose != Purpose::Sweep {
             let payments: usize =
                 planned.unsigned().output[..planned.payments.len()].iter().map(|it| it.size()).sum();
@@ -107,7 +113,7 @@ impl Meter {
         }
     }
 
-    /// After a block, and before the market moves.
+    /// After a block.
     pub(super) fn mined(&mut self, ours: &[impl AsRef<Planned>], miner: &Miner, state: &State) {
         if let Some(start) =
             self.handover.filter(|_| self.unswept.len() as u64 * 100 > self.figures.coins_at_handover)
@@ -115,6 +121,9 @@ impl Meter {
             self.figures.sweep_p99_blocks = miner.tip().since(start);
         }
         for planned in ours.iter().map(AsRef::as_ref) {
+            if planned.is_payout() {
+                self.payout_market_fees += miner.rate.fee(planned.vbytes);
+            }
             if planned.parent().is_none() {
                 self.market_fees += miner.rate.fee(planned.vbytes);
             }
@@ -145,6 +154,7 @@ impl Meter {
             wait_max_ms: waits.fold(0.0, f64::max),
             overhead_vbytes_per_withdrawal: ratio(self.overhead_vbytes, clients.accepted),
             fees_over_market: ratio(self.fees, self.market_fees),
+            payout_fees_over_market: ratio(self.payout_fees, self.payout_market_fees),
             ..self.figures
         }
     }

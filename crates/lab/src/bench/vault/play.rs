@@ -271,11 +271,12 @@ impl<'a> World<'a> {
         self.paid_in += Amount::from_sat(deposits.iter().sum());
         self.miner.deposit(&self.address()?, &deposits, Memo::Account(ACCOUNT), now)?;
 
+        // The worst moment for a rise is just before a block: all that has waited for it pays too little.
+        let is_open = self.clients.sent > 0;
+        self.miner.move_market(self.scenario.market, if is_open { self.blocks } else { 0 });
         self.miner.mine(now);
         self.meter.mined(&self.relayer.take_mined(&self.miner.ledger), &self.miner, &self.state);
         self.blocks += 1;
-        let is_open = self.clients.sent > 0;
-        self.miner.move_market(self.scenario.market, if is_open { self.blocks } else { 0 });
         let gap = if random_blocks { self.rng.sample(Exp1) } else { 1.0 };
         self.next_block = self.next_block + (gap * block_interval_ms as f64) as u64;
         self.next_report.0 = now;
