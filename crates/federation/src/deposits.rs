@@ -126,14 +126,14 @@ impl State {
             && held.is_mature(self.settled_height())
     }
 
-    /// Whether a coin under this key waits for a move that its epoch must sign before it retires. An orphan may
-    /// never return, so it does not count.
-    pub(crate) fn must_move(&self, key: KeyId) -> bool {
+    /// The held coins under this key whose moves its epoch must sign before it retires. An orphan may never return,
+    /// so it does not count.
+    pub(crate) fn due_to_move(&self, key: KeyId) -> impl Iterator<Item = &Held> {
         let above_dust =
             self.held.to_move.iter().rev().take_while(|(amount, _)| *amount >= self.params.min_deposit);
-        let mut to_move = above_dust.filter_map(|(_, deposit)| self.held.get(deposit));
+        let to_move = above_dust.filter_map(|(_, deposit)| self.held.get(deposit));
         let is_due = |held: &Held| held.coin.is_some_and(|coin| self.is_due_to_move(coin));
-        to_move.any(|held| {
+        to_move.filter(move |held| {
             held.key == key && self.is_on_ledger(held) && !held.is_best_effort(&self.params) && is_due(held)
         })
     }

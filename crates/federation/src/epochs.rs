@@ -184,7 +184,8 @@ impl State {
 
     /// Whether an old epoch has coins that are due to be handed over, and are in no transaction yet.
     pub fn has_coins_to_hand_over(&self, record: &EpochRecord) -> bool {
-        self.vault.pool(record.epoch).is_some() || self.must_move(record.key_id)
+        self.vault.pool(record.epoch).is_some()
+            || self.due_to_move(record.key_id).any(|held| held.is_mature(self.settled_height()))
     }
 
     /// Retires each epoch whose grace window has settled, and whose every coin has a settled spend. Coins still
@@ -193,7 +194,7 @@ impl State {
         let emptied = |record: &&EpochRecord| {
             self.epoch_state(record) == EpochState::Sweeping
                 && !self.has_coins_to_hand_over(record)
-                && !self.young_tallies().contains_key(&record.epoch)
+                && self.seasoned_at(record.epoch).is_none()
                 && !self.planner.is_batching(record.epoch)
                 && self.flights_awaited_by(record.epoch).next().is_none()
         };

@@ -50,11 +50,13 @@ impl State {
         self.young.tallies.values().map(|tally| tally.amount).sum()
     }
 
-    /// The settled height at which this epoch's youngest coin can be spent, if it has any.
+    /// The settled height at which this epoch's youngest coin can be spent, if any that it must hand over is young.
     pub fn seasoned_at(&self, epoch: Epoch) -> Option<Height> {
-        self.young.tallies.get(&epoch)?;
-        let ((height, _), _) = self.young.coins.iter().rfind(|(_, (its, _))| *its == epoch)?;
-        Some(*height + self.params.seasoning_blocks)
+        let youngest = |_| self.young.coins.iter().rfind(|(_, (its, _))| *its == epoch);
+        let credited = self.young.tallies.get(&epoch).and_then(youngest);
+        let credited = credited.map(|((height, _), _)| *height + self.params.seasoning_blocks);
+        let held = self.due_to_move(self.epoch(epoch)?.key_id).map(|held| held.usable_from);
+        held.chain(credited).max().filter(|height| *height > self.settled_height())
     }
 
     /// Starts the wait of a coin in the block that is being settled. One that settles again waits afresh.

@@ -86,7 +86,7 @@ function motionProgress({ summary, approvals, threshold, awaited }) {
   );
 }
 
-function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_flight, remaining, young, seasoned_at }, { params }) {
+function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_flight, remaining, seasoned_at }, { params }) {
   // The window opens at the tip, and the settled height starts a confirmation depth behind that.
   const blocks = Math.max(params.grace_blocks + params.confirmation_depth, grace_blocks_left);
   const total = swept.count + in_flight.count + remaining.count;
@@ -104,7 +104,7 @@ function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_fligh
       legend("good", `${number(swept.count)} settled`),
       legend("busy", `${number(in_flight.count)} in flight`),
       legend("idle", `${number(remaining.count)} to go`),
-      young.count > 0 && h("p.note", `${count(young.count, "young coin")} must wait until block ${number(seasoned_at)} has settled.`),
+      seasoned_at !== null && h("p.note", `Young coins must wait until block ${number(seasoned_at)} has settled.`),
     ),
   ];
 }

@@ -138,6 +138,11 @@ fn an_epoch_waits_for_its_young_coins_whether_credited_or_held() {
         world.settle();
         world.advance(29);
         assert!(!world.is_retired(0) && world.state.vault().flights().next().is_none());
+        assert_eq!(world.state.seasoned_at(Epoch(0)), Some(world.state.settled_height() + 1));
+        assert!(
+            !world.state.has_coins_to_hand_over(world.state.epoch(Epoch(0)).unwrap()),
+            "that would be a stall"
+        );
         world.advance(8);
         assert!(world.is_retired(0) && !world.state.books().coins.contains_key(&Epoch(0)));
     }

@@ -63,7 +63,7 @@ pub struct Sweep {
     pub remaining: Tally,
     /// Those of them that are young: credited, but not spent until `seasoning_blocks` more blocks have settled.
     pub young: Tally,
-    /// The settled height at which the youngest can be swept. Null if there is none.
+    /// The settled height at which its youngest coin, credited or held, can be handed over. Null if none is young.
     pub seasoned_at: Option<Height>,
     /// Its coins in sweeps that have not settled.
     pub in_flight: Tally,

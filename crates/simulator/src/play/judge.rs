@@ -27,6 +27,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(300);
 /// Or this many blocks, where they are slow.
 const PATIENCE_BLOCKS: u32 = 100;
+/// Members look for their transactions every second, and report within another. The rest is slack.
+const EVICTION_SHOWS_WITHIN: Duration = Duration::from_secs(5);
 /// How long a run goes on after the log has forked.
 const FORK_LENGTH: Duration = Duration::from_secs(12);
 
@@ -74,6 +76,31 @@ impl World {
             && !block.state.books().is_balanced()
         {
             self.findings.failures.push(format!("the books do not balance at {}", block.record.position));
+        }
+    }
+
+    /// A payout that the ledger has dropped must soon be shown as evicted, and not as merely broadcast.
+    pub fn watch_evictions(&mut self, state: &State) {
+        let before = std::mem::take(&mut self.findings.evicted_since);
+        for flight in state.vault().flights().filter(|flight| flight.planned.is_payout() && !flight.orphaned)
+        {
+            let (payout, ledger) = (&flight.planned, &self.chain.ledger);
+            let is_there = ledger.mempool().get(payout.txid).is_some()
+                || ledger.chain().height_of(payout.txid).is_some();
+            if is_there || !self.chain.taken_us.contains_key(&payout.txid) {
+                continue;
+            }
+            let since = before.get(&payout.txid).copied().unwrap_or(self.now);
+            self.findings.evicted_since.insert(payout.txid, since);
+            let is_called_broadcast = payout.number < state.relayed() && !state.is_evicted(flight);
+            if self.now >= since + EVICTION_SHOWS_WITHIN
+                && is_called_broadcast
+                && self.findings.failures.is_empty()
+            {
+                self.findings
+                    .failures
+                    .push(format!("Truth is broken: payout #{} is evicted, and not shown so", payout.number));
+            }
         }
     }
 

@@ -152,6 +152,7 @@ impl World {
             self.faults.active = state.active().map(|it| it.epoch);
             self.faults.cuts.clear();
         }
+        self.watch_evictions(&state);
         self.pin_payouts(&state);
         self.top_up(&state);
     }

@@ -1,11 +1,15 @@
 //! What the judge notes during a run.
 
+use bitcoin::Txid;
 use federation::Height;
 use lab::history::{NonceUse, Sighting};
 use signer::misbehave::Lie;
 use std::collections::BTreeMap;
 
-use crate::scenario::{Fault, Phase};
+use crate::{
+    scenario::{Fault, Phase},
+    time::Time,
+};
 
 #[derive(Default)]
 pub(crate) struct Findings {
@@ -18,6 +22,8 @@ pub(crate) struct Findings {
     pub tips: Vec<(u64, Height)>,
     /// When fees rose, transactions were evicted, or settled blocks were off the chain.
     pub upsets_us: Vec<u64>,
+    /// Since when each payout that the ledger once took has been in neither its mempool nor its chain.
+    pub evicted_since: BTreeMap<Txid, Time>,
     pub strikes: BTreeMap<(Fault, Phase), u64>,
     pub lies: BTreeMap<Lie, u64>,
     pub counts: BTreeMap<&'static str, u64>,
