@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::{Transaction, TxOut, Txid};
-use federation::{Amount, FeeRate, Request, State, settlement::Memo, withdrawals::Deferral};
+use federation::{Amount, FeeRate, Request, State, settlement::Memo, vault::Flight, withdrawals::Deferral};
 use lab::hostile;
 use ledger::model::{FeeMarket, Guards, Rate, Tx, faucet};
 use rand::Rng;
@@ -145,9 +145,7 @@ impl World {
             // A crowd that stayed would outbid the estimate, and blocks would have no room.
             self.chain.ledger.evict(Some(&std::mem::take(&mut self.chain.crowd)));
         }
-        if state.is_halted() || !self.is_settled_on_chain(&state) {
-            self.upset();
-        }
+        self.allow_for_rewind(&state);
         if state.unretired_epochs().count() == 1 && self.faults.active != state.active().map(|it| it.epoch) {
             self.faults.active = state.active().map(|it| it.epoch);
             self.faults.cuts.clear();
@@ -155,6 +153,29 @@ impl World {
         self.watch_evictions(&state);
         self.pin_payouts(&state);
         self.top_up(&state);
+    }
+
+    /// A deep reorganisation is one long upset, until all that it undid of ours is mined again. And it can undo a
+    /// transaction whose every output has been spent since, which P1 leaves no way to bump. Only then must fees fall.
+    fn allow_for_rewind(&mut self, state: &State) {
+        let is_undone = |flight: &&Flight| {
+            flight.orphaned && self.chain.ledger.chain().height_of(flight.planned.txid).is_none()
+        };
+        let undone: Vec<&Flight> = state.vault().flights().filter(is_undone).collect();
+        if state.is_halted() || !self.is_settled_on_chain(state) || !undone.is_empty() {
+            self.upset();
+        }
+        let is_beyond_help = |Flight { planned, children, .. }: &&Flight| {
+            let has_output =
+                state.vault().orphaned_coins().any(|(_, coin)| coin.outpoint.txid == planned.txid);
+            planned.fee < self.market_rate().of(planned.vbytes) && children.is_empty() && !has_output
+        };
+        if !undone.iter().any(is_beyond_help) {
+            self.faults.could_bump_at = self.now;
+        } else if self.now >= self.faults.could_bump_at + self.blocks(2) {
+            self.findings.count("orphans that needed fees to fall");
+            self.faults.fee_spike.0 = self.now;
+        }
     }
 
     /// Each payout is pinned as soon as the ledger has it, and again after each change of the market.
