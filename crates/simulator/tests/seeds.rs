@@ -42,6 +42,18 @@ fn a_member_that_has_not_seen_the_activation_may_still_prove_the_key() {
     [7654, 6553].into_par_iter().map(Scenario::draw).for_each(passes);
 }
 
+#[test]
+fn the_first_seeds_of_a_hostile_ledger_keep_every_guarantee() {
+    (0..16).into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
+}
+
+/// In turn: a request was refused after a rewind; a sweep was evicted during a split; and an eviction was taken back
+/// for a moment at each new block.
+#[test]
+fn a_hostile_ledger_has_broken_these_seeds_before() {
+    [18, 19, 161].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
+}
+
 fn passes(scenario: Scenario) {
     let seed = scenario.seed;
     let failures = run(scenario, Trace::Off).failures;

@@ -9,8 +9,7 @@ pub(crate) use chain::Chain;
 pub(crate) use chunks::Chunks;
 use federation::{
     State, Statement,
-    settlement::{MAX_REPORT_BLOCKS, Observation, Report, Sighting},
-    vault::Flight,
+    settlement::{MAX_REPORT_BLOCKS, Observation, Report},
 };
 
 use crate::{
@@ -55,7 +54,7 @@ impl Watcher {
         let gap = match heard {
             // So the slower the log is, the fewer reports it gets.
             _ if is_on_its_way => ON_ITS_WAY,
-            // The next block is not read yet. A report now would take back, for a moment, all that is stuck.
+            // The next block is not read yet. Its fee rate must not buy a child for something that it holds.
             Some(last) if !last.stuck.is_empty() && !self.chain.is_current => Duration::MAX,
             Some(last) if makes_room(state, &report, last) => MIN_REPORT_GAP,
             Some(last) if !has_news(&report, last) && !has_lazy_news(&report, last) => {
@@ -78,16 +77,18 @@ impl Watcher {
         let ours =
             self.chain.summary(height).filter(|_| self.chain.is_deep(state, height)).map(|block| block.hash);
         let observation = self.observation(state)?;
-        // Until we have read up to the tip, anything may be mined.
-        let sight = |flight: &Flight| match self.chain.is_current {
-            true => relayer.tracker.sighting(flight.planned.number),
-            false => Sighting::Mined,
+        // Until we have read up to the tip, anything may be mined, so we neither add to what is stuck nor take it back.
+        let stuck = match self.chain.is_current {
+            true => {
+                state.stuck_flights(&observation, |flight| relayer.tracker.sighting(flight.planned.number))
+            }
+            false => self.posted.as_ref().map(|(_, last)| last.stuck.clone()).unwrap_or_default(),
         };
         Some(Report {
             position: state.position(),
             observation,
             relayed: relayer.relayed(state),
-            stuck: state.stuck_flights(&observation, sight),
+            stuck,
             watched_keys: state.watched_keys().len() as u64,
             blocks: self.chain.deep_blocks(state).cloned().collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
