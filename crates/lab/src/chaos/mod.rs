@@ -129,7 +129,6 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
     let mut hostile = Options { set: Vec::new(), ..options.clone() }
         .with("block_interval_ms", 2_000)
         .with("block_vbytes", hostile::BLOCK_VBYTES)
-        .with("mempool_bytes", hostile::MEMPOOL_BYTES)
         .with("confirmation_depth", 2)
         .with("grace_blocks", 3)
         .with("seasoning_blocks", plan.seed % 4)

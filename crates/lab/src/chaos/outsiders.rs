@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
-use bitcoin::{Transaction, Txid};
+use bitcoin::Transaction;
 use federation::{Amount, Epoch, FeeRate, State};
 use gateway::api::SignedRequest;
 use ledger::model::Rate;
@@ -28,8 +28,8 @@ pub(super) struct Market {
     /// What it falls back to.
     lasting: FeeRate,
     rises: u32,
-    /// Their transactions that fill the mempool.
-    crowd: Vec<Txid>,
+    /// Whether they fill the mempool too, so that whatever pays less is evicted and refused.
+    is_crowded: bool,
 }
 
 impl World {
@@ -104,33 +104,32 @@ impl World {
 
     /// Returns the number of this rise.
     async fn raise_fees(&self, fault: &Fault, rng: &mut ChaCha8Rng) -> Result<u32> {
-        let (ledger, mut market) = (self.machines.devnet.ledger(), self.market.lock().await);
+        let mut market = self.market.lock().await;
         market.rate = hostile::risen(market.rate, self.recorder.state().params(), rng);
         market.rises += 1;
         if fault.lossy {
             market.lasting = market.rate;
         }
-        ledger.fee_market(market.rate.0 as f64, 1.0).await?;
+        market.is_crowded |= fault.kind == Kind::Eviction;
+        self.set_market(&market).await?;
         self.note_upset();
-        if fault.kind == Kind::Eviction {
-            for transaction in hostile::crowd(market.rises, market.rate) {
-                market.crowd.push(transaction.compute_txid());
-                self.offer(&transaction).await;
-            }
-            self.note_upset();
-        }
         Ok(market.rises)
     }
 
-    /// Ends a rise, unless it lasts or another has come since. A crowd that stayed would leave no room in the blocks.
+    /// Ends a rise, unless it lasts or another has come since.
     async fn calm_fees(&self, rise: u32) -> Result<()> {
-        let (ledger, mut market) = (self.machines.devnet.ledger(), self.market.lock().await);
+        let mut market = self.market.lock().await;
         if market.rises == rise && market.rate > market.lasting {
-            ledger.evict(Some(&std::mem::take(&mut market.crowd))).await?;
-            market.rate = market.lasting;
-            ledger.fee_market(market.rate.0 as f64, if market.rate.0 > 0 { 1.0 } else { 0.0 }).await?;
+            (market.rate, market.is_crowded) = (market.lasting, false);
+            self.set_market(&market).await?;
         }
         Ok(())
+    }
+
+    async fn set_market(&self, market: &Market) -> Result<()> {
+        let (ledger, rate) = (self.machines.devnet.ledger(), market.rate.0 as f64);
+        let share = if market.rate.0 > 0 { 1.0 } else { 0.0 };
+        Ok(if market.is_crowded { ledger.crowd(rate).await } else { ledger.fee_market(rate, share).await }?)
     }
 
     /// Withdraws over and over, and pins each of those payouts once the ledger has it.

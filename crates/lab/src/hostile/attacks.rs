@@ -1,18 +1,15 @@
-//! The transactions of people who wish us no good, or who merely outbid us.
+//! The transactions of people who wish us no good.
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, script::PushBytesBuf, transaction::Version};
 use federation::{FeeRate, Key, Params, Planned, settlement::Memo, transaction::DUST};
-use ledger::model::{Rate, Wallet, faucet};
+use ledger::model::{Rate, Wallet};
 use rand::{Rng, seq::SliceRandom};
 
-/// The smallest mempool that the stand-in allows, so that a [`crowd`] is cheap.
-pub const MEMPOOL_BYTES: u64 = 1_000_000;
 /// Room for all that we send, as the guarantees assume.
 pub const BLOCK_VBYTES: u64 = 100_000;
 /// What a pinning recipient withdraws: enough for the fee of 1,000 vB at any rate that the market reaches.
 pub const PINNED_AMOUNT: Amount = Amount::from_sat(500_000);
 
-const CROWD_TRANSACTION_BYTES: usize = 20_000;
 /// With one input, this makes a child of version 3 just about as large as it may be.
 const PIN_PADDING_BYTES: usize = 870;
 /// Core's limit on a cluster, less the payout.
@@ -23,15 +20,6 @@ const PIN_LINK_VBYTES: u64 = 111;
 pub fn risen(rate: FeeRate, params: &Params, rng: &mut impl Rng) -> FeeRate {
     let tenths = [15, 20, 40, 100, 200].choose(rng).expect("there is a choice");
     params.clamp(FeeRate(rate.0.max(2) * tenths / 10))
-}
-
-/// More than a mempool holds, at a little under the `market`. They evict what pays less, leave a floor that keeps it
-/// out, and are not mined themselves. `serial` must be new each time.
-pub fn crowd(serial: u32, market: FeeRate) -> impl Iterator<Item = Transaction> {
-    (0..=MEMPOOL_BYTES / CROWD_TRANSACTION_BYTES as u64).map(move |index| {
-        let serial = 1 << 62 | u64::from(serial) << 16 | index;
-        Transaction::clone(&faucet::pay(serial, vec![padding(CROWD_TRANSACTION_BYTES)], Rate(market.0 * 800)))
-    })
 }
 
 /// The recipient who pins.
@@ -63,7 +51,7 @@ pub fn pin(payout: &Planned, market: FeeRate, floor: Rate) -> Vec<Transaction> {
             |last: &Transaction| link((OutPoint::new(last.compute_txid(), 0), last.output[0].value.to_sat()));
         return std::iter::successors(link(coin), next).take(PIN_CHAIN).collect();
     }
-    let child = |fee| spend(coin, fee, Some(padding(PIN_PADDING_BYTES)));
+    let child = |fee| spend(coin, fee, Some(padding()));
     let vbytes = child(0).map_or(0, |child| child.vsize() as u64);
     let too_little = market.of(payout.vbytes + vbytes).to_sat().saturating_sub(payout.fee.to_sat() + 1);
     child(too_little.max(floor.fee(vbytes))).into_iter().collect()
@@ -81,7 +69,7 @@ pub fn dust(key: &Key, count: usize, params: &Params, rng: &mut impl Rng) -> Vec
     std::iter::repeat_n(TxOut { value, script_pubkey: key.script() }, count).chain(memo).collect()
 }
 
-fn padding(bytes: usize) -> TxOut {
-    let push = PushBytesBuf::try_from(vec![0; bytes]).expect("it is far below 4 GiB");
+fn padding() -> TxOut {
+    let push = PushBytesBuf::try_from(vec![0; PIN_PADDING_BYTES]).expect("it is far below 4 GiB");
     TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(push) }
 }

@@ -3,5 +3,5 @@
 mod attacks;
 mod judge;
 
-pub use attacks::{BLOCK_VBYTES, MEMPOOL_BYTES, PINNED_AMOUNT, crowd, dust, pin, pinner, risen};
+pub use attacks::{BLOCK_VBYTES, PINNED_AMOUNT, dust, pin, pinner, risen};
 pub use judge::{Breach, Guarantee, judge};

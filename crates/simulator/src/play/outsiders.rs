@@ -74,22 +74,13 @@ impl World {
         self.chain.ledger.set_fee_market(self.market());
         self.upset();
         if evicts {
-            for transaction in hostile::crowd(self.scheduled as u32, rate) {
-                self.chain.crowd.push(transaction.compute_txid());
-                self.send_as("crowd", transaction);
-            }
+            self.chain.ledger.set_mempool_floor(self.market().rate);
         }
     }
 
     /// Notes that the ledger has just changed under the federation, which gets a few blocks to catch up.
     pub fn upset(&mut self) {
         self.findings.upsets_us.push(self.unix_us());
-    }
-
-    fn send_as(&mut self, user: &str, transaction: Transaction) {
-        let now_us = self.unix_us();
-        let _may_be_refused = self.chain.ledger.send(user, &Tx::new(transaction), Guards::default(), now_us);
-        self.record_verdicts();
     }
 
     /// Until the old key has retired, no member of one committee reaches any of the other.
@@ -142,8 +133,7 @@ impl World {
     pub fn mind_hostile_ledger(&mut self) {
         let state = self.log.state();
         if self.now >= self.faults.fee_spike.0 {
-            // A crowd that stayed would outbid the estimate, and blocks would have no room.
-            self.chain.ledger.evict(Some(&std::mem::take(&mut self.chain.crowd)));
+            self.chain.ledger.set_mempool_floor(Rate(0));
         }
         self.allow_for_rewind(&state);
         if state.unretired_epochs().count() == 1 && self.faults.active != state.active().map(|it| it.epoch) {
@@ -185,8 +175,11 @@ impl World {
             let mempool = self.chain.ledger.mempool();
             if mempool.get(payout.txid).is_some() && self.faults.pinned.insert((payout.txid, rate)) {
                 for transaction in hostile::pin(payout, rate, mempool.min_rate()) {
-                    self.send_as("pinner", transaction);
+                    let (transaction, now_us) = (Tx::new(transaction), self.unix_us());
+                    let _may_be_refused =
+                        self.chain.ledger.send("pinner", &transaction, Guards::default(), now_us);
                 }
+                self.record_verdicts();
             }
         }
     }

@@ -2,15 +2,14 @@
 
 use bitcoin::{BlockHash, Transaction, Txid};
 use chain::{Error, RpcError, code};
-use federation::{FeeRate, Height};
-use lab::{history::Submitted, hostile::MEMPOOL_BYTES};
+use federation::{FeeRate, Height, Params};
+use lab::history::Submitted;
 use ledger::model::{Guards, Ledger, Limits, Tx};
 use rand::Rng;
 use signer::ledger::Tip;
 use std::{collections::BTreeMap, sync::Arc};
 
 use super::signers::Pid;
-use crate::scenario::Scenario;
 
 pub(crate) struct Chain {
     pub ledger: Ledger,
@@ -25,15 +24,11 @@ pub(crate) struct Chain {
     /// Who waits for the tip to change, by the number of the question.
     pub waiting: BTreeMap<u64, Pid>,
     pub payments: u64,
-    /// Other people's transactions that fill the mempool.
-    pub crowd: Vec<Txid>,
 }
 
 impl Chain {
-    pub fn new(scenario: &Scenario) -> Self {
-        let mempool_bytes =
-            if scenario.is_ledger_hostile { MEMPOOL_BYTES } else { Limits::default().mempool_bytes };
-        let ledger = Ledger::new(Limits { block_vbytes: scenario.params.block_vbytes, mempool_bytes });
+    pub fn new(params: &Params) -> Self {
+        let ledger = Ledger::new(Limits { block_vbytes: params.block_vbytes, ..Limits::default() });
         let genesis = ledger.chain().tip();
         Self {
             blocks: BTreeMap::from([(genesis.hash(), Arc::new(genesis.to_bitcoin()))]),
@@ -44,7 +39,6 @@ impl Chain {
             highest_tip: Height(0),
             waiting: BTreeMap::new(),
             payments: 0,
-            crowd: Vec::new(),
         }
     }
 

@@ -59,7 +59,7 @@ impl World {
             signers: Signers::new(scenario.signers()),
             links: Links::default(),
             log: Log::new(State::new(&genesis, opening.clone())),
-            chain: Chain::new(&scenario),
+            chain: Chain::new(&scenario.params),
             faults: Faults::default(),
             findings: Findings::default(),
             queue: BTreeMap::new(),
