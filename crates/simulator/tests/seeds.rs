@@ -47,11 +47,11 @@ fn the_first_seeds_of_a_hostile_ledger_keep_every_guarantee() {
     (0..16).into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
 }
 
-/// In turn: a request was refused after a rewind; a sweep was evicted during a split; and an eviction was taken back
-/// for a moment at each new block.
+/// In turn: a request was refused after a rewind; a sweep was evicted during a split; an eviction was taken back for
+/// a moment at a new block; and a payout from the new key's only coin could not pay for its child.
 #[test]
 fn a_hostile_ledger_has_broken_these_seeds_before() {
-    [18, 19, 161].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
+    [18, 19, 161, 294].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
 }
 
 fn passes(scenario: Scenario) {

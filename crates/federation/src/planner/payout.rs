@@ -70,6 +70,8 @@ pub(crate) struct Funding {
     coins: Vec<Coin>,
     /// Whether they take the place of the batch's last coin.
     replaces: bool,
+    /// Whether the batch's change could then pay for its children.
+    pays_for_children: bool,
     /// The ledger fees that the reserve would then owe for unclosed batches.
     pub(crate) fees: Amount,
 }
@@ -83,13 +85,17 @@ pub(crate) enum Unfunded {
 }
 
 impl State {
-    /// Chooses coins, and changes nothing. A batch starts under an old key only if the active key cannot fund it.
+    /// Chooses coins, and changes nothing. A batch starts under an old key only if the active key cannot fund it,
+    /// or not with change enough for its children.
     pub(crate) fn find_funding(&self, request: &Request) -> Result<Funding, Unfunded> {
         let open = self.planner.batch.as_ref().filter(|open| self.can_sign(open.epoch));
         let starting = |(epoch, _)| self.fund(&self.batch_for(request, epoch), request);
         let joining = open.and_then(|open| self.fund(open, request));
-        if let Some(funding) = joining.or_else(|| self.paying_pools().find_map(starting)) {
-            return Ok(funding);
+        let mut fundings = joining.into_iter().chain(self.paying_pools().filter_map(starting));
+        if let Some(first) = fundings.next() {
+            // A key that waits for its first sweep may have no other coin to top a child up with.
+            let is_poor = !first.pays_for_children && self.vault.pools().count() > 1;
+            return Ok(is_poor.then(|| fundings.find(|it| it.pays_for_children)).flatten().unwrap_or(first));
         }
         // Could one transaction hold the amount, if what is on its way were one coin under one key?
         let max_inputs = (self.max_vbytes() / Size::INPUT_VBYTES) as usize;
@@ -132,7 +138,8 @@ impl State {
         let (joins, replaces) = (!batch.payments.is_empty(), fitting.is_some() && last.is_some());
         let closing = self.planner.batch.as_ref().filter(|_| !joins).map_or(Amount::ZERO, Batch::fee);
         let fees = fee_with(coins.len() - usize::from(replaces)) + closing;
-        Some(Funding { epoch: batch.epoch, joins, coins, replaces, fees })
+        let pays_for_children = fitting.is_some() || batch.surplus + value_of(&coins) >= wanted;
+        Some(Funding { epoch: batch.epoch, joins, coins, replaces, pays_for_children, fees })
     }
 
     pub(crate) fn note_unfunded(&mut self) {

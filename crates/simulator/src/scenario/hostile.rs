@@ -47,7 +47,7 @@ impl Scenario {
     fn lean(mut self) -> Self {
         self.committees.truncate(2);
         Self {
-            params: Params { withdrawal_fee: Amount::from_sat(10_000), ..self.params },
+            params: Params { withdrawal_fee: Amount::from_sat(10_000), pool_coins: 20, ..self.params },
             faults: vec![(Phase::Steady, 0, Fault::Dust), (Phase::Dealing, 0, Fault::Dust)],
             usual_fee_rate: FeeRate(20),
             reserve: Amount::from_sat(300_000),
