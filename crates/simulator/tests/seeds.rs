@@ -48,10 +48,11 @@ fn the_first_seeds_of_a_hostile_ledger_keep_every_guarantee() {
 }
 
 /// In turn: a request was refused after a rewind; a sweep was evicted during a split; an eviction was taken back for
-/// a moment at a new block; and a payout from the new key's only coin could not pay for its child.
+/// a moment at a new block; a payout from the new key's only coin could not pay for its child; and
+/// one waited for an orphaned split that was in no hurry.
 #[test]
 fn a_hostile_ledger_has_broken_these_seeds_before() {
-    [18, 19, 161, 294].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
+    [18, 19, 161, 294, 389].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
 }
 
 fn passes(scenario: Scenario) {

@@ -62,7 +62,9 @@ impl State {
         if !may_be_mined || !may_be_awaited || !self.can_sign(planned.destination) {
             return false;
         }
-        if !planned.is_payout() {
+        let descendants = || self.vault.stranded_by(&planned.txid);
+        let holds_up_a_payout = flight.orphaned && descendants().any(|it| it.planned.is_payout());
+        if !planned.is_payout() && !holds_up_a_payout {
             // Nobody waits for these by the block, so they are bumped only to a rate that has come to stay.
             return self.pays_less_than(flight, market.min(self.lasting_fee_rate()));
         }
