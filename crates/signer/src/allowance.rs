@@ -9,11 +9,12 @@
 use federation::{PlanNumber, Planned, State};
 
 use crate::{
-    Lane, Time, mandate::lane_of, message::MAX_ORDER, relayer::Relayer, step::Step, timing::REVIEW_EVERY,
+    Call, Lane, Time, mandate::lane_of, message::MAX_ORDER, relayer::Relayer, step::Step,
+    timing::REVIEW_EVERY,
 };
 
-/// A message costs at least a unit for this many bytes, whatever they say.
-const BYTES_PER_UNIT: usize = 256;
+/// Decrypting and decoding this many bytes takes less time than a unit, whatever they say.
+const BYTES_PER_UNIT: usize = 1_024;
 /// What a peer earns for each unit that an honest coordinator needs. The rest is for hedges and retries.
 const SLACK: f64 = 2.0;
 /// What all peers share in each lane, once their own allowance is spent. It takes in the messages that pile up while we
@@ -22,7 +23,7 @@ const SPARE_PER_S: f64 = 1_024.0;
 const SPARE_BURST: f64 = 4_096.0;
 
 struct Tariff {
-    /// The price of a message, beside the signatures and nonces that it is for.
+    /// The price of a message, beside its length and the work that it asks for.
     message: f64,
     /// What a peer earns with nothing planned, for pings and a key's proof, and how much of it it can save up.
     per_s: f64,
@@ -39,9 +40,14 @@ fn tariff(lane: Lane) -> Tariff {
     }
 }
 
-/// The price of a message of this many bytes, which is for this many signatures or nonces.
-pub(crate) fn price(lane: Lane, bytes: usize, size: usize) -> f64 {
-    tariff(lane).message + size.min(MAX_ORDER).max(bytes / BYTES_PER_UNIT) as f64
+/// The price of reading a frame. All but the longest messages are one frame.
+pub(crate) fn price_of_frame(lane: Lane, bytes: usize) -> f64 {
+    tariff(lane).message + (bytes / BYTES_PER_UNIT) as f64
+}
+
+/// The price of doing what a call asks. One that asks for more than this is refused.
+pub(crate) fn price_of_work(call: &Call) -> f64 {
+    call.size().min(MAX_ORDER) as f64
 }
 
 /// Bounds on the running total of an account's spending. Both rise with what has been earned.

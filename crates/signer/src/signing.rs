@@ -195,7 +195,7 @@ impl Caller {
                 // The nonces go first, so that they are gone whatever comes of the request.
                 let job = self.take_nonces(first_nonce, request.message_count()).and_then(|nonces| {
                     let part = first_message..first_message.saturating_add(nonces.len());
-                    let mandate = Mandate::find(step.state, subject)?.part(part)?;
+                    let mandate = self.mandate(step, subject)?.part(part)?;
                     let share = ceremonies.share(&mandate)?;
                     Ok(Job::Sign { link, session, mandate, share, request, nonces })
                 });
@@ -204,10 +204,17 @@ impl Caller {
             }
             Call::Signed { number, signatures } => {
                 let flight = step.state.vault().flight(number).filter(|_| !relayer.is_signed(number))?;
-                let mandate = Mandate::find(step.state, Subject::of(&flight.planned)).ok()?;
-                Some(Job::Verify { link, number, mandate, signatures })
+                let mandate = self.mandate(step, Subject::of(&flight.planned)).ok()?;
+                let is_whole = signatures.len() == mandate.message_count();
+                is_whole.then_some(Job::Verify { link, number, mandate, signatures })
             }
         }
+    }
+
+    /// Only for work of this link's lane, or a cheap urgent call could buy work on a sweep, ahead of payouts.
+    fn mandate(&self, step: &Step, subject: Subject) -> Result<Mandate, Refusal> {
+        let mandate = Mandate::find(step.state, subject)?;
+        if mandate.lane() == self.lane { Ok(mandate) } else { Err(Refusal::BadRequest) }
     }
 
     /// Fills an order.

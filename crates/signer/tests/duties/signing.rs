@@ -255,3 +255,23 @@ fn a_stuck_generator_repeats_no_nonce_within_an_order_between_orders_or_between_
     }
     assert_eq!(seen.len(), 4 * 2 * 3);
 }
+
+/// Both calls would cost their sender two or three units, and the signer a hash of all the sweep's inputs.
+#[test]
+fn a_cheap_call_on_the_urgent_lane_buys_no_work_on_a_sweep() {
+    let mut world = World::funded(4, 5, 1_000);
+    world.start_rotation(1..5);
+    let is_sweep = |planned: &Planned| !planned.is_urgent() && planned.inputs.len() > 50;
+    world.run_until("a sweep", |world| world.planned.iter().any(|(_, planned)| is_sweep(planned)));
+    let sweep = (*world.planned.iter().find(|(_, planned)| is_sweep(planned)).unwrap().1).clone();
+    let signer = world.net.nodes[3].signer.take().unwrap();
+    let mut node = Cornered { world, signer, payout: sweep };
+    node.give(Input::Log { state: node.world.state.clone(), caught_up: true });
+    node.reconnect();
+
+    let no_signatures = Call::Signed { number: node.payout.number, signatures: Vec::new() };
+    let queued = node.queue(vec![Input::Call(LINK, no_signatures)]);
+    node.order(1);
+    let is_signed = node.ask(node.planned(), 0) == Some(Ok(()));
+    assert_eq!((queued, is_signed), (0, false));
+}

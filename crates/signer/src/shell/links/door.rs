@@ -80,7 +80,14 @@ mod tests {
     use threshold::Secret;
     use tokio::sync::{mpsc, watch};
 
-    use super::{super::Links, *};
+    use super::{
+        super::{Links, secure::Credentials},
+        *,
+    };
+    use crate::{
+        Lane, LinkId,
+        allowance::{Limits, Window},
+    };
 
     /// A checkup's question.
     const QUESTION: [u8; 33] = [0xff; 33];
@@ -122,5 +129,38 @@ mod tests {
         let _flood: Vec<_> = (0..MAX_HANDSHAKES).map(|_| connect([127, 0, 0, 2], address)).collect();
         assert!(is_answered(connect([127, 0, 0, 2], address), &QUESTION));
         assert!(is_answered(slow, &QUESTION));
+    }
+
+    /// A message that does not decode has been read and decrypted all the same, on the thread that pays.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn dialling_again_buys_no_more_reading_than_the_allowance_covers() {
+        let [ours, theirs] = [(); 2].map(|()| Arc::new(Secret::generate(&mut rand::thread_rng())));
+        let listener = service::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, (inputs, _inbox)) = (listener.local_addr().unwrap(), mpsc::channel(1_000));
+        let health = watch::channel(checkup::Health::default()).1;
+        let links = Links::start(listener, Digest::default(), Arc::clone(&ours), inputs, health).unwrap();
+        links.connect([(theirs.public().into(), "127.0.0.1:1".to_string())].into());
+        // Enough for a link and about 220 kB.
+        let each_peer = Window { floor: 0.0, ceiling: 256.0 };
+        links.set_limits([Limits { each_peer, spare: Window::default() }; 2]);
+
+        let (peer, junk) =
+            (Credentials { federation: Digest::default(), identity: theirs }, vec![9; 500_000]);
+        let payer = Payer { peer: peer.identity.public().into(), lane: Lane::Urgent, dialled: false };
+        for _ in 0..5 {
+            let socket = TcpStream::connect(address).await.unwrap();
+            let mut stream = peer.dial(socket, ours.public().into(), Lane::Urgent).await.unwrap();
+            let closed = async {
+                stream.writer.write(&junk).await?;
+                stream.reader.read::<u8>().await
+            };
+            let in_debt = async {
+                while links.shared.meter.try_pay(payer, f64::EPSILON) {
+                    sleep(Duration::from_millis(5)).await;
+                }
+            };
+            tokio::select! { _ = closed => {}, () = in_debt => {} }
+        }
+        assert_eq!(links.shared.table().next_link.0 - LinkId::FIRST.0, 1, "links that were accepted");
     }
 }

@@ -28,7 +28,7 @@ use tokio::{
 
 use crate::{
     Input, Lane, LinkId,
-    allowance::{self, Limits},
+    allowance::{Limits, price_of_frame, price_of_work},
     checkup::Health,
 };
 
@@ -189,11 +189,13 @@ impl Shared {
             if dialled { Input::Dialled { link, peer, lane } } else { Input::Accepted { link, peer, lane } };
         drop(self.inputs.send(opened).await);
         let read = async {
+            let pay = |price| self.meter.pay(Payer { peer, lane, dialled }, price);
             loop {
-                let (message, bytes) = reader.read_with_length().await?;
-                let input = input(link, message);
-                let size = if let Input::Call(_, call) = &input { call.size() } else { 0 };
-                self.meter.pay(Payer { peer, lane, dialled }, allowance::price(lane, bytes, size)).await;
+                // Bytes are paid for before they are read, since they cost as much if they then do not decode.
+                let input = input(link, reader.read_after(|bytes| pay(price_of_frame(lane, bytes))).await?);
+                if let Input::Call(_, call) = &input {
+                    pay(price_of_work(call)).await;
+                }
                 if self.inputs.send(input).await.is_err() {
                     return Ok(());
                 }

@@ -4,7 +4,7 @@
 //! that nobody stands in between. The hash covers the federation's id, and the signature also covers who is meant
 //! to be at the other end, and who dialled.
 
-use std::{io, sync::Arc};
+use std::{future::ready, io, sync::Arc};
 
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{Digest, Key};
@@ -102,7 +102,8 @@ impl Credentials {
                 let length = noise.write_message(&[], &mut buffer).map_err(invalid)?;
                 write_half.write_all(&[&(length as u16).to_be_bytes(), &buffer[..length]].concat()).await?;
             } else {
-                let frame = read_frame(&mut read_half, MAX_GREETING_BYTES).await?;
+                let length = read_length(&mut read_half, MAX_GREETING_BYTES).await?;
+                let frame = read_frame(&mut read_half, length).await?;
                 noise.read_message(&frame, &mut buffer).map_err(invalid)?;
             }
         }
@@ -129,7 +130,7 @@ impl Credentials {
         hash: &[u8],
         they_dialled: bool,
     ) -> io::Result<Greeting> {
-        let (greeting, _): (Greeting, _) = reader.read_at_most(MAX_GREETING_BYTES).await?;
+        let greeting: Greeting = reader.read_at_most(MAX_GREETING_BYTES, |_| ready(())).await?;
         let signed =
             Digest::of(PROTOCOL, &(hash, Key::from(self.identity.public()), greeting.lane, they_dialled));
         if greeting.identity.signed(&signed, &greeting.signature) {
@@ -156,26 +157,35 @@ impl Stream {
 impl Reader {
     /// The next message.
     pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        Ok(self.read_with_length().await?.0)
+        self.read_after(|_| ready(())).await
     }
 
-    /// The next message, and how many bytes it took.
-    pub async fn read_with_length<T: DeserializeOwned>(&mut self) -> io::Result<(T, usize)> {
-        self.read_at_most(MAX_MESSAGE_BYTES).await
+    /// The same, but it awaits `before_frame` with each frame's length before it reads that frame.
+    pub async fn read_after<T: DeserializeOwned, F: Future>(
+        &mut self,
+        before_frame: impl FnMut(usize) -> F,
+    ) -> io::Result<T> {
+        self.read_at_most(MAX_MESSAGE_BYTES, before_frame).await
     }
 
-    async fn read_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<(T, usize)> {
+    async fn read_at_most<T: DeserializeOwned, F: Future>(
+        &mut self,
+        limit: usize,
+        mut before_frame: impl FnMut(usize) -> F,
+    ) -> io::Result<T> {
         let mut message = Vec::new();
         loop {
             let start = message.len();
-            let frame = read_frame(&mut self.socket, limit.saturating_sub(start)).await?;
+            let length = read_length(&mut self.socket, limit.saturating_sub(start)).await?;
+            before_frame(length).await;
+            let frame = read_frame(&mut self.socket, length).await?;
             message.resize(start + frame.len(), 0);
             let length =
                 self.noise.read_message(self.frames, &frame, &mut message[start..]).map_err(invalid)?;
             message.truncate(start + length);
             self.frames += 1;
             if length < FRAME_BYTES {
-                return Ok((postcard::from_bytes(&message).map_err(invalid)?, message.len()));
+                return postcard::from_bytes(&message).map_err(invalid);
             }
         }
     }
@@ -207,11 +217,12 @@ fn split(socket: TcpStream) -> (BufReader<OwnedReadHalf>, OwnedWriteHalf) {
     (BufReader::with_capacity(4 << 10, read_half), write_half)
 }
 
-async fn read_frame(socket: &mut BufReader<OwnedReadHalf>, limit: usize) -> io::Result<Vec<u8>> {
+async fn read_length(socket: &mut BufReader<OwnedReadHalf>, limit: usize) -> io::Result<usize> {
     let length = usize::from(socket.read_u16().await?);
-    if length > limit {
-        return Err(invalid("its message is too long"));
-    }
+    if length > limit { Err(invalid("its message is too long")) } else { Ok(length) }
+}
+
+async fn read_frame(socket: &mut BufReader<OwnedReadHalf>, length: usize) -> io::Result<Vec<u8>> {
     let mut frame = vec![0; length];
     socket.read_exact(&mut frame).await?;
     Ok(frame)
