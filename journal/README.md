@@ -9,6 +9,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Signers check nonce points in batches](checking-nonce-points-in-batches.md)
 - [Key generation: Pedersen's, with proofs of possession, on the log](key-generation.md)
 - [Complaints: open one share, and let everyone judge](complaints.md)
+- [Key files expire, and their passphrase leaves the disk](key-files-expire.md)
 
 ## The state machine
 
@@ -33,6 +34,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 ## The nodes
 
 - [Nonces belong to a link](signer-links.md)
+- [What a peer may ask is earned from the log](metering-peers.md)
 - [One lead for all payouts, and timeouts that nobody sets](coordinating-payouts.md)
 - [Each key's own committee coordinates its transactions](who-coordinates-a-key.md)
 - [Who submits a late payout](who-submits-a-late-payout.md)

@@ -75,3 +75,23 @@ Sharing one inversion across a batch is not enough to let `k256` win. The newer 
 save 8% of a signature, or 13% with `unsafe`, for a second copy of the library that handles secrets. That is 9 to 14
 core-seconds a sweep, and the 8% comes free when `bitcoin` moves to that version. We did not try a multiplication table of
 our own: constant-time code for nonces is the last thing to write by hand.
+
+## Later: nonces are salted, and timing was measured
+
+Nonces rested on the system's generator alone. BIP 445 mixes in the share, but ours are made before their key is known: a new key's proof uses nonces that were
+ordered before it existed. Stocks for each key would have undone that, and the stockpile too. The member's encryption key opens all its shares, so it is as secret as any of
+them, and goes in instead. A secret alone does nothing against a generator that is stuck, so a counter, the log's position and the clock go in as well. A restored memory image
+restores nonces that are already made, so it stays forbidden.
+
+Our own sums of products, batch check and check of nonce points agreed with libsecp256k1 in 20,000 rounds each of awkward inputs. Timing, from one run on AMD EPYC
+under heavy load, where a t above 10 is a leak:
+
+| | Runs | Largest t |
+|---|---|---|
+| partial signature | 3,000,000 | 0.3 |
+| secret times the generator | 200,000 | 1.8 |
+| secret times a point | 100,000 | 2.4 |
+| a multiplication in variable time, as a control | 20,000 | 2,301 |
+
+A busy host hides small leaks, so Valgrind's answer is worth more: no branch or address in `sign` depends on the share or a nonce.
+[docs/cryptography.md](../docs/cryptography.md#our-curve-code-and-timing) has the commands.

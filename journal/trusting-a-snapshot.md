@@ -53,3 +53,28 @@ that it is merely handed can show that: it must see every block, or hear from so
 The last is the one to build. It needs signatures kept in the state, a new signed answer from replicas, and a second account of
 who succeeds whom, which is what `Succession` spares us. That is too much new code at the root of trust for a cost that naming
 a checkpoint already removes, so **the default still grows with the log**, and the documents say when to stop relying on it.
+
+## A name is not a signature
+
+A later review showed that naming a checkpoint was the weak point. The runbook took the name from one replica over plain HTTP, and the node
+believed the snapshot on that alone. With one bit of each dealt share altered, a signer complained of every honest dealer on the true log, and those
+complaints were its whole share. Two things changed, and either stops that attack.
+
+**A signer checks a dealing's proofs again just before it complains.** The check is inside the one function that makes a complaint, so it holds whatever
+the state came from. Checking every dealing when a snapshot is loaded would have cost each restart the whole history, and protected only that one path. We went
+through what else a false state can make a signer do. A dealing or an escrow is bound to its ceremony's hash, so one for a forged ceremony says nothing about a true one.
+It can be made to sign a transaction that the true log never planned, which makes it one of the faulty members. That is why the second change matters: operators who all
+took the name from one liar would have been a threshold.
+
+**No snapshot is fetched without a threshold's signatures on the log.** The question is whose.
+
+| The node counts | Why not |
+|---|---|
+| the committee that the snapshot names | the forger names itself |
+| the same, with the signatures in certified blocks | one lying leader can put them there, and that is the same replica that gave the name |
+| the line of committees from genesis | sound, and what `trust.checkpoint` now means, but it reads the whole log |
+| **the holders of a key that the operator names** | chosen, as `trust.recent` |
+
+A group key is derived from a hash of its ceremony, so it fixes the members' encryption keys, and their cards fix the identities. The snapshot can therefore prove its
+own committee against 32 bytes that every depositor knows. It needs no new signature and no new state. If the operator names a retired key, its old holders and one lying
+replica can still deceive the node, so the runbook says where to get the key from.

@@ -1,0 +1,50 @@
+# What a peer may ask is earned from the log
+
+**Problem.** Two members could stall payouts. A job of up to 16 signatures runs on the thread that pays, because that is quicker than
+waking another, and nothing limited how many of those a peer could ask for. The old bounds were on calls *in progress*, and a call that
+is served at once is never in progress. An expelled operator could do it too: a deposit of 1,500 sat to its old address put its committee
+back among those that signers link to.
+
+The second half was simple: a retired member's calls are refused. The first needed a limit on rate, and the difficulty is that honest
+demand has no usual rate. A lead needs about 40 signatures' worth a second, then 3,000 for one large payout. In a small committee one
+coordinator needs 20,000 for its part of a sweep.
+
+| Option | Why not |
+|---|---|
+| run no peer's job on the thread that pays | reading, decoding and stepping stay there, and the flood moves to the urgent threads, which payouts also need |
+| a fixed rate for each peer | a burst that lets one large payout through gives 21 members about 3 s of that thread |
+| fair queues, with no limit | a flood still takes every idle processor and the uplink, for ever. It needs a scheduler in the duties and does nothing about replies |
+| a rule for each kind of call | nonces can be burnt by refused requests, and true requests can be repeated. Each new call would need its own rule |
+| **one account for each peer, which the log's plans pay into, charged where the link is read** | chosen |
+
+Only the last was built; the figures in the others are arithmetic. An honest coordinator only ever works on what the log has planned,
+so the log already says how much work is legitimate. Charging in the link's reader covers calls, replies, pings and new links in one place, and
+TCP does the queueing. [docs/signer.md](../docs/signer.md#what-a-peer-may-ask) has the prices.
+
+**The spare account** came from thinking about a paused signer. When it wakes, a minute of honest messages waits in its sockets, and their
+transactions have settled, so they earn nothing. It would have looked slow for most of a minute. So peers that have run out share one
+further account. With no flood, an honest peer has all of it, and a price that is too high does no harm.
+
+**What the first version missed.** An independent review found two holes, and each now has a test. A message was charged after it was
+decoded, so one that did not decode was free, and every new link bought 512 kB of decoding. Frames are now paid for by their length before they are
+read. And a call was priced by its own size, while a call for one input of a sweep hashes all 200. On the urgent lane, where a message is cheap,
+that bought work ahead of payouts. A mandate is now served only in its own lane.
+
+## Measurements
+
+`custody bench handover --signers 7 --replace 1 --coins 4000 --depositors 5000 --seed 1`, one run each of a development build, on 32 vCPUs of AMD EPYC
+that builds kept at a load average of 80 to 140. They show the size of the effect and no more.
+
+| | Worst 5 s p99, ms | Sweep, s | Signers' CPU, s |
+|---|---|---|---|
+| no flood | 133 | 6.0 | 5 |
+| `--flood 2`, before the meter (`923ba94`) | 790 | 22.4 | 409 |
+| `--flood 2`, with it | 126 | 7.2 | 17 |
+
+## What stays
+
+- Each flooder can cause twice an honest coordinator's work, so 21 can cause 42 times one lead's. That is small for ordinary payouts. It is not for
+  a payout of a thousand inputs, or a long backlog, which a flood can make some seconds slower. We have not measured that.
+- The background prices assume that a committee shares that work out. One member that had to coordinate a whole sweep would be held to the spare
+  account and to what unsigned transactions earn again.
+- The simulator has no links, so it does not see the meter. The tests with real processes do.
