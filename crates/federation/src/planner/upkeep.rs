@@ -24,6 +24,8 @@ const WINDOW_BLOCKS: u64 = 3;
 
 impl State {
     pub(super) fn plan_upkeep(&mut self) {
+        // It takes a pass over all coins, so it is worked out at most once.
+        let mut spare_reserve = None;
         for _ in 0..MAX_RESHAPED_PER_BLOCK {
             let Some(pool) = self.vault.pool(self.active_epoch()) else { return };
             let liquidity = self.liquidity();
@@ -32,6 +34,11 @@ impl State {
             else {
                 return;
             };
+            if draft.purpose == Purpose::Merge {
+                let spare = spare_reserve.get_or_insert_with(|| self.spare_reserve());
+                let Some(rest) = spare.checked_sub(draft.fee()) else { return };
+                *spare = rest;
+            }
             self.vault.take(draft.signer, &draft.inputs);
             self.launch(draft);
         }
@@ -56,8 +63,7 @@ impl State {
         let budget = liquidity.beyond(UPKEEP_FLOAT_PERCENT);
         let inputs =
             self.coins_to_gather(pool, liquidity, budget).or_else(|| self.surplus_coins(pool, budget))?;
-        let draft = self.draft_pieces(Purpose::Merge, self.active_epoch(), inputs)?;
-        (draft.fee() <= self.spare_reserve()).then_some(draft)
+        self.draft_pieces(Purpose::Merge, self.active_epoch(), inputs)
     }
 
     /// With heavy tails, a few hundred coins that are less than half a piece complete the vault's larger half. Merged,
