@@ -73,7 +73,7 @@ def uptimes(facts):
 
 
 def longest_gap(facts, uptime):
-    """By position, the most that 2S ÷ F can be: we take the longest time to settle, and the fewest free coins."""
+    """By position, a bound on the gap S ÷ F: we take twice the longest time to settle, and the fewest free coins."""
     spans = [(position, facts.settlement_of(txid)) for txid, position in facts.planned_at.items()]
     settle_ms = max(uptime[min(settled, len(uptime) - 1)] - uptime[planned] for planned, settled in spans)
     freed = sorted(facts.settlement_of(coin[0]) for coin in facts.coins if coin not in facts.held)
