@@ -12,7 +12,7 @@ use crate::{Epoch, State, coin::value_of, vault::Pool};
 /// so that what has settled under the new key is enough to let the whole of the old key's float go.
 const SWEEP_FLOAT_PERCENT: u64 = 45;
 /// What splits and merges leave free. They are in no hurry.
-pub(super) const UPKEEP_FLOAT_PERCENT: u64 = 75;
+const UPKEEP_FLOAT_PERCENT: u64 = 75;
 
 /// The coins that withdrawals could use if sweeps, splits and merges had none. Keys that cannot sign are left out.
 pub(super) struct Liquidity {
@@ -23,9 +23,13 @@ pub(super) struct Liquidity {
 }
 
 impl Liquidity {
-    /// How much more can be borrowed, if this share must stay free.
-    pub(super) fn beyond(&self, float_percent: u64) -> Amount {
-        self.free.checked_sub((self.free + self.borrowed) / 100 * float_percent).unwrap_or_default()
+    fn share(&self, percent: u64) -> Amount {
+        (self.free + self.borrowed) / 100 * percent
+    }
+
+    /// How much more splits and merges may borrow.
+    pub(super) fn for_upkeep(&self) -> Amount {
+        self.free.checked_sub(self.share(UPKEEP_FLOAT_PERCENT)).unwrap_or_default()
     }
 }
 
@@ -50,9 +54,10 @@ impl State {
     /// How many coins an old key keeps for now. They are its largest, so that they are few.
     pub(super) fn float_count(&self, epoch: Epoch) -> usize {
         let Some(pool) = self.vault.pool(epoch).filter(|_| self.can_sign(epoch)) else { return 0 };
-        let kept = pool.value().checked_sub(self.liquidity().beyond(SWEEP_FLOAT_PERCENT)).unwrap_or_default();
-        let count =
-            |value| pool.count_to_reach(value, usize::MAX).expect("the whole pool is worth that much");
+        let liquidity = self.liquidity();
+        let elsewhere = liquidity.free - pool.value();
+        let kept = liquidity.share(SWEEP_FLOAT_PERCENT).checked_sub(elsewhere).unwrap_or_default();
+        let count = |value| pool.count_to_reach(value, usize::MAX).unwrap_or(pool.count() as usize);
         // The last tenth may take an eighth more coins. Else thousands of crumbs would stay to make up for one payout.
         count(kept).min((count(kept / 10 * 9) * 9).div_ceil(8))
     }

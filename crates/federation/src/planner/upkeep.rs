@@ -2,10 +2,7 @@
 
 use bitcoin::Amount;
 
-use super::{
-    Draft, MAX_RESHAPED_PER_BLOCK,
-    float::{Liquidity, UPKEEP_FLOAT_PERCENT},
-};
+use super::{Draft, MAX_RESHAPED_PER_BLOCK, float::Liquidity};
 use crate::{
     Purpose, State,
     coin::{Coin, value_of},
@@ -49,7 +46,7 @@ impl State {
     fn draft_split(&self, pool: &Pool, liquidity: &Liquidity) -> Option<Draft> {
         let idle_ms = IDLE_MS.max(self.planner.settle_ms);
         let is_idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > idle_ms);
-        let budget = if is_idle { Amount::MAX } else { liquidity.beyond(UPKEEP_FLOAT_PERCENT) };
+        let budget = if is_idle { Amount::MAX } else { liquidity.for_upkeep() };
         let mut giants = pool.largest_first().take_while(|coin| self.piece_count(coin.amount) > 1);
         let coin = giants.find(|coin| coin.amount <= budget)?;
         self.draft_pieces(Purpose::Split, self.active_epoch(), vec![coin])
@@ -60,7 +57,7 @@ impl State {
         if self.is_fee_spike() || liquidity.borrowing_vbytes >= WINDOW_BLOCKS * self.params.block_vbytes {
             return None;
         }
-        let budget = liquidity.beyond(UPKEEP_FLOAT_PERCENT);
+        let budget = liquidity.for_upkeep();
         let inputs =
             self.coins_to_gather(pool, liquidity, budget).or_else(|| self.surplus_coins(pool, budget))?;
         self.draft_pieces(Purpose::Merge, self.active_epoch(), inputs)

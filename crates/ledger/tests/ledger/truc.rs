@@ -36,6 +36,20 @@ fn versions_do_not_mix_until_the_parent_is_mined() {
     children.into_iter().for_each(|child| _ = world.accept(child));
 }
 
+/// This is why payouts spend only settled coins, and not our own change as soon as it is mined.
+#[test]
+fn a_reorganisation_of_one_block_shuts_out_a_payout_that_spent_its_change() {
+    let mut world = World::new();
+    let funds = [world.coin()];
+    let first = world.accept(split(&world, &funds, 1, 500));
+    let block = world.ledger.mine(NOW_US);
+    let second = split(&world, &[coin(&first, 0)], 30, 2_000);
+    world.ledger.invalidate(block.hash());
+    world.refuse(second.clone(), VIOLATION);
+    world.mine();
+    world.accept(second);
+}
+
 #[test]
 fn there_is_no_grandchild_and_no_second_parent() {
     let mut world = World::new();

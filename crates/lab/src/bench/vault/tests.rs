@@ -32,6 +32,14 @@ fn a_run_during_a_handover_is_paid_without_delay() {
     }
 }
 
+/// Each review of a float that was a little short once took another tenth of it.
+#[test]
+fn the_float_lasts_through_a_run_that_comes_all_at_once() {
+    let run = Some(Run { start: 3, blocks: 1 });
+    let figures = play(&Scenario { run, ..Scenario::ledgerline("test", 1_000) }, &[]);
+    assert!(figures.refused == 0 && figures.wait_max_ms <= 1_000.0, "{figures:#?}");
+}
+
 #[test]
 fn a_heavy_tailed_vault_keeps_its_float_in_less_than_one_coin_in_a_hundred() {
     for seed in 1..=4 {
