@@ -6,7 +6,7 @@
 
 use std::{future::pending, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use service::{Backoff, Budget};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -29,17 +29,32 @@ pub(super) fn new_budget() -> Budget {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Attempt {
     Untried,
-    Open,
-    /// In this round.
-    Failed,
+    Open { since: Instant },
+    FailedThisRound,
 }
 
 /// When the next attempt starts.
+#[derive(Clone, Copy)]
 enum Next {
     At(Instant),
-    /// When the gateway with this index, which was called at that time, is overdue.
-    Hedge(usize, Instant),
+    /// When the attempt at this gateway is overdue.
+    Hedge {
+        gateway: usize,
+        since: Instant,
+    },
     Never,
+}
+
+/// One call, over all its attempts.
+struct Call<'a> {
+    client: &'a Client,
+    seed: u64,
+    started: Instant,
+    patience: Duration,
+    /// By gateway.
+    attempts: Vec<Attempt>,
+    rounds: u32,
+    next: Next,
 }
 
 impl Client {
@@ -62,55 +77,26 @@ impl Client {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let (started, gateways) = (Instant::now(), &self.knowledge.gateways);
-        let mut attempts = vec![Attempt::Untried; gateways.len()];
-        let (mut open, mut next, mut rounds) = (FuturesUnordered::new(), Next::At(started), 0);
-        let mut called_at = vec![started; gateways.len()];
+        let (started, attempts) = (Instant::now(), vec![Attempt::Untried; self.knowledge.gateways.len()]);
+        let mut call =
+            Call { client: self, seed, started, patience, attempts, rounds: 0, next: Next::At(started) };
+        let mut open = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
-                Some((index, answer)) = open.next() => {
-                    let (index, answer): (usize, Result<T, Error>) = (index, answer);
-                    let error = match answer {
-                        Err(error) if error.is_undecided() => error,
-                        answer => {
-                            // A gateway that was called first and answers last is to blame for the hedge.
-                            let is_beaten = |&other: &usize| attempts[other] == Attempt::Open && called_at[other] < called_at[index];
-                            (0..gateways.len()).filter(is_beaten).for_each(|other| gateways[other].has_failed());
-                            gateways[index].has_answered();
-                            self.knowledge.budget.lock().earn();
-                            return answer;
+                Some((gateway, answer)) = open.next() => match answer {
+                    Err(error) if Error::is_undecided(&error) => {
+                        call.note_failure(gateway, &error);
+                        if matches!(call.next, Next::Never) && open.is_empty() {
+                            return Err(error);
                         }
-                    };
-                    attempts[index] = Attempt::Failed;
-                    if error.blames_the_gateway() {
-                        gateways[index].has_failed();
                     }
-                    let asked_for = error.retry_after().map(|pause| with_jitter(pause, seed));
-                    // Usually all gateways are full together. But one may be flooded alone, so try once.
-                    let may_go_on = || asked_for.is_none() || rounds == 0 && self.afford_a_hedge();
-                    if matches!(next, Next::At(time) if time > Instant::now()) {
-                        // A straggler of the last round does not cut the pause short.
-                    } else if attempts.contains(&Attempt::Untried) && may_go_on() {
-                        next = Next::At(Instant::now());
-                    } else if started.elapsed() < patience {
-                        let pause = PAUSES.pause(rounds, seed).max(asked_for.unwrap_or_default());
-                        (next, rounds) = (Next::At(Instant::now() + pause), rounds + 1);
-                        attempts.iter_mut().filter(|it| **it == Attempt::Failed).for_each(|it| *it = Attempt::Untried);
-                    } else if open.is_empty() {
-                        return Err(error);
-                    } else {
-                        next = Next::Never;
+                    answer => {
+                        call.note_answer(gateway);
+                        return answer;
                     }
-                }
-                () = self.is_due(&next), if attempts.contains(&Attempt::Untried) => {
-                    let untried = (0..gateways.len()).filter(|index| attempts[*index] == Attempt::Untried);
-                    let index = self.choose(untried, seed).expect("one is untried");
-                    (attempts[index], called_at[index]) = (Attempt::Open, Instant::now());
-                    next = Next::Hedge(index, called_at[index]);
-                    let answer = send(index);
-                    open.push(async move { (index, answer.await) });
-                }
+                },
+                gateway = call.next_attempt() => open.push(send(gateway).map(move |answer| (gateway, answer))),
             }
         }
     }
@@ -127,26 +113,76 @@ impl Client {
         choice::best(gateways, among, seed as usize)
     }
 
-    async fn is_due(&self, next: &Next) {
-        match *next {
+    fn afford_a_hedge(&self) -> bool {
+        self.knowledge.budget.lock().spend(self.knowledge.created.elapsed())
+    }
+}
+
+impl Call<'_> {
+    /// Waits until another attempt is due, and gives its gateway. Nothing changes if it is dropped before.
+    async fn next_attempt(&mut self) -> usize {
+        let Self { client, attempts, .. } = self;
+        match self.next {
+            _ if !attempts.contains(&Attempt::Untried) => pending().await,
             // A timer would round up to the next millisecond.
             Next::At(time) if time <= Instant::now() => {}
             Next::At(time) => sleep_until(time).await,
-            Next::Hedge(index, called_at) => {
+            Next::Hedge { gateway, since } => {
                 tokio::select! {
-                    () = sleep_until(called_at + HEDGE_AFTER) => {}
-                    () = self.knowledge.gateways[index].falls_silent(&self.http), if self.first.is_none() => {}
+                    () = sleep_until(since + HEDGE_AFTER) => {}
+                    () = client.knowledge.gateways[gateway].falls_silent(&client.http), if client.first.is_none() => {}
                 }
-                while !self.afford_a_hedge() {
+                while !client.afford_a_hedge() {
                     sleep(BUDGET_POLL).await;
                 }
             }
             Next::Never => pending().await,
         }
+        let untried = (0..attempts.len()).filter(|gateway| attempts[*gateway] == Attempt::Untried);
+        let (gateway, since) = (client.choose(untried, self.seed).expect("one is untried"), Instant::now());
+        (attempts[gateway], self.next) = (Attempt::Open { since }, Next::Hedge { gateway, since });
+        gateway
     }
 
-    fn afford_a_hedge(&self) -> bool {
-        self.knowledge.budget.lock().spend(self.knowledge.created.elapsed())
+    fn note_answer(&self, gateway: usize) {
+        let knowledge = &self.client.knowledge;
+        knowledge.gateways[gateway].has_answered();
+        knowledge.budget.lock().earn();
+        // A gateway that was called sooner, and still has not answered, is to blame for the hedge.
+        for (other, attempt) in knowledge.gateways.iter().zip(&self.attempts) {
+            if let (Attempt::Open { since }, Attempt::Open { since: ours }) =
+                (*attempt, self.attempts[gateway])
+                && since < ours
+            {
+                other.has_failed();
+            }
+        }
+    }
+
+    fn note_failure(&mut self, gateway: usize, error: &Error) {
+        self.attempts[gateway] = Attempt::FailedThisRound;
+        if error.blames_the_gateway() {
+            self.client.knowledge.gateways[gateway].has_failed();
+        }
+        let (now, turn) = (Instant::now(), error.retry_after().map(|pause| with_jitter(pause, self.seed)));
+        // Usually all gateways are full together. But one may be flooded alone, so the first round tries the others.
+        let may_go_on = || turn.is_none() || self.rounds == 0 && self.client.afford_a_hedge();
+        self.next = match self.next {
+            // A straggler of the last round does not cut the pause short.
+            Next::At(time) if time > now => self.next,
+            _ if self.attempts.contains(&Attempt::Untried) && may_go_on() => Next::At(now),
+            _ if now - self.started >= self.patience => Next::Never,
+            _ => Next::At(now + self.end_round().max(turn.unwrap_or_default())),
+        };
+    }
+
+    /// Gives the pause before the next.
+    fn end_round(&mut self) -> Duration {
+        for attempt in self.attempts.iter_mut().filter(|attempt| **attempt == Attempt::FailedThisRound) {
+            *attempt = Attempt::Untried;
+        }
+        self.rounds += 1;
+        PAUSES.pause(self.rounds - 1, self.seed)
     }
 }
 
