@@ -23,10 +23,11 @@ type Answer = Result<Accepted, Problem>;
 
 impl Gateway {
     pub async fn submit(&self, signed: &SignedRequest) -> Answer {
-        self.decide(signed).await.map_err(|problem| {
-            let is_shed = matches!(&*problem.code, "busy" | "overloaded");
-            Problem { retry_after_s: is_shed.then(|| self.turns.take(Instant::now().into_std())), ..problem }
-        })
+        let with_turn = |problem| Problem {
+            retry_after_s: self.turns.give(&problem, Instant::now().into_std()),
+            ..problem
+        };
+        self.decide(signed).await.map_err(with_turn)
     }
 
     async fn decide(&self, signed: &SignedRequest) -> Answer {

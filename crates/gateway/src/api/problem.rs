@@ -28,7 +28,14 @@ pub struct Problem {
     pub detail: String,
     /// The log position that this answer reflects.
     pub position: Position,
-    /// With `busy` and `overloaded` for a withdrawal: its turn comes in this many seconds, as `Retry-After` says too.
+    /// With a 503 for a withdrawal, if many are waiting: its turn comes in this many seconds, as `Retry-After` says too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_s: Option<u32>,
+}
+
+impl Problem {
+    /// Whether the call was turned away for lack of room.
+    pub fn is_shed(&self) -> bool {
+        matches!(&*self.code, "busy" | "overloaded")
+    }
 }

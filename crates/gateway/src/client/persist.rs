@@ -1,8 +1,8 @@
 //! Repeats one call until some gateway gives a definite answer, without adding to an overload.
 //!
 //! A call goes to the best gateway. It goes to the next at once if that one fails, and as well (a *hedge*) if that one
-//! falls silent or takes very long. When all have failed, the client pauses, longer after each round. A gateway that
-//! sheds load says when to come back, and is obeyed. No gateway ever has two copies of a call to answer.
+//! falls silent or takes very long. When all have failed, the client pauses, longer after each round. A gateway at which
+//! many are waiting says when to come back, and is obeyed. No gateway ever has two copies of a call to answer.
 
 use std::{future::pending, time::Duration};
 
@@ -11,10 +11,11 @@ use service::{Backoff, Budget};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Client, Error, choice};
+use crate::api::Problem;
 
 /// A gateway that passes its probes may still sit on a request. A healthy one answers sooner, across continents too.
 const HEDGE_AFTER: Duration = Duration::from_millis(750);
-const PAUSES: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(2) };
+const PAUSES: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(8) };
 /// A gateway cannot put a client off for longer, whatever it says.
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// How often a call that could not afford a hedge asks again.
@@ -165,8 +166,9 @@ impl Call<'_> {
             self.client.knowledge.gateways[gateway].has_failed();
         }
         let (now, turn) = (Instant::now(), error.retry_after().map(|pause| with_jitter(pause, self.seed)));
+        let is_shed = error.problem().is_some_and(Problem::is_shed);
         // Usually all gateways are full together. But one may be flooded alone, so the first round tries the others.
-        let may_go_on = || turn.is_none() || self.rounds == 0 && self.client.afford_a_hedge();
+        let may_go_on = || !is_shed || self.rounds == 0 && self.client.afford_a_hedge();
         self.next = match self.next {
             // A straggler of the last round does not cut the pause short.
             Next::At(time) if time > now => self.next,
