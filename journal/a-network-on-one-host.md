@@ -27,7 +27,8 @@ connections are busy. Delay is added afterwards, to many pieces at once. (Chaos'
 throughput. We left it alone, so that old seeds mean what they meant.)
 
 Loopback hides a thin link from a sender, since its packets are 64 kB and its buffers grow to megabytes. On capped links the relays
-therefore announce Ethernet's segment size and a small window.
+therefore announce Ethernet's segment size and a small window. That helps only in part: under a long transfer the kernel still grew
+a sender's own buffer to 2 MB, which only the sender can prevent.
 
 It leaves out packet loss, slow start and unfair sharing between near and far connections. A receiver's link is charged when a piece
 leaves and not when it arrives, so for up to 105 ms pieces from two regions can arrive faster than the cap. All of these flatter the system.

@@ -281,6 +281,8 @@ mod tests {
     async fn a_far_thin_link_delivers_everything_but_no_sooner_than_it_can_and_holds_its_sender_back() {
         let start = Instant::now();
         let (relays, mut a, mut b) = connect(Duration::from_millis(50), Some(80)).await;
+        // Left to itself, the kernel may give the sender megabytes.
+        SockRef::from(&a).set_send_buffer_size(64 << 10).unwrap();
         let sent: Vec<u8> = (0..4_000_000).map(|index: u32| (index % 251) as u8).collect();
         let send = async {
             a.write_all(&sent).await.unwrap();
@@ -291,7 +293,7 @@ mod tests {
         let (crossed_when_written, _) = tokio::join!(send, b.read_to_end(&mut received));
         assert!(received == sent);
         assert!(start.elapsed() > Duration::from_millis(3 * 50 + 400), "{:?}", start.elapsed());
-        assert!(crossed_when_written > 2_000_000, "{crossed_when_written}");
+        assert!(crossed_when_written > 3_500_000, "{crossed_when_written}");
     }
 
     #[tokio::test]

@@ -17,15 +17,18 @@ fn an_idle_member_only_sends_heartbeats() {
     assert_eq!(present.collect::<Vec<_>>(), [true, true, true, true, false]);
 }
 
-/// Ten requests a second would fill this backlog between two reports that waited for a ledger block to ride with.
+/// A report that waited for a ledger block to ride with would be twelve of these requests behind. The lead is watched,
+/// since it knows at once what the ledger has taken. The others look once a second, each at its own moment.
 #[test]
-fn a_busy_federation_reports_what_it_has_paid_before_the_backlog_seems_full() {
-    let mut world =
-        World::unfounded_with(Params { max_backlog: 10, ..Params::default() }, 4, 4, 100).found(100);
+fn a_member_reports_at_once_when_an_eighth_of_the_allowed_backlog_is_paid() {
+    let params = Params { max_backlog: 24, ..Params::default() };
+    let mut world = World::unfounded_with(params, 4, 4, 100).found(100);
     (world.mining, world.loaded) = (false, true);
     for _ in 0..50 {
         world.run_for(ms(100));
-        assert!(world.state.backlog() < 10, "{}", world.state.backlog());
+        let heard = world.state.heard(&world.net.nodes[0].card.identity).expect("it has reported");
+        let unreported = world.state.backlog_from(heard.report.relayed);
+        assert!(unreported < 8, "{unreported}");
     }
     assert!(world.state.next_sequence().0 > 40);
 }
