@@ -66,10 +66,6 @@ pub struct Params {
     pub pool_coins: u64,
     /// The planner merges free coins beyond this many. While fees are low it starts sooner.
     pub max_coins: u64,
-    /// On trial: the least number of change outputs, or 0 to weigh their cost against the risk.
-    pub change_outputs: u64,
-    /// On trial: 1 if a child waits until fees stop climbing, 0 if not, and 2 if it bids twice the market instead.
-    pub children_wait: u64,
     /// Blocks and entries between two snapshots, which is what a restart replays.
     pub snapshot_interval: u64,
 }
@@ -99,8 +95,6 @@ impl Default for Params {
             max_backlog: 15_000,
             pool_coins: 500,
             max_coins: 46_000,
-            change_outputs: 0,
-            children_wait: 1,
             snapshot_interval: 100_000,
         }
     }

@@ -1,9 +1,9 @@
 //! A stuck transaction is never replaced: it gets a child that pays for both.
 //!
-//! A child spends the last free change output of its parent, and is the only spend of an unsettled
-//! output. If fees rise again, the next child spends the next output and pays for the parent by itself, because the
-//! ledger takes no package deeper than a parent and a child. The earlier child stays valid, and is mined afterwards.
-//! The child that takes the last free output pays `max_fee_rate`, as no other can follow it.
+//! A child spends the last free change output of its parent, and is the only spend of an unsettled output. If fees
+//! rise again, the next child spends the next output and pays for the parent by itself, because the ledger takes no
+//! package deeper than a parent and a child. The earlier child stays valid, and is mined afterwards. The child
+//! that takes the last free output pays `max_fee_rate`, as no other can follow it.
 //!
 //! `rescue` sees to it that a transaction has such outputs, and the money for its children.
 
@@ -64,50 +64,47 @@ impl State {
         }
         let descendants = || self.vault.stranded_by(&planned.txid);
         let holds_up_a_payout = flight.orphaned && descendants().any(|it| it.planned.is_payout());
-        if !planned.is_payout() && !holds_up_a_payout {
-            // Nobody waits for these by the block, so they are bumped only to a rate that has come to stay.
-            return self.pays_less_than(flight, market.min(self.lasting_fee_rate()));
-        }
-        // A child that is bought while fees climb is soon superseded. That is no matter if it pays the maximum, or if
-        // the ledger has never taken its parent, so that all later payouts wait.
-        let cannot_wait = self.vault.outputs_for_children(flight).len() == 1
-            || (missing && planned.number >= self.relayed());
-        self.pays_less_than(flight, market)
-            && (cannot_wait || self.params.children_wait != 1 || !self.are_fees_climbing())
+        // Nobody waits for the others by the block, so they are bumped only to a rate that has come to stay.
+        let is_pressing = planned.is_payout() || holds_up_a_payout;
+        self.pays_less_than(flight, if is_pressing { market } else { market.min(self.lasting_fee_rate()) })
     }
 
-    /// Whether a flight, together with its newest child, pays less than this rate.
+    /// Whether a flight, together with its newest child, pays less than this rate. While another child could follow, the
+    /// newest counts as padded: a recipient's may be keeping it out, which pays as much for that many vbytes more.
     pub(crate) fn pays_less_than(&self, flight: &Flight, rate: FeeRate) -> bool {
-        let child = flight.children.last().and_then(|txid| self.vault.flight_of(txid));
-        let package = || [flight].into_iter().chain(child).map(|flight| &flight.planned);
-        let vbytes: u64 = package().map(|planned| planned.vbytes).sum();
-        package().map(|planned| planned.fee).sum::<Amount>().to_sat() / vbytes < rate.0
+        let (mut fee, mut vbytes) = (flight.planned.fee, flight.planned.vbytes);
+        if let Some(child) = flight.children.last().and_then(|txid| self.vault.flight_of(txid)) {
+            let is_last = self.vault.outputs_for_children(flight).is_empty();
+            fee += child.planned.fee;
+            vbytes += child.planned.vbytes + if is_last { 0 } else { padding(&flight.planned) };
+        }
+        fee.to_sat() / vbytes < rate.0
     }
 
-    /// The best child that we have the coins for. The reserve must last for `waiting` of them.
+    /// The best child that we have the coins for. The reserve must last for `waiting` such children.
     fn draft_child(&self, parent: &Flight, waiting: u64) -> Option<Draft> {
         let (planned, outputs) = (&parent.planned, self.vault.outputs_for_children(parent));
-        // Payouts' children go first, as payouts do.
-        let rate = self.params.clamp(FeeRate(self.payout_fee_rate().0 - u64::from(!planned.is_payout())));
-        let rate = rate.max(self.market_fee_rate());
-        let doubles = self.params.children_wait == 2 && planned.is_payout();
-        let rate =
-            if doubles { self.params.clamp(FeeRate(2 * self.market_fee_rate().0)).max(rate) } else { rate };
-        let plain = Bid { rate, padding: 0 };
-        // A recipient's child must be outbid. If that is not being mined, it pays less than this one does.
-        let outbidding = Bid { rate, padding: if planned.is_payout() { MAX_CHILD_VBYTES } else { 0 } };
-        let last = Bid { rate: if outputs.len() == 1 { self.params.max_fee_rate } else { rate }, padding: 0 };
+        let (market, padding) = (self.market_fee_rate(), padding(planned));
+        // Only payouts have to be in the next block, by which the market may have doubled again.
+        let ahead =
+            self.params.clamp(market + if planned.is_payout() { market.0.max(2) } else { market.0 / 4 + 1 });
+        let usual = Bid { rate: ahead, padding };
+        let last =
+            Bid { rate: if outputs.len() == 1 { self.params.max_fee_rate } else { ahead }, padding: 0 };
+        let modest = Bid { rate: self.sweep_fee_rate(), padding };
+        // Without the padding it would not outbid an earlier child.
+        let least = Bid { padding: if parent.children.is_empty() { 0 } else { padding }, ..modest };
 
-        [(&[last, outbidding][..], waiting), (&[outbidding], waiting), (&[plain], 1)].into_iter().find_map(
-            |(bids, count)| {
-                let draft = self.fund_child(planned, &outputs, bids)?;
-                let fee = draft.fee();
-                let cost = (fee * count).min(Amount::MAX_MONEY);
-                // Anyone can bring about a best-effort move, so its child must not cost what others need.
-                (if planned.is_best_effort() { self.spare_reserve() >= cost } else { self.can_afford(cost) })
-                    .then_some(draft)
-            },
-        )
+        let choices =
+            [(&[last, usual][..], waiting), (&[usual], waiting), (&[modest], waiting), (&[least], 1)];
+        choices.into_iter().find_map(|(bids, count)| {
+            let draft = self.fund_child(planned, &outputs, bids)?;
+            let cost = (draft.fee() * count).min(Amount::MAX_MONEY);
+            // Anyone can bring about a best-effort move, so its child must not cost what others need.
+            let is_affordable =
+                if planned.is_best_effort() { self.spare_reserve() >= cost } else { self.can_afford(cost) };
+            is_affordable.then_some(draft)
+        })
     }
 
     /// A child that meets all these bids. If the parent's output is too small, it adds settled coins of the same key,
@@ -145,6 +142,12 @@ impl State {
         change.push(value_of(&inputs) - change.iter().copied().sum() - fee);
         Some(Draft { purpose, signer: parent.destination, inputs, payments: Vec::new(), change })
     }
+}
+
+/// The vbytes that a child pays for beyond its own and its parent's. A recipient's child that is not being mined then pays
+/// less than ours, however large it is, and the ledger evicts it.
+fn padding(parent: &Planned) -> u64 {
+    if parent.is_payout() { MAX_CHILD_VBYTES } else { 0 }
 }
 
 /// The most inputs that a child of this parent may have, beside two outputs.

@@ -26,9 +26,6 @@ impl State {
     /// How many change outputs a transaction should have. With one, its first child must pay `max_fee_rate`. A spare is
     /// worth making and spending if that costs less than such a child, times the chance of a rise before the next block.
     pub(super) fn rescue_outputs(&self, size: Size, fee_rate: FeeRate) -> u64 {
-        if self.params.change_outputs > 0 {
-            return self.params.change_outputs;
-        }
         let premium = fee_rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES);
         let exposure_ms = self.params.block_interval_ms.min(RISE_EVERY_MS);
         let risk = self.rescue_cost(size.vbytes()) * exposure_ms / RISE_EVERY_MS;

@@ -33,8 +33,6 @@ pub(crate) struct Settlement {
     has_news: bool,
     tip: Height,
     fee_rate: FeeRate,
-    /// The market's rates when the block before the tip came, and when the tip did.
-    rates_at_blocks: [FeeRate; 2],
     /// The flights that most members report as stuck, and whether most miss them in their mempools.
     stuck: BTreeMap<PlanNumber, bool>,
     /// The market's rates while the last `grace_blocks` blocks settled, each with the last of those blocks.
@@ -68,7 +66,6 @@ impl Settlement {
             has_news: false,
             tip: params.start_height,
             fee_rate: params.min_fee_rate,
-            rates_at_blocks: [params.min_fee_rate; 2],
             stuck: BTreeMap::new(),
             recent_rates: BTreeMap::new(),
             usual_millirate: None,
@@ -83,9 +80,6 @@ impl Settlement {
     }
 
     pub(crate) fn observe(&mut self, tip: Height, fee_rate: FeeRate) {
-        if tip > self.tip {
-            self.rates_at_blocks = [self.rates_at_blocks[1], fee_rate];
-        }
         (self.tip, self.fee_rate) = (tip, fee_rate);
     }
 }
@@ -141,12 +135,6 @@ impl State {
     /// The lowest that the market has been within the last `grace_blocks` blocks.
     pub(crate) fn lasting_fee_rate(&self) -> FeeRate {
         self.settlement.recent_rates.keys().next().copied().unwrap_or(self.market_fee_rate())
-    }
-
-    /// Whether fees have risen since the block before the tip by more than an eighth, which is half a payout's margin.
-    pub(crate) fn are_fees_climbing(&self) -> bool {
-        let [before, _] = self.settlement.rates_at_blocks;
-        self.market_fee_rate() > before + before.0 / 8
     }
 
     /// Whether fees are no higher than they have been on average, so that this is the time for what can wait.

@@ -44,17 +44,20 @@ fn a_liar_buys_no_child() {
     }
 }
 
+/// At 21 sat/vB the first child would do, but not if a recipient's larger one is keeping it out.
 #[test]
-fn on_a_slow_ledger_one_modest_child_follows_a_climb() {
+fn on_a_slow_ledger_the_first_child_bids_double_and_the_second_the_maximum() {
     let mut world = slow_ledger();
     world.withdraw(10_000);
     let payout = world.planned().last().unwrap().clone();
-    for rate in [5, 10, 20, 20, 20] {
+    for (rate, count) in [(10, 1), (20, 1), (21, 2), (400, 2)] {
         world.market = FeeRate(rate);
-        world.advance(1);
+        world.mine_these(Vec::new());
+        world.report();
+        assert_eq!(children(&world).len(), count);
     }
-    let [child] = children(&world)[..] else { panic!("{:#?}", children(&world)) };
-    assert_eq!(payout.fee + child.fee, FeeRate(27).of(payout.vbytes + child.vbytes + 1_000));
+    let totals: Vec<_> = children(&world).iter().map(|child| payout.fee + child.fee).collect();
+    assert_eq!(totals, [FeeRate(20).of(payout.vbytes + 1_111), FeeRate(500).of(payout.vbytes + 111)]);
 }
 
 #[test]
