@@ -88,15 +88,18 @@ impl State {
         // Only payouts have to be in the next block, by which the market may have doubled again.
         let ahead =
             self.params.clamp(market + if planned.is_payout() { market.0.max(2) } else { market.0 / 4 + 1 });
-        let usual = Bid { rate: ahead, padding };
-        let last =
-            Bid { rate: if outputs.len() == 1 { self.params.max_fee_rate } else { ahead }, padding: 0 };
-        let modest = Bid { rate: self.sweep_fee_rate(), padding };
-        // Without the padding it would not outbid an earlier child.
-        let least = Bid { padding: if parent.children.is_empty() { 0 } else { padding }, ..modest };
-
-        let choices =
-            [(&[last, usual][..], waiting), (&[usual], waiting), (&[modest], waiting), (&[least], 1)];
+        let best = if outputs.len() == 1 { self.params.max_fee_rate } else { ahead };
+        let modest = self.sweep_fee_rate();
+        let padded = |rate| Bid { rate, padding };
+        // Without the padding it might not outbid an earlier child.
+        let bare = |rate| Bid { rate, padding: if parent.children.is_empty() { 0 } else { padding } };
+        let choices = [
+            (&[padded(best)][..], waiting),
+            (&[bare(best), padded(ahead)], waiting),
+            (&[padded(ahead)], waiting),
+            (&[padded(modest)], waiting),
+            (&[bare(modest)], 1),
+        ];
         choices.into_iter().find_map(|(bids, count)| {
             let draft = self.fund_child(planned, &outputs, bids)?;
             let cost = (draft.fee() * count).min(Amount::MAX_MONEY);

@@ -125,7 +125,7 @@ impl State {
         let pool = self.vault.pool(batch.epoch);
 
         // Change that can pay for its own children needs no other coin to be rescued.
-        let wanted = need_with(1) + self.params.max_fee_rate.of(size.with_inputs(1).vbytes()) * 2;
+        let wanted = need_with(1) + self.change_for_children(size.with_inputs(1), batch.fee_rate);
         let last = batch.inputs.last().filter(|last| !self.vault.is_orphan(&last.outpoint.txid));
         let lack = wanted.checked_sub(batch.surplus).filter(|_| last.is_some() || room > 0);
         let fitting =

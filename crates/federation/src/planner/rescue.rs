@@ -32,9 +32,15 @@ impl State {
         if premium < risk || premium * NEGLIGIBLE <= fee_rate.of(size.vbytes()) { 2 } else { 1 }
     }
 
-    /// What an output must hold for a child that takes a transaction of this size to `max_fee_rate`.
+    /// What an output must hold for a child that takes a transaction of this size to `max_fee_rate`, padding included.
     fn rescue_cost(&self, vbytes: u64) -> Amount {
-        self.params.max_fee_rate.of(vbytes + Size::of(1, 1).vbytes()) + DUST
+        self.params.max_fee_rate.of(vbytes + Size::of(1, 1).vbytes() + MAX_CHILD_VBYTES) + DUST
+    }
+
+    /// The change with which a payout of this size needs no other coin for its children.
+    pub(super) fn change_for_children(&self, size: Size, fee_rate: FeeRate) -> Amount {
+        let outputs = self.rescue_outputs(size, fee_rate);
+        (self.rescue_cost(size.with_change(outputs).vbytes()) + fee_rate.of(Size::CHANGE_VBYTES)) * outputs
     }
 
     /// The payout for a batch, whose `inputs` cover its payments, one change output, and its fee at `fee_rate`.
@@ -102,9 +108,9 @@ impl State {
     ) -> Option<Coin> {
         let has_room = self.room_in_payout(size) >= Size::INPUT_VBYTES;
         let pool = self.vault.pool(signer).filter(|_| has_room && signer != self.active_epoch())?;
-        let outputs = self.rescue_outputs(size, fee_rate);
-        let vbytes = size.with_inputs(1).with_change(outputs - 1).vbytes();
-        let lack = (self.rescue_cost(vbytes) * outputs).checked_sub(surplus)?;
+        let size = size.with_inputs(1);
+        let lack =
+            (fee_rate.of(size.vbytes()) + self.change_for_children(size, fee_rate)).checked_sub(surplus)?;
         let coin = pool.best_fit(lack).or_else(|| pool.largest_first().next())?;
         (coin.amount >= lack.min(surplus * 2) && coin.amount > fee_rate.of(Size::INPUT_VBYTES + 2))
             .then_some(coin)
@@ -116,7 +122,7 @@ impl State {
         let Some(pool) = self.vault.pool(epoch) else { return 0 };
         let (mut kept, mut largest) = (0, pool.largest_first());
         for flight in self.flights_awaited_by(epoch).filter(|flight| flight.planned.destination == epoch) {
-            let cost = self.rescue_cost(flight.planned.vbytes + MAX_CHILD_VBYTES);
+            let cost = self.rescue_cost(flight.planned.vbytes);
             for output in flight.arriving().rev().take(2) {
                 let mut have = output.amount;
                 while have < cost

@@ -57,7 +57,7 @@ fn on_a_slow_ledger_the_first_child_bids_double_and_the_second_the_maximum() {
         assert_eq!(children(&world).len(), count);
     }
     let totals: Vec<_> = children(&world).iter().map(|child| payout.fee + child.fee).collect();
-    assert_eq!(totals, [FeeRate(20).of(payout.vbytes + 1_111), FeeRate(500).of(payout.vbytes + 111)]);
+    assert_eq!(totals, [FeeRate(20).of(payout.vbytes + 1_111), FeeRate(500).of(payout.vbytes + 1_111)]);
 }
 
 #[test]

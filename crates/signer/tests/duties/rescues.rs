@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, transaction::Version};
+use bitcoin::{OutPoint, Txid, transaction::Version};
 use federation::{Params, Planned, transaction::DUST};
 use ledger::{
     Wallet,
@@ -38,6 +38,16 @@ impl World {
         let rate = Rate(sat_per_vbyte * 1_000);
         self.ledger.set_fee_market(FeeMarket { rate, share: 1.0 });
         self.ledger.set_mempool_floor(if evicts { rate } else { Rate(0) });
+    }
+
+    /// The payout's recipient sends the largest child that it may, with which the two pay just under this rate.
+    fn pin(&mut self, payout: &Planned, sat_per_vbyte: u64) -> Txid {
+        let (wallet, amount) = (Wallet::new(1), payout.paid().to_sat());
+        let fee = sat_per_vbyte * (payout.vbytes + 971) - payout.fee.to_sat() - 21;
+        let outputs = vec![wallet.output((amount - fee).div_ceil(21)); 21];
+        let pin = Tx::new(wallet.spend_in(Version(3), &[(OutPoint::new(payout.txid, 0), amount)], outputs));
+        self.ledger.send("recipient", &pin, Guards::default(), self.now_us()).unwrap();
+        pin.txid
     }
 
     fn mine(&mut self, blocks: u64) {
@@ -133,18 +143,14 @@ fn an_old_keys_payout_brings_the_money_for_its_own_child() {
 #[test]
 fn our_child_outbids_a_recipients_that_pays_just_too_little_to_be_mined() {
     for (pace_ms, rate) in PACES_MS.into_iter().flat_map(|pace_ms| [(pace_ms, 20), (pace_ms, 480)]) {
-        let (mut world, wallet) = (world_with(pace_ms), Wallet::new(1));
+        let mut world = world_with(pace_ms);
         let payout = world.pay_out(1_000_000);
-        let fee = rate * (payout.vbytes + 971) - payout.fee.to_sat() - 21;
-        let outputs = vec![wallet.output((1_000_000 - fee).div_ceil(21)); 21];
-        let pin =
-            Tx::new(wallet.spend_in(Version(3), &[(OutPoint::new(payout.txid, 0), 1_000_000)], outputs));
-        world.ledger.send("recipient", &pin, Guards::default(), world.now_us()).unwrap();
+        let pin = world.pin(&payout, rate);
         world.raise_fees(rate, false);
         world.mine(1);
         assert!(!world.is_mined(&payout));
         world.mine(2);
-        assert!(world.is_mined(&payout) && world.ledger.chain().height_of(pin.txid).is_none());
+        assert!(world.is_mined(&payout) && world.ledger.chain().height_of(pin).is_none());
     }
 }
 
@@ -180,6 +186,22 @@ fn a_parent_and_its_child_meet_although_their_committees_cannot() {
     let payout = world.pay_out(1_000);
     assert_ne!(payout.signer, payout.destination);
     world.raise_fees(40, true);
+    world.mine(3);
+    assert!(world.is_mined(&payout));
+}
+
+/// The recipient gets in first after an eviction, and has overpaid for a rise that it saw coming.
+#[test]
+fn our_last_child_outbids_a_recipients_at_every_rate_up_to_the_maximum() {
+    let mut world = world_with(1_000);
+    let payout = world.pay_out(1_000_000);
+    world.raise_fees(20, false);
+    world.mine(1);
+    assert_eq!((payout.change.len(), world.children_of(&payout)), (1, 1));
+    world.ledger.evict(Some(&[world.planned.last().unwrap().1.txid]));
+    world.pin(&payout, 500);
+    world.raise_fees(500, false);
+    world.run_for(ms(1_000));
     world.mine(3);
     assert!(world.is_mined(&payout));
 }
