@@ -29,7 +29,11 @@ impl State {
         let premium = fee_rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES);
         let exposure_ms = self.params.block_interval_ms.min(RISE_EVERY_MS);
         let risk = self.rescue_cost(size.vbytes()) * exposure_ms / RISE_EVERY_MS;
-        if premium < risk || premium * NEGLIGIBLE <= fee_rate.of(size.vbytes()) { 2 } else { 1 }
+        let is_negligible = premium * NEGLIGIBLE <= fee_rate.of(size.vbytes());
+        // One rise makes the next far more likely.
+        let lasting = self.lasting_fee_rate();
+        let has_risen = self.market_fee_rate() > lasting + lasting.0 / 4;
+        if premium < risk || is_negligible || has_risen { 2 } else { 1 }
     }
 
     /// What an output must hold for a child that takes a transaction of this size to `max_fee_rate`, padding included.

@@ -158,3 +158,15 @@ fn a_payout_that_a_deep_reorganisation_undoes_gets_a_child_if_its_change_is_unsp
     assert_eq!(children(&world).len(), 1);
     assert!(world.state.vault().orphans().next().is_none() && world.state.vault().flights().next().is_none());
 }
+
+#[test]
+fn on_a_fast_ledger_a_payout_has_a_spare_output_only_for_a_while_after_a_rise() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 40]);
+    for (rate, blocks, outputs) in [(1, 1, 1), (10, 1, 2), (10, 12, 1)] {
+        world.market = FeeRate(rate);
+        world.advance(blocks);
+        world.withdraw(10_000);
+        world.wait(2_000);
+        assert_eq!(world.planned().rfind(|it| it.is_payout()).unwrap().change.len(), outputs);
+    }
+}
