@@ -71,7 +71,16 @@ impl Preset {
             Self::OneSite => (100, 200, 300),
             Self::Regions => (200, 600, 900),
         };
-        Timing { pace_ms: 25, idle_interval_ms, leader_timeout_ms, view_timeout_ms, max_clock_skew_ms: 1000 }
+        let trial = super::trial::setting;
+        let idle_interval_ms = trial("idle").unwrap_or(idle_interval_ms);
+        let leader_timeout_ms = trial("timeout").unwrap_or(leader_timeout_ms);
+        Timing {
+            pace_ms: trial("pace").unwrap_or(25),
+            idle_interval_ms,
+            leader_timeout_ms,
+            view_timeout_ms,
+            max_clock_skew_ms: 1000,
+        }
     }
 }
 

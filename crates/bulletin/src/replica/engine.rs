@@ -12,12 +12,11 @@ use commonware_consensus::{
     simplex::{
         self, SkipBudget,
         config::{Floor, ForwardPolicy, SkipPolicy},
-        elector::RoundRobin,
         scheme::ed25519::Scheme,
     },
     types::{Epoch, ViewDelta},
 };
-use commonware_cryptography::{Digestible, Sha256, Signer};
+use commonware_cryptography::{Digestible, Signer};
 use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
 use commonware_runtime::{
@@ -98,7 +97,7 @@ async fn take_part(
         let view_timeout = Duration::from_millis(timing.view_timeout_ms);
         let config = simplex::Config {
             scheme,
-            elector: RoundRobin::<Sha256>::default(),
+            elector: super::trial::Order(node.cluster.public_keys()?),
             blocker: peers,
             automaton: inline.clone(),
             relay: inline.clone(),

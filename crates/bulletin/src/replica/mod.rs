@@ -27,6 +27,7 @@ mod server;
 mod slow_clock;
 mod slow_runtime;
 mod status;
+mod trial;
 
 use std::{
     convert::Infallible,
