@@ -18,7 +18,7 @@ pub struct Cluster {
     /// Bound into every signature and the first block, so that two logs can never be confused.
     #[serde(with = "hex")]
     pub namespace: [u8; 32],
-    /// The replicas, in any order.
+    /// The replicas. Their order decides who leads when, so all replicas must list them alike.
     pub replicas: Vec<ReplicaInfo>,
 }
 

@@ -29,7 +29,7 @@ pub use block::{Block, Hash, MAX_ENTRY_BYTES};
 pub use chain::Fork;
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey};
 pub use reader::{Progress, Reader, block_at};
-pub use replica::{Config, Limits, Preset, Replica, ReplicaError, Status, Timing};
+pub use replica::{Config, Leaders, Limits, Preset, Replica, ReplicaError, Status, Timing};
 pub use survey::Sighting;
 pub use writer::{Refused, Writer};
 

@@ -67,16 +67,14 @@ pub enum Preset {
 impl Preset {
     /// The timing that it stands for.
     pub fn timing(self) -> Timing {
-        let (idle_interval_ms, leader_timeout_ms, view_timeout_ms) = match self {
-            Self::OneSite => (100, 200, 300),
-            Self::Regions => (200, 600, 900),
+        let (leaders, leader_timeout_ms, view_timeout_ms) = match self {
+            Self::OneSite => (Leaders::All, 200, 300),
+            Self::Regions => (Leaders::First, 350, 900),
         };
-        let trial = super::trial::setting;
-        let idle_interval_ms = trial("idle").unwrap_or(idle_interval_ms);
-        let leader_timeout_ms = trial("timeout").unwrap_or(leader_timeout_ms);
         Timing {
-            pace_ms: trial("pace").unwrap_or(25),
-            idle_interval_ms,
+            leaders,
+            pace_ms: 25,
+            idle_interval_ms: 100,
             leader_timeout_ms,
             view_timeout_ms,
             max_clock_skew_ms: 1000,
@@ -84,10 +82,22 @@ impl Preset {
     }
 }
 
+/// Which replicas take turns to propose blocks. While replicas disagree on it, only the turns that they agree on succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Leaders {
+    /// Every one.
+    All,
+    /// The first `f + 1` of the cluster, which should be the nearest to its writers.
+    First,
+}
+
 /// When blocks are made, and when a leader is given up on. Each interval is longer than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Timing {
+    /// Who makes them.
+    pub leaders: Leaders,
     /// The least time between blocks.
     pub pace_ms: u64,
     /// The time between empty blocks.

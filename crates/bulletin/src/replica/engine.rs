@@ -34,6 +34,7 @@ use super::{
     observer::Observer,
     proposer::Proposer,
     rejoin,
+    rota::Rota,
     slow_clock::SlowClock,
     slow_runtime::SlowRuntime,
 };
@@ -97,7 +98,7 @@ async fn take_part(
         let view_timeout = Duration::from_millis(timing.view_timeout_ms);
         let config = simplex::Config {
             scheme,
-            elector: super::trial::Order(node.cluster.public_keys()?),
+            elector: Rota::new(&node.cluster, timing.leaders)?,
             blocker: peers,
             automaton: inline.clone(),
             relay: inline.clone(),

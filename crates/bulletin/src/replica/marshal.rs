@@ -80,7 +80,7 @@ impl Marshal {
         let broadcast = buffered::Config {
             public_key: me,
             mailbox_size: NZUsize!(1024),
-            deque_size: 32,
+            deque_size: 8,
             priority: true,
             codec_config: (),
             peer_provider: peers,

@@ -23,11 +23,11 @@ mod observer;
 mod pool;
 mod proposer;
 mod rejoin;
+mod rota;
 mod server;
 mod slow_clock;
 mod slow_runtime;
 mod status;
-mod trial;
 
 use std::{
     convert::Infallible,
@@ -37,7 +37,7 @@ use std::{
     thread,
 };
 
-pub use config::{Config, Limits, Preset, Timing};
+pub use config::{Config, Leaders, Limits, Preset, Timing};
 pub use error::ReplicaError;
 use log::Log;
 use node::Node;

@@ -222,10 +222,6 @@ impl Pool {
         }
     }
 
-    pub fn oldest_bulk(&self) -> Option<AppendId> {
-        self.queues[Class::Bulk as usize].by_arrival.values().next().copied()
-    }
-
     pub fn queued_bytes(&self) -> usize {
         self.queues.iter().map(|queue| queue.bytes).sum()
     }

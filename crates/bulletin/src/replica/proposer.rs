@@ -12,7 +12,7 @@ use std::{
 
 use commonware_codec::{Buf, EncodeSize, Read, Write};
 use commonware_consensus::{
-    Application, BoundedBlock, Handoff, Heightable,
+    Application, BoundedBlock, Heightable,
     marshal::ancestry::Ancestry,
     simplex::{scheme::ed25519::Scheme, types::Context},
     types::Height,
@@ -37,7 +37,7 @@ const MAX_PROPOSAL_AGE_MS: u64 = 10_000;
 const CROWDED_PACES: u32 = 3;
 
 /// A block's certificate comes within a view or two.
-const KEPT_CANDIDATES: usize = 16;
+const KEPT_CANDIDATES: usize = 4;
 
 #[derive(Clone)]
 pub(super) struct Proposer {
@@ -47,20 +47,13 @@ pub(super) struct Proposer {
     candidates: Arc<Mutex<VecDeque<Candidate>>>,
     /// When the last block with a large entry was proposed or seen.
     large_at: Arc<Mutex<Instant>>,
-    /// The oldest bulk entry, and since when it has been that.
-    watched: Arc<Mutex<Option<(AppendId, Instant)>>>,
 }
 
 type Candidate = (Instant, Digested<RawBlock>);
 
 impl Proposer {
     pub fn new(node: Arc<Node>) -> Self {
-        Self {
-            node,
-            watched: Arc::default(),
-            candidates: Arc::default(),
-            large_at: Arc::new(Mutex::new(Instant::now())),
-        }
+        Self { node, candidates: Arc::default(), large_at: Arc::new(Mutex::new(Instant::now())) }
     }
 
     /// The block with this hash, if it was proposed or seen just now.
@@ -198,33 +191,11 @@ impl Application<Runtime> for Proposer {
         Some(block)
     }
 
-    async fn prepare(
-        &mut self,
-        context: (Runtime, Self::Context),
-        ancestry: impl Ancestry<RawBlock>,
-        (): (),
-    ) -> Handoff<Digested<RawBlock>> {
-        if super::trial::setting("handoff").is_none() {
-            return Handoff::Wait;
-        }
-        self.propose(context, ancestry, ()).await.map_or(Handoff::Wait, Handoff::Vote)
-    }
-
     /// The engine has already checked the block's height and parent.
     async fn verify(&mut self, _: (Runtime, Self::Context), mut ancestry: impl Ancestry<RawBlock>) -> bool {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return false;
         };
-        if let Some(overdue) = super::trial::setting("overdue").map(Duration::from_millis) {
-            let oldest = lock(&self.node.pool).oldest_bulk();
-            let mut watched = lock(&self.watched);
-            if watched.map(|(id, _)| id) != oldest {
-                *watched = oldest.map(|id| (id, Instant::now()));
-            }
-            if watched.take_if(|(_, since)| since.elapsed() > overdue).is_some() {
-                return false;
-            }
-        }
         let needed = self.node.config.limits.time_for(block.inner().appends().count());
         if needed > self.max_room() {
             metrics::counter!("bulletin_overfull_proposals_total").increment(1);

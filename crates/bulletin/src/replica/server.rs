@@ -155,10 +155,6 @@ impl Session {
         let mut refusals = Vec::new();
         let mut pool = lock(&node.pool);
         for ((id, append), verdict) in appends.iter().zip(verdicts.into_iter().flatten()) {
-            let is_censor = super::trial::setting("censor") == Some(node.me as u64 + 1);
-            if is_censor && verdict.as_ref().is_ok_and(|admitted| admitted.class == Class::Bulk) {
-                continue;
-            }
             let insert = |admitted| pool.insert((*id, append), admitted, self.from, second, &self.waiter);
             if let Err(refusal) = verdict.and_then(insert) {
                 metrics::counter!("bulletin_refused_entries_total").increment(1);

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use bulletin::{Preset, Reader};
+use bulletin::{Preset, Reader, Writer};
 
 use crate::{
     load::{Load, eventually, started, until, until_voting},
-    testnet::{Testnet, relay::Route},
+    testnet::{NOWHERE, Testnet, relay::Route},
 };
 
 /// Puts every link between two replicas on the route that `route` gives for them.
@@ -67,6 +67,26 @@ async fn four_regions_go_on_without_one() {
     net.kill(1);
     load.flows(10).await;
     load.check(&net).await;
+}
+
+/// A leader that never gets an entry is one that censors it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn across_regions_an_entry_passes_a_leader_that_leaves_it_out_within_a_few_blocks() {
+    let mut net = Testnet::new(4);
+    net.setups.iter_mut().for_each(|setup| setup.config.preset = Preset::Regions);
+    net.start_all();
+    for index in 0..4 {
+        until_voting(&net, index, 1).await;
+    }
+    for censor in 0..2 {
+        let mut cluster = net.cluster.clone();
+        cluster.replicas[censor].client_address = NOWHERE.into();
+        let (writer, mut heights) = (Writer::new(cluster), Vec::new());
+        for _ in 0..20 {
+            heights.push(eventually("an entry", writer.append("censored")).await.unwrap());
+        }
+        assert!(heights[19] - heights[0] < 200, "{heights:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

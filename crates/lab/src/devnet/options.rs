@@ -8,6 +8,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use threshold::MAX_MEMBERS;
 use toml::{Table, Value};
 
+/// Across regions the log's blocks are further apart than the usual interval, so each gathers a batch by itself. The usual
+/// one would now and then hold a batch over for a whole block more.
+const REGIONS_BATCH_INTERVAL_MS: u64 = 25;
+
 /// The ledger's config fields that the devnet chooses itself.
 const NOT_PARAMETERS: [&str; 3] = ["listen", "password", "data_dir"];
 
@@ -54,7 +58,7 @@ pub struct Options {
     /// The first of the consecutive ports that nodes listen on [default: free ones].
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
-    /// Give the bulletin timeouts for replicas in several regions.
+    /// Give the bulletin and the batches their timing for replicas in several regions.
     #[arg(long)]
     pub regions: bool,
     /// Set a genesis or ledger parameter. They are listed below.
@@ -92,11 +96,19 @@ impl Options {
         coins: usize,
     ) -> Result<(Params, ledger::Config), Usage> {
         let (set, ledger) = self.apply(&Params::default(), &ledger)?;
+        let paced = set.clone().paced();
+        let is_batched_by_log =
+            self.regions && paced.batch_interval_ms == Params::default().batch_interval_ms;
         let suited = Params {
+            batch_interval_ms: if is_batched_by_log {
+                REGIONS_BATCH_INTERVAL_MS
+            } else {
+                paced.batch_interval_ms
+            },
             min_deposit: set.min_deposit.max(set.least_min_deposit()),
             // The coins that were asked for are not merged.
             max_coins: set.max_coins.max(coins as u64 * 5 / 4),
-            ..set.paced()
+            ..paced
         };
         let (params, ledger) = self.apply(&suited, &ledger)?;
         params.check().map_err(|error| Usage(error.to_string()))?;

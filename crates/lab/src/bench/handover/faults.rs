@@ -34,7 +34,7 @@ pub enum Fault {
     KillLead,
     /// Pause the signer that coordinates payouts.
     PauseLead,
-    /// Kill a replica. They lead in turn, so it is soon the leader.
+    /// Kill a replica. They lead in turn; across regions only b1 and b2 do.
     KillReplica,
     /// Pause a replica.
     PauseReplica,
