@@ -40,6 +40,9 @@ enum Command {
         /// The replicas' cards: at least four off regtest, and seven are recommended.
         #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
         replicas: Vec<PathBuf>,
+        /// The replicas nearest to the gateways. They are listed first, and across regions the first third leads the log.
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        leaders: Vec<String>,
         /// Members needed to sign [default: the least above two thirds].
         #[arg(long, value_name = "T")]
         threshold: Option<u16>,
@@ -75,13 +78,23 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
             network,
             members,
             replicas,
+            leaders,
             threshold,
             min_ready,
             settings,
             balances_file,
             out,
-        } => Founding { network, members, replicas, threshold, min_ready, settings, balances: balances_file }
-            .assemble(&out)?,
+        } => Founding {
+            network,
+            members,
+            replicas,
+            leaders,
+            threshold,
+            min_ready,
+            settings,
+            balances: balances_file,
+        }
+        .assemble(&out)?,
         Command::Check { file, id, card } => {
             let (genesis, name) = (files::read_genesis(&file)?, file.display());
             ensure!(

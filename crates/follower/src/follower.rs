@@ -37,6 +37,8 @@ pub struct Options {
     pub identity: Option<Arc<Secret>>,
     /// For a node that needs every event after this position.
     pub no_later_than: Option<Position>,
+    /// Whether the node is a replica, which reads from itself.
+    pub is_replica: bool,
 }
 
 /// How far a [`Follower`] is, for other tasks to ask.
@@ -93,7 +95,12 @@ impl Follower {
         }
         tracing::info!(%position, "following the log");
 
-        let reader = Reader::new(federation.cluster.clone(), Some((position.0, hash)));
+        let (cluster, after) = (federation.cluster.clone(), (position.0, hash));
+        let reader = if options.is_replica {
+            Reader::beside_a_replica(cluster, after)
+        } else {
+            Reader::new(cluster, Some(after))
+        };
         let progress = Progress { reader: reader.progress(), caught_up: Arc::default() };
         let (output, updates) = mpsc::channel(QUEUED_UPDATES);
         let dissent = Dissent::new(options.identity.as_ref().map(|key| key.public().into()), store.clone());

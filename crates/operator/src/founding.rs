@@ -35,6 +35,8 @@ pub struct Founding {
     pub members: Vec<PathBuf>,
     /// The replicas' cards, in any order.
     pub replicas: Vec<PathBuf>,
+    /// The names of those to list first, in any order.
+    pub leaders: Vec<String>,
     /// The threshold, if not the usual one.
     pub threshold: Option<u16>,
     /// `min_ready`, if not the usual one.
@@ -52,7 +54,7 @@ impl Founding {
         members.sort_by(|a, b| a.name.cmp(&b.name));
         let replicas = self.replicas.iter().map(|path| files::read(path, "a replica's card"));
         let mut replicas: Vec<Replica> = replicas.collect::<Result<_>>()?;
-        replicas.sort_by(|a, b| a.name.cmp(&b.name));
+        put_in_order(&mut replicas, &self.leaders)?;
         let encode =
             |path| Ok::<_, anyhow::Error>(BalancesFile::encode("balances.bin", read_balances(path)?)?);
         let balances = self.balances.as_deref().map(encode).transpose()?;
@@ -171,5 +173,36 @@ impl fmt::Display for Overview {
             writeln!(f, "Opening balances: {} in {accounts} accounts", sat(total.to_sat()))?;
         }
         writeln!(f, "Federation id: {}", self.federation_id)
+    }
+}
+
+/// The `leaders` first, and otherwise by name.
+fn put_in_order(replicas: &mut [Replica], leaders: &[String]) -> Result<()> {
+    for name in leaders {
+        ensure!(
+            replicas.iter().any(|replica| replica.name == *name),
+            "--leaders: no replica is called {name}"
+        );
+    }
+    replicas.sort_by_key(|replica| (!leaders.contains(&replica.name), replica.name.clone()));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaders_are_listed_first_and_must_exist() {
+        let replica = |name: &str| Replica {
+            name: name.into(),
+            key: [0; 32],
+            peer_address: String::new(),
+            client_address: String::new(),
+        };
+        let mut replicas = ["d", "c", "b", "a"].map(replica);
+        assert!(put_in_order(&mut replicas, &["e".into()]).is_err());
+        put_in_order(&mut replicas, &["d".into(), "b".into()]).unwrap();
+        assert_eq!(replicas.map(|replica| replica.name), ["b", "d", "a", "c"]);
     }
 }

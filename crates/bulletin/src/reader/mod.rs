@@ -12,6 +12,8 @@ mod task;
 use std::time::Duration;
 
 pub use progress::Progress;
+use sources::PATIENCE;
+pub(crate) use sources::PATIENCE_BESIDE_A_REPLICA;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -54,7 +56,23 @@ impl Reader {
         Self::start(cluster, height.unwrap_or(0), hash, Scrutiny::EveryBlock)
     }
 
+    /// The same, on a replica's own machine. It bears with that replica for longer, since any other source would send it
+    /// a second copy of the log, over the link that is probably why the replica is late.
+    pub fn beside_a_replica(cluster: Cluster, (height, hash): (u64, Hash)) -> Self {
+        Self::start_with(cluster, height, Some(hash), Scrutiny::EveryBlock, PATIENCE_BESIDE_A_REPLICA)
+    }
+
     pub(crate) fn start(cluster: Cluster, after: u64, hash: Option<Hash>, scrutiny: Scrutiny) -> Self {
+        Self::start_with(cluster, after, hash, scrutiny, PATIENCE)
+    }
+
+    pub(crate) fn start_with(
+        cluster: Cluster,
+        after: u64,
+        hash: Option<Hash>,
+        scrutiny: Scrutiny,
+        patience: Duration,
+    ) -> Self {
         metrics::describe_counter!("bulletin_reader_switches_total", "Times a reader left a replica.");
         metrics::describe_counter!("bulletin_reader_forgeries_total", "Blocks or heads that did not verify.");
         metrics::counter!("bulletin_reader_forgeries_total").increment(0);
@@ -63,7 +81,7 @@ impl Reader {
         let chain = Chain::new(verifier.clone(), after, hash);
         let (output, batches) = mpsc::channel(QUEUED_BATCHES);
         let progress = Progress::new(after);
-        let task = task::Task::new(cluster, verifier, chain, scrutiny, progress.clone(), output);
+        let task = task::Task::new(cluster, verifier, chain, scrutiny, patience, progress.clone(), output);
         let _task = AbortOnDropHandle::new(tokio::spawn(task.run()));
         Self { batches, batch: Vec::new().into_iter(), fork: None, progress, _task }
     }

@@ -5,7 +5,9 @@ use std::{cmp::Reverse, time::Duration};
 use tokio::time::Instant;
 
 /// How long a source may take over a block that another replica has proved final, beside round trips.
-const PATIENCE: Duration = Duration::from_millis(100);
+pub(super) const PATIENCE: Duration = Duration::from_millis(100);
+/// The same for a replica's own readers, on which no payout waits. It must leave them caught up.
+pub(crate) const PATIENCE_BESIDE_A_REPLICA: Duration = Duration::from_secs(1);
 /// Patience doubles with each source that is too slow: the trouble may be our own link or processor.
 const MAX_DOUBLINGS: u32 = 5;
 /// It halves again after this long without a failure. Readers that left a full link in a herd would fill the next one.
@@ -54,6 +56,7 @@ pub(super) struct Sources {
     current: Option<usize>,
     delivered: u64,
     debt: Option<Debt>,
+    least_patience: Duration,
     failures: u32,
     /// When `failures` last changed.
     failed_at: Option<Instant>,
@@ -62,7 +65,20 @@ pub(super) struct Sources {
 impl Sources {
     pub fn new(replicas: usize, favourite: usize, delivered: u64) -> Self {
         let replicas = vec![Standing::default(); replicas];
-        Self { replicas, favourite, current: None, delivered, debt: None, failures: 0, failed_at: None }
+        Self {
+            replicas,
+            favourite,
+            current: None,
+            delivered,
+            debt: None,
+            least_patience: PATIENCE,
+            failures: 0,
+            failed_at: None,
+        }
+    }
+
+    pub fn with_patience(self, least_patience: Duration) -> Self {
+        Self { least_patience, ..self }
     }
 
     pub fn current(&self) -> Option<usize> {
@@ -139,7 +155,8 @@ impl Sources {
 
     fn patience(&self) -> Option<Duration> {
         let round_trip = self.replicas[self.current?].round_trip.unwrap_or_default();
-        Some((PATIENCE + 3 * round_trip.min(PATIENCE * 3)) * (1 << self.failures))
+        let patience = (PATIENCE + 3 * round_trip.min(PATIENCE * 3)) * (1 << self.failures);
+        Some(patience.max(self.least_patience))
     }
 
     /// Gives up on the source.

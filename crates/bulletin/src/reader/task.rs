@@ -1,6 +1,6 @@
 //! The loop behind a [`Reader`](super::Reader).
 
-use std::{convert::Infallible, fmt::Display, io};
+use std::{convert::Infallible, fmt::Display, io, time::Duration};
 
 use futures::{FutureExt, StreamExt};
 use tokio::{
@@ -44,11 +44,13 @@ impl Task {
         verifier: Verifier,
         chain: Chain,
         scrutiny: Scrutiny,
+        patience: Duration,
         progress: Progress,
         output: mpsc::Sender<Result<Vec<Record>, Fork>>,
     ) -> Self {
         let replicas = cluster.replicas.len();
-        let sources = Sources::new(replicas, rand::random::<u16>().into(), chain.height());
+        let sources =
+            Sources::new(replicas, rand::random::<u16>().into(), chain.height()).with_patience(patience);
         let (feed, ahead) = (Feed::none(), vec![None; replicas]);
         Self { cluster, verifier, chain, scrutiny, sources, feed, ahead, progress, output }
     }

@@ -46,8 +46,10 @@ pub use status::Status;
 use tokio::{net::TcpListener, sync::Notify};
 
 use crate::{
-    Admission, Cluster, Fork, InvalidCluster, Reader, ReplicaKey, certificate::Verifier,
-    cluster::split_address, reader::Scrutiny,
+    Admission, Cluster, Fork, InvalidCluster, Reader, ReplicaKey,
+    certificate::Verifier,
+    cluster::split_address,
+    reader::{PATIENCE_BESIDE_A_REPLICA, Scrutiny},
 };
 
 /// A running replica, on threads of its own. Dropping it stops it.
@@ -168,7 +170,13 @@ async fn serve(node: Arc<Node>, listener: TcpListener) -> Result<(), ReplicaErro
 /// Fills the log from whichever replica is ahead. Mostly none is, and the reader follows this one.
 async fn follow(node: &Node) -> Result<Infallible, Fork> {
     let (height, hash) = node.log.last();
-    let mut reader = Reader::start(node.cluster.clone(), height, Some(hash), Scrutiny::EveryCertificate);
+    let mut reader = Reader::start_with(
+        node.cluster.clone(),
+        height,
+        Some(hash),
+        Scrutiny::EveryCertificate,
+        PATIENCE_BESIDE_A_REPLICA,
+    );
     loop {
         let record = reader.next_record().await?;
         node.log.room().await;

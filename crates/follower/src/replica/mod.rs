@@ -149,7 +149,7 @@ async fn follow(
     status: &Status,
     probes: &Probes,
 ) -> Result<Infallible, crate::Error> {
-    let options = Options { data_dir: Some(data.path().into()), ..Options::default() };
+    let options = Options { data_dir: Some(data.path().into()), is_replica: true, ..Options::default() };
     let mut follower = Follower::start(federation, options).await?;
     let progress = follower.progress();
     loop {
