@@ -123,7 +123,8 @@ impl Task {
         }
         self.deliver(verified).await?;
         match outcome {
-            Ok(Ok(())) => {}
+            // A slow source is free of debt only at this moment, so this is the chance to go back to a nearer one.
+            Ok(Ok(())) => self.choose_source(),
             Ok(Err(lie)) => {
                 metrics::counter!("bulletin_reader_forgeries_total").increment(1);
                 self.leave(lie);
