@@ -74,6 +74,8 @@ impl Task {
             let now = Instant::now();
             let deadline = self.sources.deadline(now, self.feed.received_bytes());
             tokio::select! {
+                // What has arrived counts before a deadline does, or a reader that was held up would blame its source.
+                biased;
                 Some(answer) = answers.recv() => self.on_answer(answer)?,
                 Some(record) = self.feed.records.next() => self.on_records(record).await?,
                 _ = looks.tick() => {

@@ -23,13 +23,16 @@ const LARGE_ENTRY_BYTES: usize = 2 << 10;
 const WINDOW_TIME: Duration = Duration::from_millis(200);
 /// But it has room for the largest entry, and for what readers have had and not yet given a receipt for.
 const MIN_WINDOW_BYTES: usize = MAX_ENTRY_BYTES + (32 << 10);
+/// A proposal shares the link with the readers, and must cross it within a timeout. So a window is spread over this many
+/// blocks, as far as its entries allow.
+const BLOCKS_PER_WINDOW: usize = 4;
 /// A shorter piece of the log would time the distance to a reader, and not its link.
-const MIN_TIMED_BYTES: u64 = 32 << 10;
+const MIN_TIMED_BYTES: u64 = 16 << 10;
 /// Anyone can be a slow reader, so large entries get this much whatever the receipts say.
 const LEAST_BYTES_PER_S: u32 = 32 << 10;
 
 /// What an append takes of the window.
-pub(super) fn large_bytes(append: &Tagged) -> usize {
+fn large_bytes(append: &Tagged) -> usize {
     Some(append.entry.len()).filter(|bytes| *bytes >= LARGE_ENTRY_BYTES).unwrap_or(0)
 }
 
@@ -76,21 +79,60 @@ impl Audience {
         receipts
     }
 
-    /// How many bytes of large entries a block may have, if the log ends at `end`, blocks that are not final yet hold
-    /// `unfinal_bytes` of them, and the last block that had any is this old.
-    ///
-    /// It goes by the median reader, so that a few that are paused or read history hold nobody up.
-    pub fn allowance(&self, end: u64, unfinal_bytes: usize, since_last: Duration) -> usize {
-        let room = |reader: Arc<Mutex<Receipts>>| {
+    /// The window, and how much of it is free if the log ends at `end`. It goes by the median reader, so that a few that
+    /// are paused or read history hold nobody up.
+    fn window(&self, end: u64) -> Window {
+        let window = |reader: Arc<Mutex<Receipts>>| {
             let Receipts { reached, window_bytes, .. } = *lock(&reader);
-            Some(window_bytes.max(MIN_WINDOW_BYTES as u64).saturating_sub(end.saturating_sub(reached?))
-                as usize)
+            let bytes = MIN_WINDOW_BYTES.max(window_bytes as usize);
+            Some(Window { free_bytes: bytes.saturating_sub(end.saturating_sub(reached?) as usize), bytes })
         };
-        let mut rooms: Vec<_> = lock(&self.0).iter().filter_map(Weak::upgrade).filter_map(room).collect();
-        rooms.sort_unstable();
-        let room = rooms.get(rooms.len() / 2).copied().unwrap_or(MIN_WINDOW_BYTES);
+        let mut windows: Vec<_> = lock(&self.0).iter().filter_map(Weak::upgrade).filter_map(window).collect();
+        windows.sort_unstable();
+        let unknown = Window { free_bytes: MIN_WINDOW_BYTES, bytes: MIN_WINDOW_BYTES };
+        windows.get(windows.len() / 2).copied().unwrap_or(unknown)
+    }
+
+    /// Whether the readers are behind, and so this replica's link is probably full.
+    pub fn is_behind(&self, end: u64) -> bool {
+        self.window(end).free_bytes < MAX_ENTRY_BYTES
+    }
+
+    /// What a block may have of large entries, if blocks that are not final yet hold `unfinal_bytes` of them, and the
+    /// last block that had any is this old.
+    pub fn allowance(&self, end: u64, unfinal_bytes: usize, since_last: Duration) -> Allowance {
+        let window = self.window(end);
         let least = since_last.saturating_mul(LEAST_BYTES_PER_S).as_secs().min(MAX_ENTRY_BYTES as u64);
-        room.saturating_sub(unfinal_bytes).max(least as usize)
+        let bytes = window.free_bytes.saturating_sub(unfinal_bytes).max(least as usize);
+        Allowance { first_bytes: bytes, bytes: bytes.min(window.bytes / BLOCKS_PER_WINDOW) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Window {
+    free_bytes: usize,
+    bytes: usize,
+}
+
+/// How many more bytes of large entries a block may take.
+#[derive(Clone, Copy)]
+pub(super) struct Allowance {
+    /// Its first one may have this many.
+    pub first_bytes: usize,
+    pub bytes: usize,
+}
+
+impl Allowance {
+    /// Whether this append may go in, and what is left after it. Small entries always may. They pass a large one that
+    /// must wait, and other large ones do not.
+    pub fn take(self, append: &Tagged) -> (bool, Self) {
+        match large_bytes(append) {
+            0 => (true, self),
+            size => (
+                size <= self.first_bytes.max(self.bytes),
+                Self { first_bytes: 0, bytes: self.bytes.saturating_sub(size) },
+            ),
+        }
     }
 }
 
@@ -112,7 +154,8 @@ mod tests {
     fn the_window_follows_the_median_reader_that_is_still_there() {
         let audience = Audience::default();
         let mut readers = Vec::from([1, 2, 100].map(|times| reader(&audience, WINDOW_TIME * times)));
-        let allowance = |end, unfinal_bytes| audience.allowance(end, unfinal_bytes, Duration::ZERO);
+        let allowance =
+            |end, unfinal_bytes| audience.allowance(end, unfinal_bytes, Duration::ZERO).first_bytes;
         assert_eq!(allowance(MB, 0), 500_000);
         assert_eq!(allowance(MB + 100_000, 150_000), 250_000);
         readers.drain(..2);
@@ -123,7 +166,7 @@ mod tests {
     fn slow_readers_cannot_keep_the_largest_entry_out() {
         let audience = Audience::default();
         let _reader = reader(&audience, WINDOW_TIME);
-        assert_eq!(audience.allowance(100 * MB, 0, Duration::ZERO), 0);
-        assert_eq!(audience.allowance(100 * MB, 0, Duration::from_secs(4)), MAX_ENTRY_BYTES);
+        assert_eq!(audience.allowance(100 * MB, 0, Duration::ZERO).first_bytes, 0);
+        assert_eq!(audience.allowance(100 * MB, 0, Duration::from_secs(4)).first_bytes, MAX_ENTRY_BYTES);
     }
 }

@@ -17,6 +17,8 @@ use crate::{
 
 /// A log whose newest block is older than this is standing still, or behind.
 const LIVE_WITHIN_MS: u64 = 2000;
+/// An ordinary queue, of requests and one report from each member, is well below this.
+const LOADED_QUEUE_BYTES: usize = 64 << 10;
 
 pub(super) struct Node {
     pub config: Config,
@@ -45,6 +47,13 @@ impl Node {
             metrics::gauge!("bulletin_queued_bytes").set(pool.queued_bytes() as f64);
         }
         Ok(())
+    }
+
+    /// Whether proposals are large, or share a link that is full. All replicas carry the same log, so it goes for the
+    /// leader too.
+    pub fn is_loaded(&self) -> bool {
+        self.audience.is_behind(self.log.end_offset())
+            || lock(&self.pool).queued_bytes() >= LOADED_QUEUE_BYTES
     }
 
     pub fn now_ms(&self) -> u64 {

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Limits, audience::large_bytes};
+use super::{Limits, audience::Allowance};
 use crate::admission::{Admitted, Class, Refusal};
 use crate::block::{AppendId, MAX_BODY_BYTES, RawBlock, Tagged};
 
@@ -29,8 +29,8 @@ pub(super) type Waiter = mpsc::Sender<(u64, u64)>;
 pub(super) struct Bounds<'a> {
     /// The appends in the blocks that it builds on.
     pub proposed: &'a HashSet<AppendId>,
-    /// How many bytes of large entries it may take.
-    pub large_bytes: usize,
+    /// What it may take of large entries.
+    pub allowance: Allowance,
 }
 
 struct Pending {
@@ -156,18 +156,18 @@ impl Pool {
     /// Whether an entry that calls for a block waits, and is within `bounds`.
     pub fn wants_block(&self, bounds: &Bounds) -> bool {
         let wants =
-            |class| self.waiting(class, bounds.proposed, &Cell::new(bounds.large_bytes)).next().is_some();
+            |class| self.waiting(class, bounds.proposed, &Cell::new(bounds.allowance)).next().is_some();
         wants(Class::Control) || wants(Class::Bulk)
     }
 
     /// Whether a crowd of bulk entries waits, within `bounds`.
     pub fn is_crowded(&self, bounds: &Bounds) -> bool {
-        self.waiting(Class::Bulk, bounds.proposed, &Cell::new(bounds.large_bytes)).nth(CROWD - 1).is_some()
+        self.waiting(Class::Bulk, bounds.proposed, &Cell::new(bounds.allowance)).nth(CROWD - 1).is_some()
     }
 
     /// The next block's entries, oldest first within each class. They stay pending until final.
     pub fn select(&self, bounds: &Bounds, max_entries: usize) -> Vec<Tagged> {
-        let allowance = Cell::new(bounds.large_bytes);
+        let allowance = Cell::new(bounds.allowance);
         let mut queues = [Class::Control, Class::Bulk, Class::Background]
             .map(|class| self.waiting(class, bounds.proposed, &allowance).peekable());
         let (mut chosen, mut bytes) = (Vec::new(), 0);
@@ -186,18 +186,18 @@ impl Pool {
         chosen
     }
 
-    /// Large entries use up the `allowance`. Small ones pass one that does not fit, and other large ones do not.
+    /// Large entries use up the `allowance`.
     fn waiting(
         &self,
         class: Class,
         proposed: &HashSet<AppendId>,
-        allowance: &Cell<usize>,
+        allowance: &Cell<Allowance>,
     ) -> impl Iterator<Item = &Tagged> {
         let ids = self.queues[class as usize].by_arrival.values();
         ids.filter(|id| !proposed.contains(*id)).map(|id| &self.pending[id].append).filter(|append| {
-            let left = allowance.get().checked_sub(large_bytes(append));
-            allowance.set(left.unwrap_or(0));
-            left.is_some()
+            let (fits, left) = allowance.get().take(append);
+            allowance.set(left);
+            fits
         })
     }
 
@@ -238,7 +238,7 @@ mod tests {
     }
 
     fn beside(proposed: &HashSet<AppendId>) -> Bounds<'_> {
-        Bounds { proposed, large_bytes: usize::MAX }
+        Bounds { proposed, allowance: Allowance { first_bytes: 0, bytes: usize::MAX } }
     }
 
     fn tagged(tag: u64, bytes: usize) -> Tagged {
@@ -296,10 +296,13 @@ mod tests {
         for (tag, bytes) in (0..).zip([10_000, 50_000, 10_000, 100]) {
             offer(&mut pool, &tagged(tag, bytes), Class::Control, HOME, &waiter);
         }
-        let chosen = pool.select(&Bounds { proposed: &HashSet::new(), large_bytes: 40_000 }, 100);
+        let allowance = Allowance { first_bytes: 45_000, bytes: 40_000 };
+        let chosen = pool.select(&Bounds { proposed: &HashSet::new(), allowance }, 100);
         assert_eq!(chosen.iter().map(|append| append.tag).collect::<Vec<_>>(), [0, 3]);
         let proposed = chosen.iter().map(Tagged::id).collect();
-        assert!(!pool.wants_block(&Bounds { proposed: &proposed, large_bytes: 40_000 }));
+        assert!(!pool.wants_block(&Bounds { proposed: &proposed, allowance }));
+        let allowance = Allowance { first_bytes: 60_000, ..allowance };
+        assert_eq!(pool.select(&Bounds { proposed: &proposed, allowance }, 100), [tagged(1, 50_000)]);
     }
 
     #[test]

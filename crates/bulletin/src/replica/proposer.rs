@@ -76,8 +76,8 @@ impl Proposer {
         let Node { log, audience, .. } = &*self.node;
         let unfinal = ancestors.large_bytes.iter().filter(|(height, _)| *height > log.height());
         let unfinal_bytes = unfinal.map(|(_, bytes)| bytes).sum();
-        let large_bytes = audience.allowance(log.end_offset(), unfinal_bytes, lock(&self.large_at).elapsed());
-        Bounds { proposed: &ancestors.appends, large_bytes }
+        let allowance = audience.allowance(log.end_offset(), unfinal_bytes, lock(&self.large_at).elapsed());
+        Bounds { proposed: &ancestors.appends, allowance }
     }
 
     /// A pause earns no more than this, so no block is larger, and no vote waits longer.
