@@ -72,6 +72,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [How a devnet keeps track of its processes](devnet-processes.md)
 - [The simulator](simulator.md)
 - [Chaos on real processes](chaos.md)
+- [A hostile ledger in chaos and the simulator](a-hostile-ledger.md)
 - [Fuzzing behind the signatures](fuzzing.md)
 - [A hostile review of the state machine and the cryptography](review-of-the-state-machine.md)
 - [A hostile review of the nodes and the cryptography](review-of-the-nodes.md)
