@@ -49,5 +49,5 @@ the largest coins merge into giants that must be cut again.
 - The pool comes out at 2,400 to 3,100 coins, not 2,000: a sweep of large coins makes more than its part.
 - A busy vault lends splits only a quarter of its value, so one deposit that dwarfs the rest is cut only as change, or
   once the vault has been idle for 30 s. Splitting it at once would keep its owner from withdrawing for a settlement.
-- A fee-paying child is planned from settled facts alone, so its parent may have been mined meanwhile. The fee is then
-  wasted. A stuck move of held coins gets no child, and waits for fees to fall.
+- A fee-paying child was planned from settled facts alone, and a stuck move got none. [Both have changed](raising-a-fee.md), so neither waits for
+  fees to fall.

@@ -170,3 +170,15 @@ fn on_a_fast_ledger_a_payout_has_a_spare_output_only_for_a_while_after_a_rise() 
         assert_eq!(world.planned().rfind(|it| it.is_payout()).unwrap().change.len(), outputs);
     }
 }
+
+/// The new key's first coins are in the sweep that is stuck, and each is too small to pay for it.
+#[test]
+fn a_sweep_of_small_coins_pays_for_its_child_with_several_of_its_outputs() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.market = FeeRate(60);
+    world.advance(40);
+    let child = children(&world)[0];
+    assert!(child.inputs.len() > 1 && child.inputs.iter().all(|it| Some(it.outpoint.txid) == child.parent()));
+    assert!(world.is_retired(0));
+}
