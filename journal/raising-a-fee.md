@@ -48,11 +48,13 @@ Fees are over the market's, superseded children included: all fees / payouts and
 | the same, and the last child outbids any recipient (`7937590`) | | 1.46 / 1.50 | 1.53 / 2.06 | 1.41 / 5.02 | 23 to 26 | 0 |
 | **the same, and two for a while after a rise** (`789142a`) | | **1.46 / 1.50** | **1.39 / 1.59** | **1.32 / 2.63** | 24 to 27 | **0** |
 
+The last two rows were run on their own commits with no `--set`, and also have a larger pool on slow ledgers, which came in meanwhile.
+
 - **One generous child** misses the target of twice the market at every pace. The sweep is what it costs most.
-- **Waiting for fees to stop climbing** was our first design, and the cheapest. It puts the child in the third block exactly, with the
-  whole climb's backlog, and on random blocks that was too late. Bidding double costs about as little, has a block to spare, and keeps no state.
+- **Waiting for fees to stop climbing** was our first design, and the cheapest. It leaves the third block exactly for the
+  whole climb's backlog, and on random 10-minute blocks that was not enough. Bidding double costs about as little, has a block to spare, and keeps no state.
 - **Always two outputs** is best in a spike. In calm it adds a third to a fast ledger's overhead, before counting the 58 vB that it takes to spend each
-  extra coin. Three outputs took the overhead on slow blocks to 2.09 vB, over the target of 2, and made merges that never ended.
+  extra coin. Three outputs took the overhead on slow blocks to 2.09 vB, over the target of 2, and in one seed the vault never came to rest.
 
 **The miss:** with a block a second, payouts alone cost up to 2.6 times the market over these 84 blocks. The first rise after a calm
 finds payouts with one output, and each pays the maximum for 1,000 vB more than it has: about 650,000 sat. The lower the market is

@@ -43,6 +43,6 @@ pub struct Tip {
     pub height: Height,
     /// Its hash.
     pub hash: BlockHash,
-    /// The fee estimate, rounded up, if the node has one.
-    pub fee_rate: Option<FeeRate>,
+    /// The fee estimate, or the mempool's floor if the node has none, rounded up.
+    pub fee_rate: FeeRate,
 }

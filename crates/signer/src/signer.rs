@@ -240,7 +240,7 @@ impl Duties {
     /// Returns how soon the next step must come, if something urgent is waiting on the clock.
     fn reconcile(&mut self, step: &mut Step) -> Option<Duration> {
         self.watcher.chain.reconcile(step, self.involved);
-        self.ceremonies.reconcile(step, &self.live, self.watcher.observation(step.state));
+        self.ceremonies.reconcile(step, &self.live, self.watcher.observation());
         if !self.involved {
             self.rank = None;
             return None;

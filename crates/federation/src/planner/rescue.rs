@@ -18,7 +18,8 @@ const NEGLIGIBLE: u64 = 20;
 const RESERVE_MARGIN: u64 = 10;
 
 impl State {
-    /// The most that a batch may come to with one change output. A spare output and one more coin then still fit.
+    /// The most that a batch may come to with one change output. A spare output and one more coin then still fit, and
+    /// longer counts of both.
     pub(super) fn max_batch_vbytes(&self) -> u64 {
         self.max_vbytes().min(MAX_PAYOUT_VBYTES - Size::CHANGE_VBYTES - Size::INPUT_VBYTES - 4)
     }

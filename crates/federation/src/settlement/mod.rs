@@ -16,7 +16,7 @@ use imbl::{OrdMap, Vector};
 pub use reports::{Heard, MAX_REPORT_BLOCKS, Observation, Report};
 pub use scan::{Chunk, Memo, OUTPUTS_PER_CHUNK, Output, Summary, scan};
 use serde::{Deserialize, Serialize};
-pub use stuck::{MAX_BLOCKS_TO_MINE, MAX_STUCK, Sighting, Stuck};
+pub use stuck::{MAX_BLOCKS_TO_MINE, Sighting, Stuck};
 
 use crate::{Committee, Digest, Event, FeeRate, Height, Key, Params, PlanNumber, Planned, Position, State};
 

@@ -12,7 +12,7 @@ use super::{Observation, Report};
 use crate::{PlanNumber, State, vault::Flight};
 
 /// The most flights that one report lists, which keeps it to a few kilobytes. The rest get their turn later.
-pub const MAX_STUCK: usize = 1_000;
+const MAX_STUCK: usize = 1_000;
 /// A payout is mined within this many blocks, unless fees keep rising or something is wrong.
 pub const MAX_BLOCKS_TO_MINE: u64 = 3;
 

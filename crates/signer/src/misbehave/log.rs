@@ -3,7 +3,7 @@
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use federation::{
     FeeRate, Height, Key, KeyId, PlanNumber, State, Statement,
-    settlement::{Chunk, Memo, Observation, Output, Report},
+    settlement::{Chunk, Memo, Observation, Output, Report, Stuck},
 };
 use rand::Rng;
 use threshold::Secret;
@@ -37,6 +37,9 @@ pub(super) fn false_report(mut report: Report, state: &State, rng: &mut impl Ran
     }
     report.observation = false_observation(rng);
     report.relayed = PlanNumber(if rng.gen_bool(0.5) { 0 } else { u64::MAX });
+    let all_missing =
+        state.vault().flights().map(|flight| Stuck { number: flight.planned.number, missing: true });
+    report.stuck = all_missing.take(100).collect();
     report.lost = state.agreed_hash();
     [Statement::Report(report)].into_iter().chain(chunks.into_iter().take(1)).collect()
 }

@@ -65,7 +65,7 @@ pub enum Lie {
     WithheldProof,
     /// Posts proofs of its share and of the key that do not verify.
     FalseProof,
-    /// Reports invented deposits, tips, fees, relayed payouts and reorganisations.
+    /// Reports invented deposits, tips, fees, relayed payouts, stuck transactions and reorganisations.
     FalseReports,
     /// Answers pings and gives out nonces, but never signs.
     WithheldPartials,

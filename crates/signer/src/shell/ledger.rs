@@ -53,7 +53,7 @@ async fn tip(client: &Client, known: Option<BlockHash>) -> Result<Tip, Error> {
         Some(estimate) => estimate,
         None => client.get_mempool_info().await?.floor,
     };
-    let fee_rate = Some(FeeRate(estimate.to_sat_per_vb_ceil()));
+    let fee_rate = FeeRate(estimate.to_sat_per_vb_ceil());
     Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate })
 }
 

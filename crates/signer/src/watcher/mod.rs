@@ -31,9 +31,9 @@ pub(crate) struct Watcher {
 }
 
 impl Watcher {
-    pub fn observation(&self, state: &State) -> Option<Observation> {
+    pub fn observation(&self) -> Option<Observation> {
         let tip = self.chain.tip?;
-        Some(Observation { tip: tip.height, fee_rate: tip.fee_rate.unwrap_or(state.params().min_fee_rate) })
+        Some(Observation { tip: tip.height, fee_rate: tip.fee_rate })
     }
 
     /// Posts a report if it would say something new, or to show that we are present.
@@ -76,7 +76,7 @@ impl Watcher {
         let height = state.agreed_height();
         let ours =
             self.chain.summary(height).filter(|_| self.chain.is_deep(state, height)).map(|block| block.hash);
-        let observation = self.observation(state)?;
+        let observation = self.observation()?;
         // Until we have read up to the tip, anything may be mined, so we neither add to what is stuck nor take it back.
         let stuck = match self.chain.is_current {
             true => {

@@ -304,7 +304,7 @@ impl World {
                 let stale = self.net.nodes[node].is_stale.then(|| block_at(top).unwrap().block_hash());
                 let hash = stale.unwrap_or(chain.at(top).unwrap().hash());
                 let fee_rate = FeeRate(self.ledger.fee_estimate().0 / 1_000);
-                let tip = Answer::Tip(Ok(Tip { height: Height(top.into()), hash, fee_rate: Some(fee_rate) }));
+                let tip = Answer::Tip(Ok(Tip { height: Height(top.into()), hash, fee_rate }));
                 return (tip, if known == Some(hash) { ms(100) } else { ms(0) });
             }
             Question::Block { height, watched } => {

@@ -48,7 +48,7 @@ impl Chain {
 
     pub fn tip_at(&self, hash: BlockHash) -> Tip {
         let height = self.ledger.chain().block(hash).expect("the ledger keeps every block").height;
-        let fee_rate = Some(FeeRate(self.ledger.fee_estimate().0.div_ceil(1_000)));
+        let fee_rate = FeeRate(self.ledger.fee_estimate().0.div_ceil(1_000));
         Tip { height: Height(height.into()), hash, fee_rate }
     }
 
