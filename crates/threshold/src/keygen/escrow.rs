@@ -10,7 +10,7 @@
 //! 3. The member derives the pad of a sealed round, and takes it off. That fails in every sealed round only if the dealer
 //!    cheated in exactly the rounds that the hash went on to choose.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{CryptoRng, RngCore};
 use secp256k1::{Parity, XOnlyPublicKey};
@@ -20,12 +20,15 @@ use zeroize::Zeroizing;
 use super::{Context, Dealing, polynomial::Polynomial};
 use crate::curve::{Point, PublicScalar, SecretScalar, random_bytes};
 use crate::hash::Hasher;
+use crate::multiscalar::{GENERATOR, Table};
 use crate::{MemberIndex, MemberSet, Secret};
 
 /// There are more than 2^129 ways to choose [`SEALED`] of these. More rounds take longer to check, and let fewer be sealed.
 const ROUNDS: usize = 192;
 /// Each takes 32 bytes for every member, on the log.
 const SEALED: usize = 36;
+/// The best for a table that is used once for each opened round.
+const KEY_TABLE_WIDTH: usize = 5;
 
 /// What a round's key is derived from.
 type Seed = [u8; 16];
@@ -120,28 +123,43 @@ impl Escrow {
         self.rebuild_challenge(context, dealing) == Some(self.challenge)
     }
 
+    /// All that it multiplies is public, so it can use tables, which take a third of the time.
     fn rebuild_challenge(&self, context: &Context, dealing: &Dealing) -> Option<[u8; 32]> {
-        let subject = Subject::new(context, dealing, self.members)?;
-        let committed = dealing.commitments();
-        let minus_image = |member| Point::from_affine(&(-committed.image_of(member)).to_affine());
-        let minus_images: Vec<_> = self.members.iter().map(minus_image).collect();
+        let (subject, committed) = (Subject::new(context, dealing, self.members)?, dealing.commitments());
+        let sealed_numbers = sealed_rounds(&self.challenge);
+        let opened_numbers = || (0..ROUNDS).filter(|number| !sealed_numbers.contains(number));
 
-        let (is_sealed, mut commitments) = (sealed_rounds(&self.challenge), subject.commitments());
-        let (mut seeds, mut sealed) = (self.seeds.iter(), self.sealed.iter());
-        for number in 0..ROUNDS {
-            commitments = if is_sealed.contains(&number) {
-                let round = sealed.next().filter(|round| round.ciphertexts.len() == minus_images.len())?;
-                let pads = round.ciphertexts.iter().zip(&minus_images).map(|(ciphertext, minus_image)| {
-                    Point::sum([SecretScalar::new(ciphertext.0).public(), *minus_image].iter().flatten())
-                });
-                commit(commitments, &round.round_key, pads)
-            } else {
-                // The seed is public now, so the faster multiplication will do.
-                let round = subject.round(number, seeds.next()?, |e, key| key.times(e.expose()))?;
-                round.commit(commitments)
-            };
+        // Each round's key, and its commitments to the members' pads.
+        let mut rounds = BTreeMap::new();
+        let secrets =
+            opened_numbers().zip(&self.seeds).map(|(number, seed)| subject.round_secret(number, seed));
+        let secrets: Vec<_> = secrets.map(|secret| *secret.expose()).collect();
+        for (number, round_key) in opened_numbers().zip(GENERATOR.times_each(&secrets)) {
+            rounds.insert(number, (round_key?.x(), Vec::new()));
         }
-        Some(commitments.finish())
+        for (number, round) in sealed_numbers.iter().zip(&self.sealed) {
+            rounds.insert(*number, (round.round_key, Vec::new()));
+        }
+
+        for (place, (member, key)) in self.members.iter().zip(&subject.keys).enumerate() {
+            let shared = opened_numbers().zip(Table::new(*key, KEY_TABLE_WIDTH).times_each(&secrets));
+            let pad = |(number, shared): (_, Option<_>)| {
+                Some(*subject.pad(number, member, &rounds[&number].0, shared?).expose())
+            };
+            let pads: Vec<_> = shared.map(pad).collect::<Option<_>>()?;
+            for (number, pad) in opened_numbers().zip(GENERATOR.times_each(&pads)) {
+                rounds.get_mut(&number)?.1.push(pad);
+            }
+
+            let minus_image = Point::from_affine(&(-committed.image_of(member)).to_affine());
+            let ciphertexts = self.sealed.iter().map(|round| Some(round.ciphertexts.get(place)?.0));
+            let ciphertexts: Vec<_> = ciphertexts.collect::<Option<_>>()?;
+            for (number, sum) in sealed_numbers.iter().zip(GENERATOR.times_each(&ciphertexts)) {
+                rounds.get_mut(number)?.1.push(Point::sum([sum, minus_image].iter().flatten()));
+            }
+        }
+        let add = |hasher, (round_key, pads): (_, Vec<_>)| commit(hasher, &round_key, pads.into_iter());
+        (rounds.len() == ROUNDS).then(|| rounds.into_values().fold(subject.commitments(), add).finish())
     }
 
     /// `me`'s share of `dealing`. A valid escrow that holds it always gives it, and nothing ever gives a wrong one.
@@ -185,7 +203,7 @@ impl Subject {
             let hash = self.hasher("ledgerline/keygen/escrow-seed/v1", number).with(&secret).with(&fresh);
             let hash = Zeroizing::new(hash.finish());
             let seed = hash.first_chunk().expect("a seed is shorter than a hash");
-            self.round(number, seed, SecretScalar::times).expect("a hash is not zero")
+            self.round(number, seed).expect("a hash is not zero")
         };
         (0..ROUNDS).map(draw).collect()
     }
@@ -208,18 +226,16 @@ impl Subject {
         escrow
     }
 
-    fn round(
-        &self,
-        number: usize,
-        seed: &Seed,
-        multiply: impl Fn(&SecretScalar, Point) -> Option<Point>,
-    ) -> Option<Round> {
-        let e = SecretScalar::new(self.hasher("ledgerline/keygen/escrow-key/v1", number).with(seed).scalar());
+    fn round(&self, number: usize, seed: &Seed) -> Option<Round> {
+        let e = self.round_secret(number, seed);
         let round_key = e.public()?.x();
-        let pad =
-            |(member, key): (_, &Point)| Some(self.pad(number, member, &round_key, multiply(&e, *key)?));
+        let pad = |(member, key): (_, &Point)| Some(self.pad(number, member, &round_key, e.times(*key)?));
         let pads = self.members.iter().zip(&self.keys).map(pad).collect::<Option<_>>()?;
         Some(Round { seed: Zeroizing::new(*seed), round_key, pads })
+    }
+
+    fn round_secret(&self, number: usize, seed: &Seed) -> SecretScalar {
+        SecretScalar::new(self.hasher("ledgerline/keygen/escrow-key/v1", number).with(seed).scalar())
     }
 
     /// Only x coordinates go in, so it does not matter which of the two points with this `round_key` was used.

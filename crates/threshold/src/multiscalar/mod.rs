@@ -1,11 +1,13 @@
 //! Pippenger's bucket method. It takes variable time: for public values only.
 
 mod buckets;
+mod table;
 #[cfg(test)]
 mod tests;
 
 use buckets::{Buckets, Finite};
 use k256::{AffinePoint, ProjectivePoint, Scalar};
+pub(crate) use table::{GENERATOR, Table};
 
 /// The sum of each point times its scalar. Short scalars cost less.
 pub(crate) fn sum_of_products(terms: &[(AffinePoint, Scalar)]) -> ProjectivePoint {

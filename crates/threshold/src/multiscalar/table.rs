@@ -1,0 +1,45 @@
+//! Many multiples of one point, from a table, with no doublings. It takes variable time: for public values only.
+
+use std::sync::LazyLock;
+
+use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::BatchNormalize};
+
+use super::{Buckets, Finite, signed_digits};
+use crate::curve::Point;
+
+/// Made once, so it can be large.
+pub(crate) static GENERATOR: LazyLock<Table> = LazyLock::new(|| Table::new(Point::generator(), 9));
+
+/// For each place of a scalar in base 2^`width`, the point times each digit from 1 to half the base.
+pub(crate) struct Table {
+    width: usize,
+    multiples: Vec<Finite>,
+}
+
+impl Table {
+    /// A greater `width`, of 9 at most, takes longer to make and less time to use.
+    pub fn new(point: Point, width: usize) -> Self {
+        let (mut unit, mut multiples) = (point.to_projective(), Vec::new());
+        for _place in 0..256 / width + 1 {
+            multiples
+                .extend(std::iter::successors(Some(unit), |sum| Some(sum + &unit)).take(1 << (width - 1)));
+            unit = multiples[multiples.len() - 1].double();
+        }
+        let multiples: Vec<AffinePoint> = ProjectivePoint::batch_normalize(multiples.as_slice());
+        let finite = |multiple| Finite::new(multiple).expect("the group's order is a large prime");
+        Self { width, multiples: multiples.iter().map(finite).collect() }
+    }
+
+    /// The point times each scalar, with `None` for infinity.
+    pub fn times_each(&self, scalars: &[Scalar]) -> Vec<Option<Point>> {
+        let mut products = Buckets::new(scalars.len());
+        for (index, scalar) in scalars.iter().enumerate() {
+            let rows = self.multiples.chunks(1 << (self.width - 1));
+            for (row, digit) in rows.zip(signed_digits(scalar, self.width)).filter(|it| it.1 != 0) {
+                let multiple = row[digit.unsigned_abs() as usize - 1];
+                products.put(index, if digit > 0 { multiple } else { multiple.negated() });
+            }
+        }
+        products.sums().into_iter().map(|product| Point::from_affine(&product?.to_affine())).collect()
+    }
+}
