@@ -38,6 +38,8 @@ struct Seat {
     inspected: MemberSet,
     is_inspecting: bool,
     is_checking_an_escrow: bool,
+    /// Whether our work on escrows has moved to the urgent lane.
+    is_hurried: bool,
     /// Done without a share only if more than n − t members lied, or our state is forged.
     share: Work<Option<Arc<Share>>>,
     post_dealing: Retry,
@@ -63,10 +65,10 @@ enum Work<T> {
 }
 
 impl<T> Work<T> {
-    fn get_or_run(&mut self, step: &mut Step, job: impl FnOnce() -> Job) -> Option<&T> {
+    fn get_or_run(&mut self, step: &mut Step, lane: Lane, job: impl FnOnce() -> Job) -> Option<&T> {
         match self {
             Work::Due => {
-                step.act(Action::Run(Lane::Urgent, job()));
+                step.act(Action::Run(lane, job()));
                 *self = Work::Running;
                 None
             }
@@ -99,8 +101,11 @@ impl Ceremonies {
             if step.caught_up && state.is_serving(&step.me) {
                 seat.deal(step, ceremony, me, secret);
                 seat.inspect(step, ceremony, me, secret);
-                seat.escrow(step, ceremony, me, secret);
-                seat.check_escrows(step, ceremony, me);
+                if matches!(ceremony.phase, Phase::Escrow { .. }) {
+                    let lane = seat.lane_for_escrows(step, ceremony);
+                    seat.escrow(step, lane, ceremony, me, secret);
+                    seat.check_escrows(step, lane, ceremony, me);
+                }
                 seat.give_verdict(step, ceremony, me);
                 seat.prove(step, ceremony, me, observation);
             }
@@ -166,7 +171,7 @@ impl Seat {
     fn deal(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
         let job = || Job::Deal { ceremony: ceremony.clone(), me, secret: secret.clone() };
         if ceremony.takes_dealing(me)
-            && let Some(dealing) = self.dealing.get_or_run(step, job)
+            && let Some(dealing) = self.dealing.get_or_run(step, Lane::Urgent, job)
             && step.may_post(&mut self.post_dealing)
         {
             step.act(Action::Post(Statement::Dealing { ceremony: ceremony.id, dealing: dealing.clone() }));
@@ -188,13 +193,32 @@ impl Seat {
         }
     }
 
+    /// Escrows take seconds, so they give way to payouts. But they have a cut-off, and a busy machine may never get to
+    /// its background lane. So once a whole phase's time has gone, what is left is started again in the urgent one.
+    fn lane_for_escrows(&mut self, step: &Step, ceremony: &Ceremony) -> Lane {
+        let age_ms = ceremony.began.map_or(0, |began| step.state.uptime().since(began));
+        if !self.is_hurried && age_ms >= step.state.params().phase_deadline_ms {
+            (self.is_hurried, self.is_checking_an_escrow) = (true, false);
+            if matches!(self.escrow, Work::Running) {
+                self.escrow = Work::Due;
+            }
+        }
+        if self.is_hurried { Lane::Urgent } else { Lane::Background }
+    }
+
     /// An escrow may be for n − t members at most, so we may have to wait for more verdicts first.
-    fn escrow(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
+    fn escrow(
+        &mut self,
+        step: &mut Step,
+        lane: Lane,
+        ceremony: &Arc<Ceremony>,
+        me: MemberIndex,
+        secret: &Arc<Secret>,
+    ) {
         let job = || Job::Escrow { ceremony: ceremony.clone(), me, secret: secret.clone() };
-        if matches!(ceremony.phase, Phase::Escrow { .. })
-            && ceremony.lacks_escrow(me)
+        if ceremony.lacks_escrow(me)
             && ceremony.unconfirmed(me).len() <= ceremony.committee.max_faulty()
-            && let Some(Some(escrow)) = self.escrow.get_or_run(step, job)
+            && let Some(Some(escrow)) = self.escrow.get_or_run(step, lane, job)
             && step.may_post(&mut self.post_escrow)
         {
             step.act(Action::Post(Statement::Escrow { ceremony: ceremony.id, escrow: escrow.clone() }));
@@ -203,11 +227,8 @@ impl Seat {
 
     /// Each member starts at the dealer after itself, and skips the escrows that enough others have vouched for. So
     /// the members share the work, with no list of who checks what that an absentee could leave a hole in.
-    ///
-    /// The checks have a cut-off, which the background lane of a busy machine could miss. So they run in the urgent
-    /// lane, one at a time, which leaves its other threads to payouts.
-    fn check_escrows(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex) {
-        if self.is_checking_an_escrow || !matches!(ceremony.phase, Phase::Escrow { .. }) {
+    fn check_escrows(&mut self, step: &mut Step, lane: Lane, ceremony: &Arc<Ceremony>, me: MemberIndex) {
+        if self.is_checking_an_escrow {
             return;
         }
         let known = self.verdict.findings.with(ceremony.findings_of(me));
@@ -217,7 +238,7 @@ impl Seat {
             dealers.find(|&it| it != me && !known.covers_escrow(it) && !ceremony.is_sound(it))
         {
             self.is_checking_an_escrow = true;
-            step.act(Action::Run(Lane::Urgent, Job::CheckEscrow { ceremony: ceremony.clone(), dealer }));
+            step.act(Action::Run(lane, Job::CheckEscrow { ceremony: ceremony.clone(), dealer }));
         }
     }
 
@@ -238,7 +259,7 @@ impl Seat {
     fn derive(&mut self, step: &mut Step, ceremony: &Arc<Ceremony>, me: MemberIndex, secret: &Arc<Secret>) {
         let Some(key) = ceremony.key() else { return };
         let job = || Job::Derive { ceremony: ceremony.clone(), key: key.clone(), me, secret: secret.clone() };
-        self.share.get_or_run(step, job);
+        self.share.get_or_run(step, Lane::Urgent, job);
     }
 
     fn prove(

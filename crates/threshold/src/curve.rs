@@ -108,6 +108,7 @@ impl SecretScalar {
     }
 
     /// Uniform, and never zero.
+    #[cfg(any(test, feature = "misbehave"))]
     pub fn random(rng: &mut (impl RngCore + CryptoRng)) -> Self {
         loop {
             if let Some(scalar) = Self::from_bytes(&random_bytes(rng)) {

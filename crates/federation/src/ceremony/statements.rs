@@ -11,7 +11,7 @@ use threshold::keygen::{Complaint, Dealing, Escrow};
 use super::{Ceremony, Exclusion, Findings, Phase};
 use crate::{CeremonyId, Event, Key, MemberIndex, State, Statement, settlement::Observation};
 
-/// What each escrow adds to the time for checking, for each member that it is for. It is over twice what a core needs,
+/// What each escrow adds to the time for checking, for each member that it is for. It is several times what a core needs,
 /// so that an honest member is not named for being slow, even if it has to check every escrow of a large committee.
 const CHECKING_MS_PER_MEMBER: u64 = 20;
 

@@ -39,3 +39,12 @@ fn a_bad_share_gets_its_dealer_excluded() {
     assert_eq!(world.state.newest_ceremony().excluded, [(MemberIndex(3), Exclusion::BadShare)].into());
     assert_eq!(world.net.total(|s| s.shares as u64), 7);
 }
+
+#[test]
+fn escrows_are_made_and_checked_although_the_background_never_runs() {
+    let mut world = World::funded(7, 7, 100);
+    world.net.kill(6);
+    world.net.background_cost = ms(3_600_000);
+    world.rotate(0..7);
+    assert_eq!(world.state.newest_ceremony().ready.len(), 6);
+}

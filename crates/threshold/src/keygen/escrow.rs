@@ -123,7 +123,7 @@ impl Escrow {
         self.rebuild_challenge(context, dealing) == Some(self.challenge)
     }
 
-    /// All that it multiplies is public, so it can use tables, which take a third of the time.
+    /// All that it multiplies is public, so it can use tables, which take less than half the time.
     fn rebuild_challenge(&self, context: &Context, dealing: &Dealing) -> Option<[u8; 32]> {
         let (subject, committed) = (Subject::new(context, dealing, self.members)?, dealing.commitments());
         let sealed_numbers = sealed_rounds(&self.challenge);

@@ -53,13 +53,12 @@ fn a_point_and_its_image_under_the_endomorphism_are_added_rightly() {
 
 #[test]
 fn a_table_gives_the_products_that_libsecp256k1_does() {
-    let hash = |number: u32| crate::hash::Hasher::new("test").with(number.to_be_bytes()).scalar();
-    let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power.double())).take(256);
+    let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power + power)).take(256);
     let edges = powers.flat_map(|power| [power, -power, power - Scalar::ONE]);
-    let scalars: Vec<_> = edges.chain((0..300).map(hash)).collect();
-    let point = crate::curve::Point::generator().times(&hash(0)).unwrap();
+    let scalars: Vec<_> = edges.chain((0..300).map(scalar)).collect();
+    let point = crate::curve::Point::generator().times(&scalar(0)).unwrap();
     let expected: Vec<_> = scalars.iter().map(|scalar| point.times(scalar)).collect();
     for width in 4..=9 {
-        assert_eq!(super::Table::new(point, width).times_each(&scalars), expected, "width {width}");
+        assert_eq!(Table::new(point, width).times_each(&scalars), expected, "width {width}");
     }
 }
