@@ -9,6 +9,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Signers check nonce points in batches](checking-nonce-points-in-batches.md)
 - [Key generation: Pedersen's, with proofs of possession, on the log](key-generation.md)
 - [Complaints: open one share, and let everyone judge](complaints.md)
+- [Escrow: every member gets a good share, present or not](escrow.md)
 - [Key files expire, and their passphrase leaves the disk](key-files-expire.md)
 
 ## The state machine

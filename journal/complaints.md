@@ -36,3 +36,8 @@ be judged at any time, even from a member that slept through the verdicts.
 A false complaint publishes its author's own share of an honest dealing, which a corrupt author could have published anyway.
 
 We removed each proof of possession and the BIP 374 check in turn, and each time its attack's test failed.
+
+## Later
+
+A complaint that came after the verdicts used to restart proving, and one after activation could only raise an alarm. Since
+[escrows](escrow.md), a member that gave no verdict has a good share anyway, and a late complaint only names the cheat.

@@ -9,3 +9,7 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `42e66cb` | The tests of `follower`, twice, at a load average of about 260 on 32 vCPUs | 9 of 22 failed in the first run, which took 38 s and whose output was not kept. All passed in the second, in 2 s, after a rebase. The cause is not known; a replica's flush of the whole file system at start is suspected |
 | 2027-01-05 | `f6a4078` to `8d022f7` | Independent hostile review of the key handling: escrow and the early close, with their documents; checkpoints; the meter; attestations; key age, renewal, passphrases and salted nonces. All by reading, but for a throwaway test of 2,000 random 5-of-7 ceremonies on the state machine, with two liars, slow members, and up to two absentees that return. The cited papers were not at hand, and no real processes were run | No way to freeze, steal or veto a key was found. In the random ceremonies every honest member got its share of every key, none aborted without an absentee, and no abort named an honest member that was present. **Mended, each with a test:** (1) a frame was read before it was paid for, so each new link bought 512 kB of work on the thread that pays, and (2) a call of two units on the urgent lane bought the hashing of a whole sweep (`8d022f7`); (3) a generator that repeated itself let anyone compute an absentee's part of a dealing from two escrows, and (4) the time for checking escrows did not grow with the work, which was argued and not shown (`be2caf7`). **Mended in the documents:** a robbed operator was told to renew its keys on the same machine; spare cards do not age; the argument for several recipients is ours and not the paper's. **Left:** an honest dealer that a ceremony did not wait for is listed as `silent` (4 of the 2,000); a member that never confirms its shares keeps that ceremony's escrows in every snapshot |
 | 2027-01-05 | `8ec32e3` to `789142a` | `simulate --profile hostile-ledger`, 300 or 600 seeds after each change to the children. By their author | Payouts were late or stuck in 18 of 300, then 7 of 300, then 1 of 600, and at last none of 600. The harness changed too in between, and now lets fees fall when an orphan has no output left for a child ([details](raising-a-fee.md#what-we-got-wrong)) |
+| 2027-01-05 | `f6a4078`, `be2caf7` | Independent hostile review of the escrow and the ceremony's rules, with 2,000 random hostile ceremonies at 5-of-7 | Two findings, both mended and checked again ([details](escrow.md#what-the-review-found)) |
+| 2027-01-05 | before `6ab0c7e` | `cargo simulate --siege 10 --absentees`, by the author | 1 of 60 seeds aborted: the new scenario had three liars without share proofs under a `min_ready` that needed one, which is a known limit. With such lies kept to `min_ready` = t, 200 seeds passed |
+| 2027-01-05 | before `e625762` | `misbehave/absentees.rs` at a load average of 200 on 32 vCPUs, by the author | One of the two failed: three "slow" members still had the previous ceremony to read, and missed the full dealing deadline. The test now lets them catch up between its two ceremonies, and then passed |
+| 2027-01-05 | `fa41f45` | The ceremony tests of `misbehave/liars.rs` at a load average of 250; two minutes each of the fuzz targets `escrows`, `keygen` and `state_machine` | With 21 silent members key generation took 38.5 s, and the test allows 30. Checking was then made 2.4 times cheaper. The fuzzers found nothing (74,585 inputs for `escrows`) |
