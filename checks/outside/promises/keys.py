@@ -6,7 +6,7 @@ from bitcoin import segwit_address, verifies
 CLAUSES = {
     "certified": "a block of the exported log extends the one before, under a quorum's certificate",
     "approved": "a rotation had the votes of a threshold of the active custodians before it started",
-    "dealers": "a counted dealer's first dealing is valid, one that all confirmed is counted, and no valid one is blamed",
+    "dealers": "a counted dealer's first dealing is valid, one that all confirmed is counted, and no timely one is blamed",
     "served": "each member confirmed its share from each counted dealer, or has it in a valid escrow",
     "derived": "our replay of the dealings gives the published key, address and verification shares",
     "proven": "the key's signature and `min_ready` share proofs were on the log at activation",
@@ -52,7 +52,12 @@ def check_epoch(facts, epoch):
         return [(index_of[entry.author], entry) for entry in entries if entry.author in index_of]
 
     closed = next(event["position"] for event in facts.happened("proving_opened") if event["ceremony"] == number)
-    first = {index: entry.dealing for index, entry in reversed(said("dealing", closed))}
+    # A dealing is too late once its dealer has been given up on, which is never before the dealing phase ends.
+    ended = next(event["position"] for event in facts.happened("verdicts_opened") if event["ceremony"] == number)
+    exclusions = (event for event in facts.happened("dealer_excluded") if event["ceremony"] == number)
+    given_up = {names.index(event["member"]): max(event["position"], ended) for event in exclusions}
+    timely = [(index, entry) for index, entry in said("dealing", closed) if entry.position <= given_up.get(index, closed)]
+    first = {index: entry.dealing for index, entry in reversed(timely)}
     valid = {index for index in first if keygen.is_valid(first[index], index, context, threshold, len(names))}
     counted = {index for index, name in enumerate(names) if name in ceremony["counted"]}
     blamed = {excluded["member"] for excluded in ceremony["excluded"]}
