@@ -214,25 +214,18 @@ impl State {
 
     /// How many withdrawals are accepted, from the first whose payout most members have not seen the ledger take.
     pub fn backlog(&self) -> u64 {
-        self.backlog_from(self.withdrawals.relayed)
-    }
-
-    /// What the backlog would be, if they had seen it take all payouts before this one.
-    pub fn backlog_from(&self, relayed: PlanNumber) -> u64 {
-        let first = self.oldest_payout_from(relayed).and_then(|payout| payout.payments.first());
+        let first = self.oldest_unrelayed().and_then(|payout| payout.payments.first());
         first.map_or(0, |payment| self.next_sequence().since(payment.sequence))
     }
 
-    fn oldest_payout_from(&self, number: PlanNumber) -> Option<&Planned> {
-        let mut flights = self.vault.flights_from(number);
+    fn oldest_unrelayed(&self) -> Option<&Planned> {
+        let mut flights = self.vault.flights_from(self.withdrawals.relayed);
         flights.find(|flight| flight.holds_back_payouts()).map(|flight| &*flight.planned)
     }
 
     /// Keeps the accepted backlog bounded, in age and in size.
     pub(crate) fn measure_backlog(&mut self) {
-        let age_ms = self
-            .oldest_payout_from(self.withdrawals.relayed)
-            .map_or(0, |payout| self.uptime.since(payout.planned_at));
+        let age_ms = self.oldest_unrelayed().map_or(0, |payout| self.uptime.since(payout.planned_at));
         let behind = age_ms > self.params.max_backlog_ms || self.backlog() > self.params.max_backlog;
         self.withdrawals.backlogged = behind || self.withdrawals.unsettled_count > MAX_UNSETTLED;
     }

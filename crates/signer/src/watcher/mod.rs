@@ -19,9 +19,6 @@ use crate::{
     timing::{LAZY_REPORT_GAP, MIN_REPORT_GAP, ON_ITS_WAY},
 };
 
-/// Progress in relaying is news once it comes to this part of `max_backlog`. No ordinary load gets there between reports.
-const REPORTS_PER_BACKLOG: u64 = 8;
-
 /// The watcher duty.
 #[derive(Default)]
 pub(crate) struct Watcher {
@@ -56,7 +53,6 @@ impl Watcher {
             _ if is_on_its_way => ON_ITS_WAY,
             // The next block is not read yet. Its fee rate must not buy a child for something that it holds.
             Some(last) if !last.stuck.is_empty() && !self.chain.is_current => Duration::MAX,
-            Some(last) if makes_room(state, &report, last) => MIN_REPORT_GAP,
             Some(last) if !has_news(&report, last) && !has_lazy_news(&report, last) => {
                 Duration::from_millis(state.params().presence_ms / 3)
             }
@@ -102,13 +98,6 @@ fn has_news(report: &Report, last: &Report) -> bool {
     (report.observation, report.watched_keys, report.lost) != (last.observation, last.watched_keys, last.lost)
         || report.blocks.iter().any(|block| !last.blocks.contains(block))
         || report.stuck.iter().any(|stuck| last.stuck.binary_search(stuck).is_err())
-}
-
-/// Whether it lets gateways take many more requests. The backlog is a window, as in TCP, and reports are its
-/// acknowledgements: if they came only once a second, an overloaded federation would work in fits and starts.
-fn makes_room(state: &State, report: &Report, last: &Report) -> bool {
-    let paid = state.backlog_from(last.relayed).saturating_sub(state.backlog_from(report.relayed));
-    paid > state.params().max_backlog / REPORTS_PER_BACKLOG
 }
 
 /// Whether it shows progress that can wait a moment. A new fingerprint is such, so that a difference shows in seconds.

@@ -1,6 +1,6 @@
 //! What members tell the log of their ledger nodes.
 
-use federation::{Digest, Params, Statement, settlement::Report};
+use federation::{Digest, Statement, settlement::Report};
 use signer::{Mandate, Subject};
 
 use crate::world::{World, ms};
@@ -15,22 +15,6 @@ fn an_idle_member_only_sends_heartbeats() {
     assert!((8..=12).contains(&(world.entries - entries)), "{}", world.entries - entries);
     let present = world.net.nodes.iter().map(|node| world.state.is_present(&node.card.identity));
     assert_eq!(present.collect::<Vec<_>>(), [true, true, true, true, false]);
-}
-
-/// A report that waited for a ledger block to ride with would be twelve of these requests behind. The lead is watched,
-/// since it knows at once what the ledger has taken. The others look once a second, each at its own moment.
-#[test]
-fn a_member_reports_at_once_when_an_eighth_of_the_allowed_backlog_is_paid() {
-    let params = Params { max_backlog: 24, ..Params::default() };
-    let mut world = World::unfounded_with(params, 4, 4, 100).found(100);
-    (world.mining, world.loaded) = (false, true);
-    for _ in 0..50 {
-        world.run_for(ms(100));
-        let heard = world.state.heard(&world.net.nodes[0].card.identity).expect("it has reported");
-        let unreported = world.state.backlog_from(heard.report.relayed);
-        assert!(unreported < 8, "{unreported}");
-    }
-    assert!(world.state.next_sequence().0 > 40);
 }
 
 #[test]
