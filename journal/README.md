@@ -63,6 +63,8 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [A second session after a timeout, or always two](hedging-or-two-sessions.md)
 - [One machine for each node, on one site and in four regions](real-machines.md)
 - [Distances and thin links on one host](a-network-on-one-host.md)
+- [One client, which hedges when a gateway is silent](one-client.md)
+- [Overload: a gateway tells each client when to come back](turns.md)
 - [One standing lead, or a new one for each payout](standing-or-rotating-lead.md)
 - [Each region has a lead, and they race](choosing-the-lead.md)
 - [Members take turns, and a payout hedges early](taking-turns.md)

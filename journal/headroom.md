@@ -93,6 +93,8 @@ which has other tenants. The figures of `8cb87b4` above were taken earlier, and 
 load lasted. The surges show why: turning requests away costs processor time too, in the gateways and in a generator that
 shares the host, so the federation accepts only about 3,000 a second while it sheds. Clients that retry then keep it there.
 
+[A later entry](turns.md) has clients that do retry.
+
 Still open then ([a later entry](a-cheaper-request.md) gives the steady target its margin):
 
 - Every 503 in these runs was `busy`. On one host the gateways starve with the signers, so the bound on undecided requests

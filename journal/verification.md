@@ -13,3 +13,5 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | before `6ab0c7e` | `cargo simulate --siege 10 --absentees`, by the author | 1 of 60 seeds aborted: the new scenario had three liars without share proofs under a `min_ready` that needed one, which is a known limit. With such lies kept to `min_ready` = t, 200 seeds passed |
 | 2027-01-05 | before `e625762` | `misbehave/absentees.rs` at a load average of 200 on 32 vCPUs, by the author | One of the two failed: three "slow" members still had the previous ceremony to read, and missed the full dealing deadline. The test now lets them catch up between its two ceremonies, and then passed |
 | 2027-01-05 | `fa41f45` | The ceremony tests of `misbehave/liars.rs` at a load average of 250; two minutes each of the fuzz targets `escrows`, `keygen` and `state_machine` | With 21 silent members key generation took 38.5 s, and the test allows 30. Checking was then made 2.4 times cheaper. The fuzzers found nothing (74,585 inputs for `escrows`) |
+| 2027-01-05 | `bb73293` | `cargo simulate --profile thin-links --count 800`. By the author | All passed. A first version of its check had failed on liars' own links in 2 of 400 ([details](a-network-on-one-host.md#in-chaos-the-simulator-and-ci)). |
+| 2027-01-05 | `09093a5`, and then `6946dc3` | `.ci/chaos thin`, in a build without liars: seeds 1 to 3, and after the fix 3 to 7. By the author | Seed 3 **failed**: retries filled the gateways' links ([details](turns.md#retries-that-kept-a-gateway-from-catching-up)). After the fix all five passed. |
