@@ -42,5 +42,6 @@ processes. Both reworks had passed their own tests, and it then found these:
 ## What it does not judge
 
 The number of coins over months, which `bench vault` measures; alarms, which need a gateway, and have scenarios of their own; and, on real
-processes, deep reorganisations. Of the planted bugs, the two that are slowest to find take about a hundred seeds: payouts that do not slow
-down with the blocks, and dust that may use the whole reserve.
+processes, deep reorganisations. Each planted bug is found within about 120 seeds. It is weakest on the spacing of payouts: with that alone
+switched off, the first refusal came after 434 seeds, since a request may wait for coins and the vault is rich beside its load. So the planted
+bug takes away that wait too, and the spacing has direct tests in `federation`.

@@ -19,14 +19,14 @@ allowed, 10 settled blocks, and the deposits in those blocks never return. It ru
 SEASONING_HISTORIES=300 cargo test -p federation deepest_rewind -- --nocapture
 ```
 
-| `seasoning_blocks` | Histories that strand something | Withdrawals never paid, of 8,985 | Lost beyond the deposits' 607.5 BTC |
+| `seasoning_blocks` | Histories that strand something | Withdrawals never paid, of 9,000 | Lost beyond the deposits' 608.1 BTC |
 |---|---|---|---|
-| 0, the old rule | 280 | 806 | 137.6 BTC |
-| 9 | 70 | 33 | 0.9 BTC |
+| 0, the old rule | 272 | 154 | 95.5 BTC |
+| 9 | 38 | 4 | 2.4 BTC |
 | **10** | **0** | **0** | **0** |
 
-The test runs 30 of them, and also fails if 9 blocks strand nothing, so the rule is known to be tight. The counts change when the
-planner chooses other coins; the zeros must not.
+The test runs 30 of them, and also fails if 9 blocks strand nothing, so the rule is known to be tight. These are the counts at
+`6947647`. They change when the planner chooses other coins: when the rule was built they were 806, 33 and 0 withdrawals. The zeros must not.
 
 ## Options
 
@@ -45,6 +45,7 @@ deferred and then refused. Our own payments to the reserve are outsiders' transa
 
 - Young coins are in no pool, so no part of the planner has to remember to skip them. Held coins were in none already, and
   the height that a coinbase waits for now serves both waits.
+- No withdrawal is lost, but one can be late: [an orphan may have no output left to bump](a-hostile-ledger.md#where-the-test-was-wrong).
 - An orphan that settles again waits afresh, since it can be lost again. Our own do not.
 - `genesis assemble` defaults to `reorg_memory_blocks`, so that every rewind that custodians can vote for is covered. A devnet
   defaults to 0, so that its timings stay comparable. With less seasoning than memory, deeper rewinds are

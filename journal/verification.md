@@ -15,3 +15,5 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `fa41f45` | The ceremony tests of `misbehave/liars.rs` at a load average of 250; two minutes each of the fuzz targets `escrows`, `keygen` and `state_machine` | With 21 silent members key generation took 38.5 s, and the test allows 30. Checking was then made 2.4 times cheaper. The fuzzers found nothing (74,585 inputs for `escrows`) |
 | 2027-01-05 | `bb73293` | `cargo simulate --profile thin-links --count 800`. By the author | All passed. A first version of its check had failed on liars' own links in 2 of 400 ([details](a-network-on-one-host.md#in-chaos-the-simulator-and-ci)). |
 | 2027-01-05 | `09093a5`, and then `6946dc3` | `.ci/chaos thin`, in a build without liars: seeds 1 to 3, and after the fix 3 to 7. By the author | Seed 3 **failed**: retries filled the gateways' links ([details](turns.md#retries-that-kept-a-gateway-from-catching-up)). After the fix all five passed. |
+| 2027-01-05 | `453ec3f` to `8b38746` | The hostile ledger's profile, on the planner before and after its rework. By the profile's author | 30 of 60 simulated seeds and 3 of 3 runs on real processes failed before. Afterwards it found seven more bugs and five faults of its own ([details](a-hostile-ledger.md)) |
+| 2027-01-05 | `6947647` | `cargo simulate --profile hostile-ledger --count 1500`, `.ci/chaos hostile 1 8 4`, `crates/simulator/plant-bugs` and `checks/outside/run`, with debug builds on a shared host. By the profile's author | All passed, and all 24 planted bugs were caught. Shortly before, `P4-no-stand-by-replaces-an-idle-lead` had gone unnoticed, since it no longer planted anything once several members could lead |
