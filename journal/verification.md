@@ -17,3 +17,5 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `09093a5`, and then `6946dc3` | `.ci/chaos thin`, in a build without liars: seeds 1 to 3, and after the fix 3 to 7. By the author | Seed 3 **failed**: retries filled the gateways' links ([details](turns.md#retries-that-kept-a-gateway-from-catching-up)). After the fix all five passed. |
 | 2027-01-05 | `453ec3f` to `8b38746` | The hostile ledger's profile, on the planner before and after its rework. By the profile's author | 30 of 60 simulated seeds and 3 of 3 runs on real processes failed before. Afterwards it found seven more bugs and five faults of its own ([details](a-hostile-ledger.md)) |
 | 2027-01-05 | `6947647` | `cargo simulate --profile hostile-ledger --count 1500`, `.ci/chaos hostile 1 8 4`, `crates/simulator/plant-bugs` and `checks/outside/run`, with debug builds on a shared host. By the profile's author | All passed, and all 24 planted bugs were caught. Shortly before, `P4-no-stand-by-replaces-an-idle-lead` had gone unnoticed, since it no longer planted anything once several members could lead |
+| 2027-01-05 | `789142a` | `checks/outside/run --tamper`, once, by the author of the children | 52 of 53 clauses passed. One of P2's failed: which dealers are counted or blamed, for one dealer of ceremony 1. The run ended there, before the tampering |
+| 2027-01-05 | `789142a` | Five mechanisms of the children switched off at once, under `signer/tests/duties/rescues.rs`: the padding, the coins kept for top-ups, the coin taken along, the prepaid large payout, and publishing a child | The six tests that are there for them failed |
