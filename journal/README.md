@@ -67,7 +67,8 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Overload: a gateway tells each client when to come back](turns.md)
 - [One standing lead, or a new one for each payout](standing-or-rotating-lead.md)
 - [Each region has a lead, and they race](choosing-the-lead.md)
-- [Members take turns, and a payout hedges early](taking-turns.md)
+- [Members take turns, and a payout hedges early](taking-turns.md) (since removed)
+- [Deleting what served only a crowded host](deleting-the-thicket.md)
 
 ## Trying to break it
 

@@ -1,5 +1,7 @@
 # A starved sweep: what a small host spends its time on
 
+*Gulps, the ledger's fallback, the slowing pings and the slower review were [deleted later](deleting-the-thicket.md).*
+
 ## The problem
 
 `.ci/chaos full 407 407` [did not retire its old key in 180 s](the-second-final-check.md) on a slow host with 8 vCPUs. It was the third

@@ -39,8 +39,8 @@ It is closer than we expected, and with one run a row the small differences mean
   of 200 ms or more, and rotation had 6. The fair reply is that we did not slow the standing lead itself.
 
 We keep the standing lead. It had the better worst 5 seconds in four of the six cases, and clearly lost only one. It is less code, and at rest
-only three members ping each second. Choosing the lead by its distance should get rotation's median without its tail, and is
-not built. Until then, list first the members that are near the others and near their ledger nodes.
+only three members ping each second. Choosing the lead by its distance should get rotation's median without its tail, and
+[was built later](choosing-the-lead.md).
 
 Our first series in regions, at `479e22a`, is no evidence either way: which [links between replicas](real-machines.md#replicas-that-turned-each-other-away)
 were missing decided more than the variant did. Its runs are listed there.

@@ -3,49 +3,32 @@
 //! [`Signer`] is synchronous: [`Input`]s and the time go in, [`Action`]s come out. It does no I/O, reads no clock
 //! and draws no randomness, so a simulator can drive the code that [`run`] drives in production.
 //!
-//! | Duty | Does |
+//! | Folder | Holds |
 //! |---|---|
-//! | `ceremony` | deals, gives verdicts, derives shares and proves them |
-//! | `watcher` | follows the member's own ledger node, and reports on the log |
-//! | `signing` | holds secret nonces, and answers coordinators, for a [`Mandate`] only |
-//! | `coordinator` | gathers signatures when it is this member's turn |
-//! | `relayer` | submits transactions, payouts in order, until they settle |
+//! | `duties` | every decision: what to sign, coordinate, relay and report, and when |
+//! | `shell` | sockets, threads and the clock. It decides nothing |
+//! | `contract` | the types that pass between the two |
 //!
-//! Every duty compares the latest state with what it has done, and does what is missing. None keeps anything on
-//! disk, so a restart, a lost message and an empty disk are all the same ordinary case. `docs/signer.md` has more.
+//! [`Mandate`] is the rule for what may be signed, and `timing` has every span of time. `docs/signer.md` has more.
 
-mod allowance;
-mod ceremony;
-pub mod checkup;
-mod config;
-mod coordinator;
-mod io;
-mod job;
-pub mod ledger;
-mod link;
+mod contract;
+mod duties;
 mod mandate;
-mod message;
 #[cfg(feature = "misbehave")]
 pub mod misbehave;
-mod relayer;
-mod salt;
 mod shell;
 mod signer;
-mod signing;
-mod step;
-mod stockpile;
-mod time;
 mod timing;
-mod watcher;
-mod workload;
 
-pub use config::Config;
-pub use io::{Action, Input};
-pub use job::{Done, Job};
-pub use link::{Lane, LinkId};
+pub use contract::{
+    io::{Action, Input},
+    job::{Done, Job},
+    ledger,
+    link::{Lane, LinkId},
+    message::{Call, Refusal, Reply, SessionId, Subject},
+    salt::Salt,
+};
 pub use mandate::Mandate;
-pub use message::{Call, Refusal, Reply, SessionId, Subject};
-pub use salt::Salt;
-pub use shell::{Error, run, secure};
+pub use shell::{Config, Error, checkup, run, secure};
 pub use signer::{Signer, Status};
-pub use time::Time;
+pub use timing::Time;

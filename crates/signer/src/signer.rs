@@ -1,30 +1,15 @@
-//! The duties, put together.
+//! A member without its I/O: takes inputs, hands each to the duty that it concerns, and runs the duties.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::sync::Arc;
 
-use federation::{CeremonyId, Height, Key, PlanNumber, Position, State};
+use federation::{Height, Key, PlanNumber, Position, State};
 use threshold::Secret;
 
 use crate::{
     Action, Done, Input, Lane, LinkId, Time,
-    allowance::{Allowance, Limits},
-    ceremony::Ceremonies,
-    coordinator::{Coordinator, Turns},
-    ledger::Answer,
-    relayer::Relayer,
-    signing::Signing,
-    step::Step,
-    stockpile::Stockpile,
-    watcher::Watcher,
-    workload::Workload,
+    duties::{Duties, allowance::Limits, step::Step},
+    timing::IDLE_TICK,
 };
-
-/// Steps come at least this often.
-const IDLE_TICK: Duration = Duration::from_millis(200);
 
 /// One member, without its I/O. The same inputs at the same times always give the same actions.
 pub struct Signer {
@@ -45,23 +30,6 @@ impl View {
     fn step<'a>(&'a self, now: Time, actions: &'a mut Vec<Action>) -> Option<Step<'a>> {
         Some(Step { now, me: self.me, state: self.state.as_ref()?, caught_up: self.caught_up, actions })
     }
-}
-
-#[derive(Default)]
-struct Duties {
-    /// The ceremonies whose keys are being made, are unretired, or have something in flight.
-    live: Vec<CeremonyId>,
-    /// Whether we are a member of any of them.
-    involved: bool,
-    rank: Option<usize>,
-    ceremonies: Ceremonies,
-    watcher: Watcher,
-    signing: Signing,
-    allowance: Allowance,
-    stockpile: Stockpile,
-    workload: Workload,
-    coordinator: Coordinator,
-    relayer: Relayer,
 }
 
 /// What a signer shows its operator. The counts start at 0 with the process.
@@ -208,112 +176,4 @@ impl Signer {
 /// Half of all inputs are other members' calls and our answers, which give no other duty anything to do.
 fn is_for_signing(input: &Input) -> bool {
     matches!(input, Input::Call(..) | Input::Done(Done::Nonces { .. } | Done::Signed { .. }))
-}
-
-impl Duties {
-    /// The newest comes last, as in the key file.
-    fn add_keys(&mut self, keys: Vec<Arc<Secret>>) {
-        self.stockpile.salts.secret = keys.last().cloned();
-        self.ceremonies.add_keys(keys);
-    }
-
-    /// Works out, once for each state, which committees matter and so whom to be linked with.
-    fn follow(&mut self, step: &mut Step) {
-        let state = step.state;
-        self.relayer.forget_settled(state);
-        let in_flight: BTreeSet<_> = state.vault().flights().map(|flight| flight.planned.signer).collect();
-        let epochs =
-            state.epochs().filter(|epoch| epoch.retired_time.is_none() || in_flight.contains(&epoch.epoch));
-        let live: Vec<_> =
-            epochs.map(|epoch| epoch.ceremony).chain(state.running_ceremony().map(|c| c.id)).collect();
-        if live == self.live {
-            return;
-        }
-        // A member's newest card has the last word on its endpoint.
-        let cards = live.iter().filter_map(|id| state.ceremony(*id)).flat_map(|c| &c.committee.members);
-        let mut peers: BTreeMap<Key, String> =
-            cards.map(|card| (card.identity, card.endpoint.clone())).collect();
-        (self.live, self.involved) = (live, peers.remove(&step.me).is_some());
-        step.act(Action::Connect(if self.involved { peers } else { BTreeMap::new() }));
-    }
-
-    /// Returns how soon the next step must come, if something urgent is waiting on the clock.
-    fn reconcile(&mut self, step: &mut Step) -> Option<Duration> {
-        self.watcher.chain.reconcile(step, self.involved);
-        self.ceremonies.reconcile(step, &self.live, self.watcher.observation());
-        if !self.involved {
-            self.rank = None;
-            return None;
-        }
-        self.relayer.tracker.follow(step, &self.watcher.chain);
-        self.allowance.reconcile(step, &self.relayer);
-        self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
-        let turns = Turns::new(step, &self.coordinator.peers, &self.live);
-        self.rank = turns.rank();
-        self.relayer.reconcile(step, &turns);
-        self.relayer.share(step, |lane| self.coordinator.peers.links_to_others(lane));
-        // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
-        let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
-        let busy_until = if lags { step.now } else { self.workload.busy_until };
-        self.coordinator.reconcile(step, &turns, &self.relayer, busy_until);
-        self.note_workload(step.now);
-        self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
-        if step.caught_up && step.state.is_serving(&step.me) {
-            self.watcher.report(step, &self.relayer);
-            if let Some(turn) = turns.active() {
-                self.watcher.chunks.post(step, &self.watcher.chain, turn.place, turn.pace.patience());
-            }
-        }
-        self.coordinator.tick()
-    }
-
-    fn answer_calls(&mut self, step: &mut Step) {
-        if self.involved {
-            self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
-            self.note_workload(step.now);
-        }
-    }
-
-    fn note_workload(&mut self, now: Time) {
-        let is_signing =
-            self.signing.has_background_jobs() || self.coordinator.sessions.has_background_jobs();
-        self.workload.note(now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
-    }
-
-    fn take_result(&mut self, step: &mut Step, done: Done) {
-        match done {
-            Done::Dealt { ceremony, dealing } => self.ceremonies.dealt(ceremony, dealing),
-            Done::Inspected { ceremony, good, complaints } => {
-                self.ceremonies.inspected(ceremony, good, complaints)
-            }
-            Done::Escrowed { ceremony, escrow } => self.ceremonies.escrowed(ceremony, escrow),
-            Done::CheckedEscrow { ceremony, dealer, is_valid } => {
-                self.ceremonies.checked_escrow(ceremony, dealer, is_valid)
-            }
-            Done::Derived { ceremony, share, .. } => self.ceremonies.derived(ceremony, share),
-            Done::Proved(proof) => step.act(Action::Post(proof)),
-            Done::Nonces { link, secret, public } => self.signing.nonces_made(step, link, secret, public),
-            Done::Stockpiled { secret, public } => self.stockpile.made(secret, public),
-            Done::Signed { link, session, answer } => self.signing.signed(step, link, session, answer),
-            Done::Started { session, started } => self.coordinator.started(step, session, started),
-            Done::Finished { session, signatures } => {
-                self.coordinator.finished(step, session, signatures, &mut self.relayer);
-            }
-            Done::Verified { link, number, signatures } => {
-                self.signing.verified(link);
-                if let Some(signatures) = signatures {
-                    self.relayer.received(step.now, number, signatures);
-                }
-            }
-        }
-    }
-
-    fn take_answer(&mut self, now: Time, answer: Answer) {
-        match answer {
-            Answer::Tip(tip) => self.watcher.chain.tip_read(now, tip),
-            Answer::Block(block) => self.watcher.chain.block_read(now, block.ok()),
-            Answer::Mempool(pooled) => self.relayer.tracker.checked(now, pooled.ok()),
-            Answer::Submit(number, verdict) => self.relayer.submitted(now, number, verdict),
-        }
-    }
 }

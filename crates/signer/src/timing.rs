@@ -5,6 +5,15 @@ use std::time::Duration;
 
 use service::Backoff;
 
+/// A reading of a clock that never goes back. Its origin does not matter. Duties set no timers: in every step they look
+/// at the clock, and see what has become due.
+pub type Time = Duration;
+
+/// Stand-bys step in by waves that double in size: rank 1, then 2 and 3, then 4 to 7.
+pub(crate) fn wave(rank: usize) -> u32 {
+    usize::BITS - rank.leading_zeros()
+}
+
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -15,6 +24,10 @@ const fn secs(count: u64) -> Duration {
 
 // Looking at the clock.
 
+/// Steps come at least this often, which is soon enough for everything that no payout waits for.
+pub(crate) const IDLE_TICK: Duration = ms(200);
+/// How often the metrics and the readiness probe are brought up to date.
+pub(crate) const PUBLISH_EVERY: Duration = ms(200);
 /// While an urgent session of ours is open, so that a stall is noticed well within [`MIN_TIMEOUT`].
 pub(crate) const TICK_IN_SESSION: Duration = ms(5);
 /// While another member's is, so that we step in soon after our wave has come.
@@ -38,6 +51,8 @@ pub(crate) const BACKGROUND_GRACE: Duration = ms(700);
 pub(crate) const MIN_BACKGROUND_TIMEOUT: Duration = secs(1);
 /// An answer that has not come by now counts as a fault, and is no longer waited for.
 pub(crate) const WRITE_OFF_AFTER: Duration = secs(120);
+/// How long a call that is ahead of our log waits for it. Its coordinator has long gone elsewhere by then.
+pub(crate) const LOG_WAIT: Duration = secs(5);
 
 // Posting on the log.
 
@@ -71,6 +86,32 @@ pub(crate) const SWEEP_WAVE: Duration = secs(2);
 /// The same while we have work of our own, as the others then may. Liars can keep us busy, so it is not for ever.
 pub(crate) const SWEEP_WAVE_WHILE_BUSY: Duration = secs(120);
 
+// Our own backlog.
+
+/// Background jobs have piled up once there have been some for this long.
+pub(crate) const BACKLOG: Duration = ms(100);
+/// After clearing a backlog we allow other members as long again for theirs, up to this.
+pub(crate) const MAX_HEAD_START: Duration = secs(30);
+/// Nonces are made ahead only once a sweep has left the background threads alone for this long.
+pub(crate) const STOCKPILE_AFTER: Duration = secs(1);
+
+// The ledger node.
+
+/// The longest that a question about the tip waits for a change, and so how stale the fee estimate can be.
+pub const TIP_WAIT: Duration = secs(3);
+/// The pause after a failed question. Only one is out at a time, so a slow node is not asked more often.
+pub(crate) const LEDGER_RETRY_AFTER: Duration = ms(200);
+/// A flight that we first see within this many milliseconds of its planning cannot have been signed long ago.
+pub(crate) const FRESH_MS: u64 = 1_000;
+/// A fresh flight is not looked for until it has had this long to be signed.
+pub(crate) const FIRST_CHECK_AFTER: Duration = ms(500);
+/// Between looks in the mempool. That notices an eviction within a block, even at a block a second.
+pub(crate) const CHECK_EVERY: Duration = secs(1);
+/// The same while a payout of ours waits on the result.
+pub(crate) const HURRIED_CHECK_EVERY: Duration = ms(100);
+/// Later payouts wait behind a submission, and repeating one is harmless.
+pub(crate) const SUBMIT_TIMEOUT: Duration = secs(3);
+
 // Submitting a transaction again.
 
 /// By its maker and the members on call. A refusal may end with any block, and later payouts may be waiting.
@@ -101,3 +142,19 @@ pub(crate) const MAX_SHUNNED_FOR: Duration = secs(32);
 pub(crate) const FIRST_DOUBT: Duration = secs(10);
 /// A liar is the last choice for this long, which outlasts a sweep.
 pub(crate) const SUSPECT_FOR: Duration = secs(600);
+
+// Links.
+
+/// Between tries to dial a peer. A peer that dials us ends the pause.
+pub(crate) const REDIAL: Backoff = Backoff { first: ms(25), longest: secs(2) };
+/// With that pause, how long a connection may take. A new try gets through a healed partition sooner than TCP's own.
+pub(crate) const CONNECT_TIMEOUT: Duration = secs(1);
+/// Enough for a handshake with a peer that everyone dials at once, as after a restart.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = secs(10);
+/// The same for a custodian's checkup.
+pub(crate) const CHECKUP_TIMEOUT: Duration = secs(10);
+/// A link is given up when what we sent has gone unacknowledged for this long. TCP's own backing off would keep it
+/// useless long after a partition has healed.
+pub(crate) const UNACKNOWLEDGED_LIMIT: Duration = secs(5);
+/// A link that is idle for this long is probed, so that one to a machine that lost power is closed.
+pub(crate) const KEEPALIVE_AFTER: Duration = secs(20);

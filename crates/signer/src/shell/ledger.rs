@@ -1,7 +1,5 @@
 //! Puts the duties' questions to the ledger node.
 
-use std::time::Duration;
-
 use bitcoin::{Block, BlockHash, Network, Transaction, Txid, consensus::deserialize};
 use chain::{Client, Error, RpcError, code};
 use federation::{
@@ -10,12 +8,13 @@ use federation::{
 };
 use serde_json::{Value, json};
 
-use crate::ledger::{Answer, Question, TIP_WAIT, Tip};
+use crate::{
+    ledger::{Answer, Question, TIP_WAIT, Tip},
+    timing::SUBMIT_TIMEOUT,
+};
 
 /// The fee estimate is for confirmation within this many blocks.
 const FEE_TARGET_BLOCKS: u16 = 2;
-/// Later payouts wait behind a submission, and repeating one is harmless.
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Fails on what only the operator can put right. A node that is down may yet come up.
 pub(super) async fn check(client: &Client, network: Network) -> Result<(), super::Error> {

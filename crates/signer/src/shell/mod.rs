@@ -4,6 +4,8 @@
 //! serving probes happen on a second, reading blocks on a third, greeting strangers on a fourth,
 //! and large jobs on the `workers`.
 
+pub mod checkup;
+mod config;
 mod error;
 mod gauges;
 mod ledger;
@@ -11,15 +13,9 @@ mod links;
 mod start;
 mod workers;
 
-use std::{
-    borrow::Borrow,
-    collections::BTreeMap,
-    iter,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{borrow::Borrow, collections::BTreeMap, iter, path::PathBuf, sync::Arc, time::SystemTime};
 
+pub use config::Config;
 pub use error::Error;
 use federation::{Digest, Key, Statement};
 use follower::{Follower, Update, Writer};
@@ -37,13 +33,17 @@ use tokio::{
 };
 use workers::Workers;
 
-use crate::{Action, Input, checkup::Health, ledger::Answer, ledger::Question, timing::ON_ITS_WAY};
+use crate::{
+    Action, Input,
+    checkup::Health,
+    ledger::{Answer, Question},
+    timing::{ON_ITS_WAY, PUBLISH_EVERY},
+};
 
 /// When this many inputs wait, links stop reading, and TCP holds their peers back.
 const QUEUED_INPUTS: usize = 256;
 /// A job this light takes less time than waking a thread on a busy host. By lane: peers may ask far more in the background.
 const INLINE_WEIGHT: [usize; 2] = [16, 4];
-const PUBLISH_EVERY: Duration = Duration::from_millis(200);
 
 fn public(keys: &[impl Borrow<Secret>]) -> Vec<Key> {
     keys.iter().map(|key| key.borrow().public().into()).collect()

@@ -86,7 +86,7 @@ mod tests {
     };
     use crate::{
         Lane, LinkId,
-        allowance::{Limits, Window},
+        duties::allowance::{Limits, Window},
     };
 
     /// A checkup's question.

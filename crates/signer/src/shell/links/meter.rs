@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::{
     Lane,
-    allowance::{Limits, Window},
+    duties::allowance::{Limits, Window},
 };
 
 /// Whose account it is. Accounts outlast links, so dialling again gains nothing.

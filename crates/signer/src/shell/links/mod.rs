@@ -11,7 +11,6 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
 };
 
 use federation::{Digest, Key};
@@ -28,19 +27,11 @@ use tokio::{
 
 use crate::{
     Input, Lane, LinkId,
-    allowance::{Limits, price_of_frame, price_of_work},
     checkup::Health,
+    duties::allowance::{Limits, price_of_frame, price_of_work},
+    timing::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, KEEPALIVE_AFTER, REDIAL, UNACKNOWLEDGED_LIMIT},
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The pause between two tries doubles. A peer that dials us ends it.
-const FIRST_PAUSE: Duration = Duration::from_millis(25);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// A link is given up when what we sent has gone unacknowledged for this long. TCP's own backing off would keep
-/// it useless long after a partition has healed.
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(5);
-const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
 const MAX_QUEUED_BYTES: usize = 2 << 20;
 /// Beyond these, the oldest gives way, so a peer's dead links cannot keep out its new ones. There is room for both
 /// lanes of two copies of a signer.
@@ -157,25 +148,27 @@ impl Shared {
         is_back: Arc<Notify>,
         wanted: oneshot::Sender<()>,
     ) {
-        let mut pause = FIRST_PAUSE;
+        let (mut failures, seed) = (0, rand::random());
         while !wanted.is_closed() {
             let (woken, began) = (is_back.notified(), Instant::now());
             let dial = async {
-                let socket = timeout(CONNECT_TIMEOUT + pause, TcpStream::connect(&endpoint)).await??;
+                let socket =
+                    timeout(CONNECT_TIMEOUT + REDIAL.pause(failures, seed), TcpStream::connect(&endpoint))
+                        .await??;
                 timeout(HANDSHAKE_TIMEOUT, self.credentials.dial(tuned(socket)?, peer, lane)).await?
             };
             match dial.await {
                 Ok(stream) if !wanted.is_closed() => {
                     self.carry(stream, true, Input::Reply).await;
-                    if began.elapsed() > LONGEST_PAUSE {
-                        pause = FIRST_PAUSE;
+                    if began.elapsed() > REDIAL.longest {
+                        failures = 0;
                     }
                 }
                 Ok(_) => return,
                 Err(error) => tracing::debug!(endpoint, %error, "a peer could not be reached"),
             }
-            let _ = timeout(pause, woken).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            let _ = timeout(REDIAL.pause(failures, seed), woken).await;
+            failures = failures.saturating_add(1);
         }
     }
 

@@ -5,7 +5,11 @@ use std::time::Duration;
 use federation::{KeyId, State, ceremony::Phase};
 
 use super::{Sessions, Turns, turn::Turn, waves::Waves};
-use crate::{Subject, Time, step::Step, time::wave, timing::ON_ITS_WAY, timing::PROOF_PATIENCE};
+use crate::{
+    Subject, Time,
+    duties::step::Step,
+    timing::{ON_ITS_WAY, PROOF_PATIENCE, wave},
+};
 
 #[derive(Default)]
 pub(super) struct Proof {

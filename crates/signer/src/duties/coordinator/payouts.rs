@@ -5,8 +5,10 @@ use federation::PlanNumber;
 use super::{Sessions, Turns, waves::Waves};
 use crate::{
     Subject,
-    relayer::{Relayer, Standing, Tracked},
-    step::Step,
+    duties::{
+        relayer::{Relayer, Standing, Tracked},
+        step::Step,
+    },
     timing::WORK_PER_SIGNATURE,
 };
 

@@ -17,7 +17,8 @@ use threshold::signing::{self, Answer, Session};
 
 use super::{Peers, proof::unproven_key};
 use crate::{
-    Action, Call, Job, Lane, LinkId, Mandate, Refusal, SessionId, Subject, relayer::Relayer, step::Step,
+    Action, Call, Job, Lane, LinkId, Mandate, Refusal, SessionId, Subject,
+    duties::{relayer::Relayer, step::Step},
 };
 
 /// The most mandates of one key that have sessions open, by lane.

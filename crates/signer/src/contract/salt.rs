@@ -8,7 +8,7 @@ use threshold::{
     signing::{self, PublicNonce, SecretNonce},
 };
 
-use crate::step::Step;
+use crate::duties::step::Step;
 
 /// The salt of one job's nonces.
 pub struct Salt {

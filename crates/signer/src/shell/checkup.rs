@@ -5,7 +5,6 @@
 //! [`Health`], signed by its identity together with the challenge. It guides people, and no decision of a node.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
 
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{Card, Digest, Height, Key, Position};
@@ -14,9 +13,10 @@ use threshold::Secret;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::timing::CHECKUP_TIMEOUT;
+
 /// No link begins like this: its first frame is short, so its first byte is 0.
 const OPENING: u8 = 0xff;
-const PATIENCE: Duration = Duration::from_secs(10);
 /// Room for 2,000 encryption keys.
 const MAX_ANSWER_BYTES: u64 = 64 << 10;
 
@@ -49,7 +49,7 @@ pub async fn call(card: &Card) -> io::Result<Health> {
         socket.write_all(&[&[OPENING][..], &challenge].concat()).await?;
         socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await.map(|_| answer)
     };
-    let answer = tokio::time::timeout(PATIENCE, exchange).await.map_err(|_| ErrorKind::TimedOut)??;
+    let answer = tokio::time::timeout(CHECKUP_TIMEOUT, exchange).await.map_err(|_| ErrorKind::TimedOut)??;
     match postcard::from_bytes::<(Health, Signature)>(&answer) {
         Ok((health, signature)) if card.identity.signed(&health.message(&challenge), &signature) => {
             Ok(health)

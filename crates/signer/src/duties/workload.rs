@@ -1,19 +1,15 @@
 //! How busy our background threads have been lately.
 
-use std::time::Duration;
-
-use crate::Time;
-
-/// Jobs have piled up once there have been some for this long.
-const BACKLOG: Duration = Duration::from_millis(100);
-const MAX_HEAD_START: Duration = Duration::from_secs(30);
+use crate::{
+    Time,
+    timing::{BACKLOG, MAX_HEAD_START},
+};
 
 #[derive(Default)]
 pub(crate) struct Workload {
     /// When there last were jobs for a transaction.
     pub signed_at: Time,
-    /// Until when we count as busy. After a backlog that is as long again as it lasted with no sweep reaching the
-    /// ledger, since we may have been the first to get through ours.
+    /// Other members' sweeps are not taken over before this time: they may still have the backlog that we just cleared.
     pub busy_until: Time,
     idle_at: Time,
     is_working: bool,

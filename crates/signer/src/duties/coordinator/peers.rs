@@ -10,7 +10,7 @@ use threshold::signing::PublicNonce;
 
 use crate::{
     Action, Call, Lane, LinkId, SessionId, Time,
-    step::Step,
+    duties::step::Step,
     timing::{FIRST_DOUBT, MAX_SHUNNED_FOR, SHUNNED_FOR, STALE_PONG, SUSPECT_FOR, WRITE_OFF_AFTER},
 };
 

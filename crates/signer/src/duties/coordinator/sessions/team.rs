@@ -9,8 +9,10 @@ use federation::MemberIndex;
 
 use crate::{
     Lane, LinkId, Mandate, Time,
-    coordinator::{pace::Pace, peers::Peers},
-    step::Step,
+    duties::{
+        coordinator::{pace::Pace, peers::Peers},
+        step::Step,
+    },
     timing::BACKGROUND_GRACE,
 };
 

@@ -5,7 +5,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Time, time::wave, timing::MAX_STEP};
+use crate::{
+    Time,
+    timing::{MAX_STEP, wave},
+};
 
 /// For how many waves each thing has waited.
 pub(super) struct Waves<K> {

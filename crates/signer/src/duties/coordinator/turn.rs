@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 use federation::{CeremonyId, Committee, Epoch, MemberIndex, Planned};
 
 use super::{Peers, pace::Pace};
-use crate::step::Step;
+use crate::duties::step::Step;
 
 /// A lead and this many stand-bys are on call: they hold nonces, and submit payouts at once.
 const STAND_BYS: usize = 1;

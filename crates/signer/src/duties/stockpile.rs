@@ -5,20 +5,21 @@
 //!
 //! P5: nobody learns of a nonce while it is here, and it leaves by being moved to one link's stock.
 
-use std::time::Duration;
-
 use federation::epochs::EpochRecord;
 use threshold::signing::{PublicNonce, SecretNonce};
 
-use crate::{Action, Job, Lane, Time, salt::Salts, step::Step, watcher::Chain};
+use crate::{
+    Action, Job, Lane, Time,
+    contract::salt::Salts,
+    duties::{step::Step, watcher::Chain},
+    timing::STOCKPILE_AFTER,
+};
 
 /// At 240 bytes each, 120 MiB. A larger vault's sweep has the rest made as it goes.
 const MAX_NONCES: usize = 1 << 19;
 /// The fewest nonces that are worth a job, and the most that one job makes.
 const MIN_BATCH: usize = 64;
 const MAX_BATCH: usize = 1_024;
-/// A sweep has the background threads to itself until it has left them alone for this long.
-const QUIET: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Stockpile {
@@ -38,7 +39,7 @@ impl Stockpile {
 
     /// Begins the next batch, if one is due. `signed_at` is when the background threads last worked on a transaction.
     pub fn reconcile(&mut self, step: &mut Step, chain: &Chain, signed_at: Time) {
-        if self.is_growing || step.since(signed_at) < QUIET {
+        if self.is_growing || step.since(signed_at) < STOCKPILE_AFTER {
             return;
         }
         let lacking = wanted(step, chain).saturating_sub(self.count());

@@ -12,8 +12,10 @@ use threshold::signing::Session;
 use super::team::{self, Candidate};
 use crate::{
     Action, Job, Lane, LinkId, Mandate, SessionId, Time,
-    coordinator::{pace::Pace, peers::Peers},
-    step::Step,
+    duties::{
+        coordinator::{pace::Pace, peers::Peers},
+        step::Step,
+    },
     timing::{BACKGROUND_GRACE, MIN_BACKGROUND_TIMEOUT, WORK_PER_SIGNATURE, WRITE_OFF_AFTER},
 };
 

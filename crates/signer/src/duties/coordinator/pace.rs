@@ -6,7 +6,7 @@ use federation::{Card, Committee, MemberIndex};
 
 use super::Peers;
 use crate::{
-    step::Step,
+    duties::step::Step,
     timing::{MAX_TIMEOUT, MIN_TIMEOUT, SAME_SITE},
 };
 

@@ -6,14 +6,16 @@
 //! Only members that still serve are answered. A retired one is linked to us while a late deposit needs its signature,
 //! and anyone can make such a deposit.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use federation::{Key, Position};
 use threshold::signing::{Answer, PublicNonce, SecretNonce};
 
 use crate::{
-    Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time, ceremony::Ceremonies,
-    message::MAX_ORDER, relayer::Relayer, step::Step, stockpile::Stockpile,
+    Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time,
+    contract::message::MAX_ORDER,
+    duties::{ceremony::Ceremonies, relayer::Relayer, step::Step, stockpile::Stockpile},
+    timing::LOG_WAIT,
 };
 
 /// The most secret nonces kept for one link. The oldest go first, which clears out any that were skipped.
@@ -22,8 +24,6 @@ const MAX_STOCK: usize = 2 * MAX_ORDER;
 const MAX_CALLS: usize = 64;
 /// The most signatures and nonces that those calls are for.
 const MAX_LOAD: usize = 4 * MAX_ORDER;
-/// How long a call that is ahead of our log waits for it.
-const LOG_WAIT: Duration = Duration::from_secs(5);
 
 /// The signing duty.
 #[derive(Default)]

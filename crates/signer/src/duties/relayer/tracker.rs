@@ -3,19 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use federation::{Height, PlanNumber, Planned, Purpose, settlement::Sighting};
 
-use crate::{Action, Time, ledger::Question, step::Step, watcher::Chain};
+use crate::{
+    Action, Time,
+    duties::{step::Step, watcher::Chain},
+    ledger::Question,
+    timing::{CHECK_EVERY, FIRST_CHECK_AFTER, FRESH_MS, HURRIED_CHECK_EVERY},
+};
 
-/// A flight that we first see this soon after it was planned cannot have been signed long ago.
-const FRESH_MS: u64 = 1_000;
-/// A fresh flight is not looked for until it has had this long to be signed.
-const FIRST_CHECK_AFTER: Duration = Duration::from_millis(500);
-const CHECK_EVERY: Duration = Duration::from_secs(1);
-const HURRIED_CHECK_EVERY: Duration = Duration::from_millis(100);
 const MAX_CHECKED_OPEN: usize = 1_000;
 /// One missing transaction puts all in doubt, so a sample is enough to notice an emptied mempool.
 const MAX_CHECKED_POOLED: usize = 32;

@@ -1,9 +1,6 @@
 //! Our ledger node's best chain, from the last settled block to the tip, with what each block holds for us.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Txid;
 use federation::{
@@ -13,11 +10,11 @@ use federation::{
 
 use crate::{
     Action, Time,
+    duties::step::Step,
     ledger::{Question, Tip},
-    step::Step,
+    timing::LEDGER_RETRY_AFTER,
 };
 
-const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// Past the blocks that a report needs, reading stops at this many blocks and outputs, until some have settled.
 const MAX_HELD: usize = 200_000;
 
@@ -73,7 +70,7 @@ impl Chain {
             (true, Ok(_)) => tracing::info!("the ledger node answers again"),
             _ => {}
         }
-        let Ok(tip) = tip else { return self.retry_at = now + RETRY_AFTER };
+        let Ok(tip) = tip else { return self.retry_at = now + LEDGER_RETRY_AFTER };
         self.tip = Some(tip);
         let differs = self.blocks.get(&tip.height).is_some_and(|block| block.summary.hash != tip.hash);
         self.drop_from(if differs { tip.height } else { tip.height + 1 });
@@ -81,7 +78,7 @@ impl Chain {
 
     pub fn block_read(&mut self, now: Time, block: Option<(Summary, Vec<Chunk>)>) {
         let (Some(watched_keys), Some((summary, chunks))) = (self.reading.take(), block) else {
-            return self.retry_at = now + RETRY_AFTER;
+            return self.retry_at = now + LEDGER_RETRY_AFTER;
         };
         let (height, below) = (summary.height, Height(summary.height.0.saturating_sub(1)));
         if self.blocks.get(&height).is_some_and(|old| old.summary.hash != summary.hash) {

@@ -11,8 +11,10 @@ use federation::{MemberIndex, PlanNumber};
 use super::{Sessions, Turns, turn::Turn, waves::Waves};
 use crate::{
     Lane, Subject, Time,
-    relayer::{Relayer, Standing, Tracked},
-    step::Step,
+    duties::{
+        relayer::{Relayer, Standing, Tracked},
+        step::Step,
+    },
     timing::{BACKGROUND_GRACE, REVIEW_EVERY, SWEEP_LULL, SWEEP_WAVE, SWEEP_WAVE_WHILE_BUSY},
 };
 

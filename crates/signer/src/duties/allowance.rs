@@ -9,7 +9,10 @@
 use federation::{PlanNumber, Planned, State};
 
 use crate::{
-    Call, Lane, Time, mandate::lane_of, message::MAX_ORDER, relayer::Relayer, step::Step,
+    Call, Lane, Time,
+    contract::message::MAX_ORDER,
+    duties::{relayer::Relayer, step::Step},
+    mandate::lane_of,
     timing::REVIEW_EVERY,
 };
 

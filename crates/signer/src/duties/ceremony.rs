@@ -16,7 +16,7 @@ use threshold::{
     keygen::{Complaint, Share},
 };
 
-use crate::{Action, Job, Lane, Mandate, Refusal, step::Step, timing::READ_KEYS};
+use crate::{Action, Job, Lane, Mandate, Refusal, duties::step::Step, timing::READ_KEYS};
 
 /// The ceremony duty.
 #[derive(Default)]

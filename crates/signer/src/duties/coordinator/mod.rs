@@ -27,8 +27,7 @@ pub(crate) use turn::Turns;
 
 use crate::{
     Action, LinkId, Reply, SessionId, Subject, Time,
-    relayer::Relayer,
-    step::Step,
+    duties::{relayer::Relayer, step::Step},
     timing::{
         PING_AT_REST, PING_IN_SWEEP, PING_ON_CALL, PING_WHEN_OVERDUE, TICK_IN_SESSION, TICK_STANDING_BY,
     },

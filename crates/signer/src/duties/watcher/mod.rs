@@ -14,8 +14,7 @@ use federation::{
 
 use crate::{
     Action, Time,
-    relayer::Relayer,
-    step::Step,
+    duties::{relayer::Relayer, step::Step},
     timing::{LAZY_REPORT_GAP, MIN_REPORT_GAP, ON_ITS_WAY},
 };
 

@@ -12,9 +12,8 @@ use service::Retry;
 use super::Chain;
 use crate::{
     Action, Time,
-    step::Step,
-    time::wave,
-    timing::{CHUNK_PATIENCE, CHUNK_PATIENCE_PER_OUTPUT, MAX_LOG_STEP},
+    duties::step::Step,
+    timing::{CHUNK_PATIENCE, CHUNK_PATIENCE_PER_OUTPUT, MAX_LOG_STEP, wave},
 };
 
 /// About 150 kB, or two full chunks: one can be ordered while the other is being read.

@@ -1,7 +1,5 @@
 //! What a signer asks of its own ledger node.
 
-use std::time::Duration;
-
 use bitcoin::{BlockHash, Transaction, Txid};
 use chain::Error;
 use federation::{
@@ -9,8 +7,7 @@ use federation::{
     settlement::{Chunk, Summary},
 };
 
-/// The longest that [`Question::Tip`] waits for a change.
-pub const TIP_WAIT: Duration = Duration::from_secs(3);
+pub use crate::timing::TIP_WAIT;
 
 /// One or two calls of the node's JSON-RPC.
 #[derive(Debug)]

@@ -16,12 +16,10 @@ pub(crate) use tracker::{Standing, Tracked, Tracker};
 
 use crate::{
     Action, Call, Lane, LinkId, Time,
-    coordinator::Turns,
+    duties::{coordinator::Turns, step::Step},
     ledger::Question,
     mandate::lane_of,
-    step::Step,
-    time::wave,
-    timing::{REPOST, RESUBMIT, RESUBMIT_STANDING_BY},
+    timing::{REPOST, RESUBMIT, RESUBMIT_STANDING_BY, wave},
 };
 
 /// The most submissions under way at once, besides the next payout's.
