@@ -17,6 +17,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [One pure state machine, cloned after every block](state-machine.md)
 - [The planner: cut by share of the vault, and sweep without state](planner.md)
 - [Raising a fee without replacing anything](raising-a-fee.md)
+- [A solvent vault pays: a float by value, and batches by the ledger's pace](a-solvent-vault-pays.md)
 - [A batch is timed from its first request](timing-a-batch.md)
 - [The grace window is a height, and a deep reorganisation takes nothing back](grace-window.md)
 - [What is missing after a deep reorganisation](what-is-missing.md)

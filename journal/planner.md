@@ -1,5 +1,8 @@
 # The planner: cut by share of the vault, and sweep without state
 
+*The float, the size of new coins and the choice of a payout's coin have since been [replaced](a-solvent-vault-pays.md): they failed on slow ledgers.
+The sweep still keeps no list.*
+
 **Problem.** Acceptance reserves settled coins, and a payout keeps its coin in flight for about eight blocks. At ten
 payouts a second that ties up 80 coins, and a sweep ties up all the rest. If the free coins run out, depositors are
 turned away; if they are the wrong size, payouts need more inputs and fees grow.

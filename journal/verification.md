@@ -19,3 +19,4 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `6947647` | `cargo simulate --profile hostile-ledger --count 1500`, `.ci/chaos hostile 1 8 4`, `crates/simulator/plant-bugs` and `checks/outside/run`, with debug builds on a shared host. By the profile's author | All passed, and all 24 planted bugs were caught. Shortly before, `P4-no-stand-by-replaces-an-idle-lead` had gone unnoticed, since it no longer planted anything once several members could lead |
 | 2027-01-05 | `789142a` | `checks/outside/run --tamper`, once, by the author of the children | 52 of 53 clauses passed. One of P2's failed: which dealers are counted or blamed, for one dealer of ceremony 1. The run ended there, before the tampering |
 | 2027-01-05 | `789142a` | Five mechanisms of the children switched off at once, under `signer/tests/duties/rescues.rs`: the padding, the coins kept for top-ups, the coin taken along, the prepaid large payout, and publishing a child | The six tests that are there for them failed |
+| 2027-01-05 | `99cf3d6` | Every scenario of `custody bench vault`, five seeds. By the author. `checks/outside/run` once, shortly before that commit | All correct, and nothing refused ([figures](../docs/performance.md#slow-ledgers-and-runs-on-the-bridge)). `fee-market` had 3,514 late withdrawals of 2.5 million, and `fee-market-climb` 58,210. The outside client's 53 checks passed |
