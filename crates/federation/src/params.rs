@@ -10,8 +10,6 @@ const DAY_MS: u64 = 86_400_000;
 const BATCHES_PER_BLOCK: u64 = 60;
 /// Longer batches would save next to nothing more.
 const MAX_PACED_INTERVAL_MS: u64 = 10_000;
-/// At 50 withdrawals a second, a payout is full after this long.
-const FULL_BATCH_MS: u64 = 6_000;
 /// With this many pieces for each payout in flight, payouts tie up at most a fifth of the vault.
 const PIECES_PER_PAYOUT: u64 = 5;
 /// Beyond this, a handover would spend more on new coins than a quarter of what it spends on the old.
@@ -134,7 +132,7 @@ impl Params {
         let settle_ms = self.settle_ms().min(DAY_MS);
         let paced_interval_ms = (self.block_interval_ms / BATCHES_PER_BLOCK)
             .clamp(usual.batch_interval_ms, MAX_PACED_INTERVAL_MS);
-        let in_flight = settle_ms / paced_interval_ms.min(FULL_BATCH_MS);
+        let in_flight = settle_ms / paced_interval_ms;
         let pool_coins = (in_flight * PIECES_PER_PAYOUT).clamp(usual.pool_coins, MAX_PACED_POOL_COINS);
         // Random blocks take longer than this to settle a transaction less than once in a thousand times.
         let patience_ms = (settle_ms * 5 / 2).clamp(usual.liquidity_patience_ms, DAY_MS / 2);
