@@ -52,8 +52,7 @@ reorganisation of one block, version 3 shuts out a payout that spends the change
 | 50% | the float's last coins need a third wave: a handover of 18 blocks, not 13 |
 | a batch adds coins instead of changing its last | 37 vB a withdrawal with a block a second, not 20 |
 | no gathering of the larger half (below) | 99% of the coins are swept after 7 blocks, not 3 |
-| 2,400 pieces for ten-minute blocks | at 50 a second, payouts are full after 6 s and the pool ran dry: longest wait 464 s in 15 seeds. With 3,600 or 4,800, 10 s. We use 4,000 |
-| pieces that follow the number of payouts in flight | longest wait 77 s. It reacts a settlement too late, so it was dropped |
+| 4,000 pieces for ten-minute blocks, not 2,400 (`bdef68e`) | no shorter wait in `slow-blocks`. Its slowest handover takes 13 blocks, not 18, and 50,000 vB more. It was reverted |
 
 **Gathering.** A float of 45% of a heavy-tailed vault is about 700 of its 40,000 coins, and they wait for the first wave to settle. So when half of the
 value lies in a twentieth of the coins, those are merged into pieces beforehand, and the float is about 260 coins. That is work done ahead: some 900
@@ -66,19 +65,19 @@ inputs that the sweep then does not have, and 200 coins that are made and swept 
 | `bench handover` at `e64b598`, one run | 2,420,000 | 118,313 | 4,843,864 |
 | now, two runs | 2,295,000 | 33,462 and 33,839 | 4,585,732 and 4,593,034 |
 | `full-blocks` at `e64b598`, worst of five seeds | 2,215,338 | 148,215 | 4,430,676 |
-| now | 2,439,728 | 130,343 | 4,879,456 |
+| now | 2,383,405 | 80,474 | 4,766,810 |
 
-The inputs are 95 to 99% of it, and no planner avoids those. A slow ledger really needs its 4,000 pieces, so there the overhead is about what it was. The
+`full-blocks` pays 6 sat/vB, so its fees here are scaled. The inputs are 93 to 99% of each, and no planner avoids those. A slow ledger needs five times the pieces, so it saves less. The
 first planner's sweep was smaller there because its many payouts had spent 2,400 coins beforehand, at 15 vB a withdrawal against 1.6 now.
 
 ## The number of coins
 
 Beyond `max_coins` the smallest free coins are merged, 200 at a time, and beyond nine tenths of it while fees are at or below their average of the last 144 blocks.
-The default of 46,000 leaves a vault of Ledgerline's size alone. In `quarter`, 15 million deposits took 41,378 coins to at most 55,064 (70,000 at the
+The default of 46,000 leaves a vault of Ledgerline's size alone. In `quarter`, 15 million deposits took 40,623 coins to at most 58,203 (70,000 at the
 worst moment, with deposits that had not settled).
 
 - **That leaves out young coins.** With ten-minute blocks, two deposits a second and 64 blocks of [seasoning](seasoning.md), about 77,000 more are waiting at
-  any time. Their number is bounded too, but no planner can touch them, and with them the count ends at 3.3 times the start.
+  any time. Their number is bounded too, but no planner can touch them, and with them the count ends at 3.7 times the start.
 - **At that rate of deposits, waiting for low fees saves little.** The room between the two bounds is 40 minutes' worth. It was chosen to keep the
   count within half again of the start. An operator who would rather save fees sets `max_coins` higher.
 
@@ -88,6 +87,8 @@ worst moment, with deposits that had not settled).
   thousands of crumbs stayed behind to make that up: 7 of 8 seeds took 7 blocks instead of 3. The last tenth of the value may now take only an eighth more coins.
 - That mend measured the tenth from what was left, so each review took another tenth of a float that was short. The ten-block runs all passed. We noticed only
   because taking gathering out seemed to cost nothing. Both mistakes have tests.
+- Before we found the second, `slow-blocks` had waits of up to 464 s in 15 seeds, and we blamed the size of the pool. A larger one hid them. Pieces that followed the number of
+  payouts in flight brought them to 77 s, and were dropped. With the float mended, 2,400 pieces have a longest wait of 10 s.
 - We expected to need the gap of 2S ÷ F between payouts. S ÷ F is enough, and a smaller float could not afford more.
 
 ## Limits
