@@ -78,6 +78,10 @@ We first ran the checks in the background lane, and then moved them to the urgen
 background and the checks have a cut-off. We guessed that one thread would not disturb payouts. It doubled their worst wait. Now the checks
 start in the background, and move only once `phase_deadline_ms` has passed.
 
+The code as it is now (`643ff55`) has not been measured on an idle machine. On a shared one, at a load average of 80 to 150, one run each gave
+2.6 s and 309 ms with one absent, and 16.6 s and 2,193 ms with 15, where the checks had to move to the urgent lane. With 15 absent the signers
+used 232 s of processor time, against 400 to 480 before.
+
 ## What the review found
 
 The construction and the counting rule held. Two things did not, and both are mended in `be2caf7`. Seeds came straight from the random
