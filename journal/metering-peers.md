@@ -41,6 +41,19 @@ that builds kept at a load average of 80 to 140. They show the size of the effec
 | `--flood 2`, before the meter (`923ba94`) | 790 | 22.4 | 409 |
 | `--flood 2`, with it | 126 | 7.2 | 17 |
 
+**At full size the target is not shown to be met.** It was that 21 flooders at most double the worst 5 s p99. We ran `custody bench handover --seed 1` at
+`8d022f7` on 32 vCPUs of AMD EPYC that ran nothing else, three times in each form, with a limit of 80 s on a run.
+
+| | Worst 5 s p99, ms | Handover, s | Processors in use |
+|---|---|---|---|
+| no flood | 155, 213, 245 | 16 to 19 | 10 to 11 |
+| `--flood 21`; and with only `small-orders` and `requests` | not known | activated, but not over after 60 s, in all six runs | 26 to 28 |
+
+The benchmark reports waits only at its end, so those runs gave none. We have not found the cause, and have two guesses. On one host the 46 victims share
+the processors, and what their flooders may ask adds up to more than the host has, so the sweep's idle-class threads starve. The sweep then stays unsigned and is
+earned again every 4 s, which feeds the flood. A machine for each node would bear that far better, and a longer `renewal_s` should help. The second guess
+would matter on any machine: a flood keeps a member's background threads busy, and a busy member is slow to take over the sweeps of others, the flooders' among them.
+
 ## What stays
 
 - Each flooder can cause twice an honest coordinator's work, so 21 can cause 42 times one lead's. That is small for ordinary payouts. It is not for

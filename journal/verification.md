@@ -23,3 +23,5 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `99cf3d6` | Every scenario of `custody bench vault`, five seeds. By the author. `checks/outside/run` once, shortly before that commit | All correct, and nothing refused ([figures](../docs/performance.md#slow-ledgers-and-runs-on-the-bridge)). `fee-market` had 3,514 late withdrawals of 2.5 million, and `fee-market-climb` 58,210; a second run, after `789142a` and with the smaller pool, had none. The outside client's 53 checks passed |
 | 2027-01-05 | `663ed2a` | The test with 21 silent members again, and the one that cheats 15 absent members, at a load average of about 100; the planted bugs in key generation; `.ci/gateway/run`. By the author | All passed, with key generation in 9.4 s among the silent |
 | 2027-01-05 | `789142a` | `checks/outside/run --tamper` | One clause of P2 failed. The checker was wrong: it took a dealing that had missed the full deadline as timely. Mended in `663ed2a`, and the same record passes |
+| 2027-01-05 | `662f148` | Independent review of the meter and of expiring keys | Two ways round the meter, mended in `8d022f7`, and two gaps in the documents ([details](metering-peers.md)) |
+| 2027-01-05 | `8d022f7` | `bench handover --flood 21`, six runs on a quiet host. By the author | None had ended its handover at the limit of 80 s, so neither the waits nor the promises were checked ([details](metering-peers.md#measurements)) |
