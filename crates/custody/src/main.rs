@@ -87,6 +87,7 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    threshold::Arithmetic::from_env()?;
     match command {
         Command::Demo(args) => demo::run(args),
         Command::Devnet(args) => devnet::run(args),

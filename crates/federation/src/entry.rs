@@ -20,8 +20,6 @@ pub const MAX_ENTRY_LEN: usize = 128 * 1024;
 /// Where the signature starts, and where the body does.
 const SIGNATURE_AT: usize = 1 + 32;
 const BODY_AT: usize = SIGNATURE_AT + 64;
-/// Fewer signatures are cheaper to check one by one.
-const MIN_BATCH: usize = 16;
 
 /// The first byte of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,16 +143,16 @@ impl Entry {
         Self { author, signature: Signature::from_slice(&[1; 64]).expect("a signature has 64 bytes"), body }
     }
 
-    /// What [`Self::open`] makes of each. Many signatures are checked at once, and singly only if one is bad.
+    /// What [`Self::open`] makes of each. Many signatures are checked at once, which costs less.
     pub fn open_all(entries: &[&[u8]], federation: &Digest) -> Vec<Result<Self, BadEntry>> {
-        if entries.len() >= MIN_BATCH {
-            let decoded: Vec<_> = entries.iter().map(|bytes| Self::decode(bytes, federation)).collect();
-            let claims: Vec<_> = decoded.iter().flatten().map(|(_, claim)| *claim).collect();
-            if threshold::verify_all(&claims) {
-                return decoded.into_iter().map(|decoded| Ok(decoded?.0)).collect();
-            }
-        }
-        entries.iter().map(|bytes| Self::open(bytes, federation)).collect()
+        let decoded: Vec<_> = entries.iter().map(|bytes| Self::decode(bytes, federation)).collect();
+        let claims: Vec<_> = decoded.iter().flatten().map(|(_, claim)| *claim).collect();
+        let mut verdicts = threshold::verify_each(&claims).into_iter();
+        let judge = |decoded: Result<(Self, Claim), _>| {
+            let (entry, _) = decoded?;
+            if verdicts.next() == Some(true) { Ok(entry) } else { Err(BadEntry::Signature) }
+        };
+        decoded.into_iter().map(judge).collect()
     }
 
     /// The entry, not yet checked, and what must hold for it to count.
@@ -205,8 +203,8 @@ mod tests {
         let genuine = |index| Statement::Approve(Digest([index; 32])).seal(&federation, &author);
         let foreign = Statement::Approve(federation).seal(&Digest([3; 32]), &author);
         for junk in [vec![1; 40], foreign] {
-            let mut entries: Vec<_> = (0..2 * MIN_BATCH as u8).map(genuine).collect();
-            entries[MIN_BATCH + 6] = junk;
+            let mut entries: Vec<_> = (0..32).map(genuine).collect();
+            entries[22] = junk;
             let entries: Vec<_> = entries.iter().map(Vec::as_slice).collect();
             let singly: Vec<_> = entries.iter().map(|bytes| Entry::open(bytes, &federation)).collect();
             assert_eq!(singly.iter().flatten().count(), entries.len() - 1);

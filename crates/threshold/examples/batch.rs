@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use secp256k1::XOnlyPublicKey;
-use threshold::{Claim, Hints, Secret, tagged_hash, verify, verify_all};
+use threshold::{Claim, Hints, Secret, tagged_hash, verify, verify_each};
 
 /// As in the benchmark's load, eight accounts send three requests in ten.
 fn claim(index: u32) -> Claim {
@@ -20,10 +20,14 @@ fn alone(Claim { key, message, signature, .. }: &Claim) -> bool {
 
 fn main() {
     let claims: Vec<_> = (0..2_048).map(claim).collect();
-    for size in [1, 8, 16, 32, 64, 128, 256, 512, 1_024] {
+    for size in [1, 2, 8, 16, 32, 64, 128, 256, 512, 1_024] {
         let time = |_| {
             let started = Instant::now();
-            assert!(if size == 1 { claims.iter().all(alone) } else { claims.chunks(size).all(verify_all) });
+            assert!(if size == 1 {
+                claims.iter().all(alone)
+            } else {
+                claims.chunks(size).flat_map(verify_each).all(|it| it)
+            });
             started.elapsed()
         };
         let best = (0..5).map(time).min().unwrap_or_default();

@@ -1,7 +1,8 @@
 //! The seam between our two curve libraries.
 //!
-//! A secret meets a point only in [`SecretScalar`], through libsecp256k1's constant-time routines. Scalars
-//! are `k256`'s, also constant-time. Everything on [`Point`] and on `k256`'s points is for public values only.
+//! A secret meets a point only in [`SecretScalar`], through libsecp256k1's constant-time routines, or many at a time in
+//! [`arithmetic`](crate::arithmetic). Scalars are `k256`'s, also constant-time. Everything on [`Point`] and on `k256`'s
+//! points is for public values only.
 
 use k256::elliptic_curve::PrimeField;
 use k256::elliptic_curve::point::AffineCoordinates;

@@ -6,20 +6,22 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha20Rng;
 use secp256k1::{Parity, XOnlyPublicKey, schnorr::Signature};
 
+use crate::arithmetic::Secrecy;
+use crate::batch::verify_all;
 use crate::curve::{Point, SecretScalar};
 use crate::multiscalar::sum_of_products;
-use crate::{Claim, Hints, Secret, verify, verify_all};
+use crate::{Arithmetic, Claim, Hints, Secret, verify};
 
 /// About a second for each test. `DIFFERENTIAL_ROUNDS` asks for more.
-pub fn rounds() -> u64 {
+fn rounds() -> u64 {
     std::env::var("DIFFERENTIAL_ROUNDS").map_or(400, |rounds| rounds.parse().unwrap())
 }
 
-pub fn pick<T: Copy>(items: &[T], rng: &mut ChaCha20Rng) -> T {
+fn pick<T: Copy>(items: &[T], rng: &mut ChaCha20Rng) -> T {
     *items.choose(rng).unwrap()
 }
 
-pub fn random_scalar(rng: &mut ChaCha20Rng) -> Scalar {
+fn random_scalar(rng: &mut ChaCha20Rng) -> Scalar {
     *SecretScalar::random(rng).expose()
 }
 
@@ -87,6 +89,49 @@ fn multiscalar_sums_agree_with_libsecp256k1() {
     }
 }
 
+#[test]
+fn eightfold_agrees_with_the_libraries_on_every_operation() {
+    let extremes = extreme_points();
+    for round in 0..rounds() {
+        let rng = &mut ChaCha20Rng::seed_from_u64(round);
+        let points: Vec<_> = related_points(&extremes, rng).iter().map(Point::from_affine).collect();
+        let finite: Vec<_> = points.iter().flatten().copied().chain([Point::generator()]).collect();
+        let scalars: Vec<_> =
+            (0..rng.gen_range(0..20)).map(|_| SecretScalar::new(awkward_scalar(rng))).collect();
+        let products: Vec<_> = scalars.iter().map(|k| (k, pick(&finite, rng))).collect();
+        let term = |k: &SecretScalar| {
+            let (k, point) = (*k.expose(), pick(&points, rng));
+            let [doubling, cancelling] = [k, -k].map(|k| point?.times(&k));
+            (k, point, pick(&[doubling, cancelling, pick(&points, rng)], rng))
+        };
+        let terms: Vec<_> = scalars.iter().map(term).collect();
+        let list = |_| (0..rng.gen_range(0..9)).map(|_| pick(&finite, rng)).collect();
+        let lists: Vec<Vec<_>> = scalars.iter().map(list).collect();
+        let (x, public) = (pick(&[2, 3, 127, 128], rng), Vec::from_iter(scalars.iter().map(|k| *k.expose())));
+        let results = |arithmetic: Arithmetic| {
+            [
+                arithmetic.secrets_times_generator(&scalars),
+                arithmetic.multiples_of_generator(&public),
+                arithmetic.multiples(finite[0], &public),
+                arithmetic.secrets_times(&products).collect(),
+                arithmetic.times_plus(&terms),
+                arithmetic.sums(&lists),
+                arithmetic.evaluate(x, &lists.iter().map(Vec::as_slice).collect::<Vec<_>>()),
+            ]
+        };
+        assert_eq!(results(Arithmetic::Auto), results(Arithmetic::Library), "round {round}");
+    }
+}
+
+#[test]
+fn only_the_default_setting_lets_eightfold_see_a_secret() {
+    let has_it = eightfold::Processor::detect().is_some();
+    let uses =
+        |it: Arithmetic| [Secrecy::Secret, Secrecy::Public].map(|secrecy| it.processor(secrecy, 8).is_some());
+    let settings = [Arithmetic::Auto, Arithmetic::Public, Arithmetic::Library];
+    assert_eq!(settings.map(uses), [[has_it, has_it], [false, has_it], [false, false]]);
+}
+
 /// Equal points are taken together, which spares the slower library most of the work.
 fn sum_by_libsecp256k1(terms: &[(AffinePoint, Scalar)]) -> Option<Point> {
     let mut distinct: Vec<(AffinePoint, Scalar)> = Vec::new();
@@ -134,10 +179,15 @@ fn a_batch_of_signatures_passes_exactly_if_libsecp256k1_passes_each() {
         for _ in 0..rng.gen_range(0..3) {
             tamper(claims.choose_mut(rng).unwrap(), &pick(&genuine, rng), &strange_keys, rng);
         }
-        let expected = claims.iter().all(|claim| {
+        let alone = |claim: &Claim| {
             XOnlyPublicKey::from_slice(&claim.key)
                 .is_ok_and(|key| verify(&key, &claim.message, &claim.signature))
-        });
+        };
+        let each: Vec<_> = claims.iter().map(alone).collect();
+        for arithmetic in [Arithmetic::Auto, Arithmetic::Library] {
+            assert_eq!(arithmetic.verify_each(&claims), each, "round {round}, {arithmetic:?}");
+        }
+        let expected = !each.contains(&false);
         assert_eq!(verify_all(&claims), expected, "round {round}");
         passed += u64::from(expected);
     }

@@ -1,9 +1,10 @@
 //! Threshold Schnorr keys on secp256k1: [`keygen`] makes one without a trusted dealer, and [`signing`] signs
 //! with it. The key itself never exists anywhere, and nothing here can rebuild it from shares.
 //!
-//! Everything is a pure function: no I/O, no clock, and randomness is passed in. `docs/cryptography.md` gives
-//! the byte formats and hashes. This crate has not been audited.
+//! Everything is a pure function: no I/O, no clock, and randomness is passed in. [`Arithmetic`] changes only the
+//! speed. `docs/cryptography.md` gives the byte formats and hashes. This crate has not been audited.
 
+mod arithmetic;
 mod batch;
 mod curve;
 #[cfg(test)]
@@ -24,7 +25,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::batch::{Claim, Hints, verify_all};
+pub use crate::arithmetic::{Arithmetic, UnknownArithmetic};
+pub use crate::batch::{Claim, Hints, verify_each};
 pub use crate::hash::tagged_hash;
 pub use crate::member_set::MemberSet;
 pub use crate::secret::{Secret, verify};

@@ -91,14 +91,12 @@ impl Committee {
 
 /// One member's work on the posted dealings.
 fn follow(context: &Context, log: &[Vec<u8>], me: MemberIndex, secret: &Secret) -> Result<(GroupKey, Share)> {
-    let mut dealings = Vec::new();
-    for (dealer, bytes) in context.members().zip(log) {
-        let dealing = Dealing::check(bytes, context, dealer)?;
-        let verdict = dealing.inspect(context, me, secret, &mut thread_rng());
-        verdict.map_err(|_| anyhow!("member {me} complains about member {dealer}"))?;
-        dealings.push(dealing);
-    }
+    let dealings = context.members().zip(log).map(|(dealer, bytes)| Dealing::check(bytes, context, dealer));
+    let dealings = dealings.collect::<Result<Vec<_>, _>>()?;
     let dealings: Vec<_> = dealings.iter().collect();
+    if Dealing::good_dealers(&dealings, me, secret).len() != dealings.len() {
+        return Err(anyhow!("member {me} was dealt a bad share"));
+    }
     Ok((GroupKey::derive(context, &dealings)?, Share::derive(context, &dealings, me, secret)?))
 }
 

@@ -19,6 +19,14 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
 use super::{Devnet, Manifest, Node, signals::signal_all};
 
+/// If this variable is set, nodes differ in their curve arithmetic, as if their processors and operators did.
+const MIX_ARITHMETIC: &str = "CUSTODY_MIX_ARITHMETIC";
+
+/// Neighbours such as `s1`, `s2` and `s3` get one kind each. It draws nothing at random, so seeds keep their scripts.
+fn arithmetic_of(name: &str) -> &'static str {
+    ["auto", "public", "library"][name.bytes().map(usize::from).sum::<usize>() % 3]
+}
+
 /// How long a node has to stop by itself, before it is killed.
 const STOP_GRACE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
@@ -118,6 +126,9 @@ impl Devnet {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         if self.clock_file(&node.name).exists() {
             command.env(service::CLOCK_ERROR_FILE, self.clock_file(&node.name));
+        }
+        if std::env::var_os(MIX_ARITHMETIC).is_some() {
+            command.env(threshold::Arithmetic::VARIABLE, arithmetic_of(&node.name));
         }
         let mut child = command.spawn()?;
         let pid = Pid::from_child(&child);

@@ -94,9 +94,9 @@ impl Job {
                 dealing: Dealing::deal(&ceremony.context, me, &secret, rng).to_bytes(),
             },
             Job::Inspect { ceremony, dealers, me, secret } => {
-                let dealing = |dealer| &ceremony.dealings[&dealer];
-                let good: MemberSet =
-                    dealers.iter().filter(|it| dealing(*it).is_good_for(me, &secret)).collect();
+                let dealing = |dealer| &*ceremony.dealings[&dealer];
+                let good =
+                    Dealing::good_dealers(&dealers.iter().map(dealing).collect::<Vec<_>>(), me, &secret);
                 let bad = dealers.iter().filter(|dealer| !good.contains(*dealer)).map(dealing);
                 let complaints = bad.filter_map(|it| it.inspect(&ceremony.context, me, &secret, rng).err());
                 Done::Inspected { ceremony: ceremony.id, good, complaints: complaints.collect() }

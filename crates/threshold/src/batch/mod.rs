@@ -1,15 +1,23 @@
-//! BIP 340's batch verification: one random combination of many signatures' equations. It sees public values only.
+//! Checking many BIP 340 signatures. `eightfold` works out each one's own equation. Without it, one random combination of
+//! all the equations is tried first, which is the BIP's batch verification. Both see public values only.
 
 use std::collections::BTreeMap;
 
+use eightfold::{Job, Processor};
 use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::point::AffineCoordinates};
-use secp256k1::{PublicKey, schnorr::Signature};
+use secp256k1::{PublicKey, XOnlyPublicKey, schnorr::Signature};
 
 use crate::{
+    Arithmetic,
+    arithmetic::{Secrecy, arithmetic, points, xy},
     curve::{Point, PublicScalar},
     hash::Hasher,
     multiscalar::sum_of_products,
+    verify,
 };
+
+/// Fewer signatures are cheaper for libsecp256k1 to check one by one.
+const MIN_COMBINED: usize = 16;
 
 /// That a key has signed a message.
 #[derive(Clone, Copy, Debug)]
@@ -44,8 +52,46 @@ impl Hints {
     }
 }
 
-/// Whether [`verify`](crate::verify) would pass every claim. It errs with a chance of 2^-128, and only to say yes.
-pub fn verify_all(claims: &[Claim]) -> bool {
+/// What [`verify`] would say of each claim.
+pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
+    arithmetic().verify_each(claims)
+}
+
+impl Arithmetic {
+    /// [`verify_each`] with this arithmetic, so that one process can compare them.
+    pub fn verify_each(self, claims: &[Claim]) -> Vec<bool> {
+        let alone = |Claim { key, message, signature, .. }: &Claim| {
+            XOnlyPublicKey::from_slice(key).is_ok_and(|key| verify(&key, message, signature))
+        };
+        match self.processor(Secrecy::Public, claims.len()) {
+            Some(processor) => verify_side_by_side(processor, claims),
+            None if claims.len() >= MIN_COMBINED && verify_all(claims) => vec![true; claims.len()],
+            None => claims.iter().map(alone).collect(),
+        }
+    }
+}
+
+/// BIP 340's `Verify`: `s·G − e·P` must be finite, and have an even y and the signature's x.
+fn verify_side_by_side(processor: Processor, claims: &[Claim]) -> Vec<bool> {
+    let challenges = Hasher::new("BIP0340/challenge");
+    let term = |claim: &Claim| {
+        let key = hinted(&claim.key, &claim.hints.0[0]).or_else(|| lift(&claim.key))?;
+        let s = PublicScalar::from_bytes(claim.signature.serialize().last_chunk()?)?;
+        let challenge =
+            challenges.clone().with(nonce_of(&claim.signature)).with(claim.key).with(claim.message);
+        Some((-challenge.scalar(), xy(Point::from_affine(&key)), s.0))
+    };
+    // A key or a number that is out of range gives infinity, which fails.
+    let terms: Vec<_> =
+        claims.iter().map(|it| term(it).unwrap_or((Scalar::ZERO, xy(None), Scalar::ZERO))).collect();
+    let fits = |(nonce, claim): (Option<Point>, &Claim)| {
+        nonce.is_some_and(|nonce| !nonce.has_odd_y() && nonce.x() == nonce_of(&claim.signature))
+    };
+    points(processor.run(Job::TimesPlusGenerator(&terms))).zip(claims).map(fits).collect()
+}
+
+/// Whether [`verify`] would pass every claim. It errs with a chance of 2^-128, and only to say yes.
+pub(crate) fn verify_all(claims: &[Claim]) -> bool {
     holds(claims, weights(claims)).unwrap_or(false)
 }
 

@@ -1,7 +1,12 @@
-use secp256k1::XOnlyPublicKey;
-
 use super::*;
-use crate::{Secret, tagged_hash, verify};
+use crate::{Secret, tagged_hash};
+
+/// The verdict of the random combination, once `eightfold` has been seen to agree with libsecp256k1 on each claim.
+fn verify_all(claims: &[Claim]) -> bool {
+    let twice = [claims, claims].concat();
+    assert_eq!(Arithmetic::Auto.verify_each(&twice), twice.iter().map(passes_alone).collect::<Vec<_>>());
+    super::verify_all(claims)
+}
 
 /// Every third is by the same key.
 fn genuine(count: u32) -> Vec<Claim> {

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::polynomial::{Polynomial, PublicPolynomial};
+use crate::arithmetic::arithmetic;
 use crate::curve::{Point, PublicScalar, SecretScalar};
 use crate::hash::{Hasher, tagged_hash};
-use crate::{MemberIndex, Secret, verify};
+use crate::{MemberIndex, MemberSet, Secret, verify};
 
 const CONSTANT_TERM_TAG: &str = "ledgerline/keygen/constant-term/v1";
 const EPHEMERAL_KEY_TAG: &str = "ledgerline/keygen/ephemeral-key/v1";
@@ -110,6 +111,29 @@ impl Dealing {
         self.has_good_share(me, self.shared_point(secret))
     }
 
+    /// The dealers of those dealings that are [good for](Self::is_good_for) `me`. Many at once cost less.
+    pub fn good_dealers(dealings: &[&Self], me: MemberIndex, secret: &Secret) -> MemberSet {
+        let shares = Self::decrypt_all(dealings, me, secret).into_iter().zip(dealings);
+        let (shares, dealings): (Vec<_>, Vec<&Self>) =
+            shares.filter_map(|(share, dealing)| Some((share?, *dealing))).unzip();
+        let commitments: Vec<_> = dealings.iter().map(|dealing| &dealing.body.commitments[..]).collect();
+        let committed = arithmetic().evaluate(me.abscissa(), &commitments);
+        let dealt = arithmetic().secrets_times_generator(&shares);
+        (0..dealings.len()).filter(|i| dealt[*i] == committed[*i]).map(|i| dealings[i].dealer()).collect()
+    }
+
+    /// `me`'s share of each dealing, good or bad.
+    pub(super) fn decrypt_all(
+        dealings: &[&Self],
+        me: MemberIndex,
+        secret: &Secret,
+    ) -> Vec<Option<SecretScalar>> {
+        let key = secret.scalar();
+        let terms: Vec<_> = dealings.iter().map(|dealing| (&key, dealing.body.ephemeral_key)).collect();
+        let shared_points = arithmetic().secrets_times(&terms);
+        dealings.iter().zip(shared_points).map(|(dealing, point)| dealing.decrypt(me, point?)).collect()
+    }
+
     /// The polynomial that was dealt, if `secret` is the key that it was dealt with.
     pub(super) fn polynomial(&self, context: &Context, secret: &Secret) -> Option<Polynomial> {
         let polynomial = Polynomial::derive(context, self.dealer(), secret, self.body.ephemeral_key);
@@ -131,7 +155,7 @@ impl Dealing {
         Some(SecretScalar::new(encrypted.0 - self.body.pad(member, shared_point)))
     }
 
-    /// The one test of a share, for its owner and for the judges of a complaint alike.
+    /// The test of a share that decides a complaint, for its author and for its judges alike.
     pub(super) fn has_good_share(&self, member: MemberIndex, shared_point: Point) -> bool {
         self.decrypt(member, shared_point).is_some_and(|share| self.commitments().commits_to(member, &share))
     }
@@ -188,9 +212,10 @@ impl Body {
             ephemeral_key: ephemeral.public().expect("random scalars are not zero"),
             encrypted_shares: Vec::new(),
         };
-        for member in context.members() {
-            let shared_point = context.encryption_key(member).and_then(|key| ephemeral.times(key));
-            let pad = body.pad(member, shared_point.expect("every member has a key"));
+        let term = |member| (ephemeral, context.encryption_key(member).expect("every member has a key"));
+        let terms: Vec<_> = context.members().map(term).collect();
+        for (member, shared_point) in context.members().zip(arithmetic().secrets_times(&terms)) {
+            let pad = body.pad(member, shared_point.expect("random scalars are not zero"));
             body.encrypted_shares.push(PublicScalar(pad + polynomial.share_of(member).expose()));
         }
         body

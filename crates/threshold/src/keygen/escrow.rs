@@ -18,17 +18,15 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Context, Dealing, polynomial::Polynomial};
+use crate::arithmetic::{arithmetic, xy};
 use crate::curve::{Point, PublicScalar, SecretScalar, random_bytes};
 use crate::hash::Hasher;
-use crate::multiscalar::{GENERATOR, Table};
 use crate::{MemberIndex, MemberSet, Secret};
 
 /// There are more than 2^129 ways to choose [`SEALED`] of these. More rounds take longer to check, and let fewer be sealed.
 const ROUNDS: usize = 192;
 /// Each takes 32 bytes for every member, on the log.
 const SEALED: usize = 36;
-/// The best for a table that is used once for each opened round.
-const KEY_TABLE_WIDTH: usize = 5;
 
 /// What a round's key is derived from.
 type Seed = [u8; 16];
@@ -123,7 +121,7 @@ impl Escrow {
         self.rebuild_challenge(context, dealing) == Some(self.challenge)
     }
 
-    /// All that it multiplies is public, so it can use tables, which take less than half the time.
+    /// All that it multiplies is public, so it can take the faster ways.
     fn rebuild_challenge(&self, context: &Context, dealing: &Dealing) -> Option<[u8; 32]> {
         let (subject, committed) = (Subject::new(context, dealing, self.members)?, dealing.commitments());
         let sealed_numbers = sealed_rounds(&self.challenge);
@@ -134,7 +132,7 @@ impl Escrow {
         let secrets =
             opened_numbers().zip(&self.seeds).map(|(number, seed)| subject.round_secret(number, seed));
         let secrets: Vec<_> = secrets.map(|secret| *secret.expose()).collect();
-        for (number, round_key) in opened_numbers().zip(GENERATOR.times_each(&secrets)) {
+        for (number, round_key) in opened_numbers().zip(arithmetic().multiples_of_generator(&secrets)) {
             rounds.insert(number, (round_key?.x(), Vec::new()));
         }
         for (number, round) in sealed_numbers.iter().zip(&self.sealed) {
@@ -142,19 +140,20 @@ impl Escrow {
         }
 
         for (place, (member, key)) in self.members.iter().zip(&subject.keys).enumerate() {
-            let shared = opened_numbers().zip(Table::new(*key, KEY_TABLE_WIDTH).times_each(&secrets));
+            let shared = opened_numbers().zip(arithmetic().multiples(*key, &secrets));
             let pad = |(number, shared): (_, Option<_>)| {
                 Some(*subject.pad(number, member, &rounds[&number].0, shared?).expose())
             };
             let pads: Vec<_> = shared.map(pad).collect::<Option<_>>()?;
-            for (number, pad) in opened_numbers().zip(GENERATOR.times_each(&pads)) {
+            for (number, pad) in opened_numbers().zip(arithmetic().multiples_of_generator(&pads)) {
                 rounds.get_mut(&number)?.1.push(pad);
             }
 
             let minus_image = Point::from_affine(&(-committed.image_of(member)).to_affine());
             let ciphertexts = self.sealed.iter().map(|round| Some(round.ciphertexts.get(place)?.0));
             let ciphertexts: Vec<_> = ciphertexts.collect::<Option<_>>()?;
-            for (number, sum) in sealed_numbers.iter().zip(GENERATOR.times_each(&ciphertexts)) {
+            for (number, sum) in sealed_numbers.iter().zip(arithmetic().multiples_of_generator(&ciphertexts))
+            {
                 rounds.get_mut(number)?.1.push(Point::sum([sum, minus_image].iter().flatten()));
             }
         }
@@ -202,10 +201,18 @@ impl Subject {
         let draw = |number| {
             let hash = self.hasher("ledgerline/keygen/escrow-seed/v1", number).with(&secret).with(&fresh);
             let hash = Zeroizing::new(hash.finish());
-            let seed = hash.first_chunk().expect("a seed is shorter than a hash");
-            self.round(number, seed).expect("a hash is not zero")
+            Zeroizing::new(*hash.first_chunk().expect("a seed is shorter than a hash"))
         };
-        (0..ROUNDS).map(draw).collect()
+        let keys: Vec<_> = (0..ROUNDS).map(|number| self.round_secret(number, &draw(number))).collect();
+        let terms: Vec<_> = keys.iter().flat_map(|e| self.keys.iter().map(move |key| (e, *key))).collect();
+        let mut shared_points = arithmetic().secrets_times(&terms).flatten();
+        let round = |(number, round_key): (_, Option<Point>)| {
+            let round_key = round_key.expect("a hash is not zero").x();
+            let pad = |(member, shared)| self.pad(number, member, &round_key, shared);
+            let pads = self.members.iter().zip(&mut shared_points).map(pad).collect();
+            Round { seed: draw(number), round_key, pads }
+        };
+        arithmetic().secrets_times_generator(&keys).into_iter().enumerate().map(round).collect()
     }
 
     /// Commits to the rounds, and answers the challenge that comes of that. It uses the rounds up.
@@ -224,14 +231,6 @@ impl Subject {
             }
         }
         escrow
-    }
-
-    fn round(&self, number: usize, seed: &Seed) -> Option<Round> {
-        let e = self.round_secret(number, seed);
-        let round_key = e.public()?.x();
-        let pad = |(member, key): (_, &Point)| Some(self.pad(number, member, &round_key, e.times(*key)?));
-        let pads = self.members.iter().zip(&self.keys).map(pad).collect::<Option<_>>()?;
-        Some(Round { seed: Zeroizing::new(*seed), round_key, pads })
     }
 
     fn round_secret(&self, number: usize, seed: &Seed) -> SecretScalar {
@@ -256,13 +255,13 @@ impl Subject {
 
 impl Round {
     fn commit(&self, commitments: Hasher) -> Hasher {
-        commit(commitments, &self.round_key, self.pads.iter().map(SecretScalar::public))
+        commit(commitments, &self.round_key, arithmetic().secrets_times_generator(&self.pads).into_iter())
     }
 }
 
 /// Both coordinates of each `pad·G` go in: with x alone, a dealer could give `share − pad`. Infinity is all zeros.
 fn commit(commitments: Hasher, round_key: &[u8; 32], pads: impl Iterator<Item = Option<Point>>) -> Hasher {
-    pads.map(|pad| pad.map_or([0; 64], Point::to_bytes)).fold(commitments.with(round_key), Hasher::with)
+    pads.map(xy).fold(commitments.with(round_key), Hasher::with)
 }
 
 /// The first [`SEALED`] different round numbers in a stream of bytes, which makes every choice as likely as any other.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::polynomial::PublicPolynomial;
 use super::{Context, Dealing};
+use crate::arithmetic::arithmetic;
 use crate::curve::Point;
 use crate::hash::{Hasher, tagged_hash};
 use crate::tweak::TweakedKey;
@@ -143,9 +144,12 @@ impl Transcript {
             .iter()
             .fold(head, |hasher, dealing| hasher.with(dealing.dealer().to_bytes()).with(dealing.to_bytes()))
             .finish();
-        let sum = PublicPolynomial::new((0..usize::from(threshold)).map(|degree| {
-            Point::sum(dealings.iter().filter_map(|dealing| dealing.body.commitments.get(degree)))
-        }));
+        let of_degree = |degree: usize| {
+            dealings.iter().filter_map(|it| it.body.commitments.get(degree)).copied().collect()
+        };
+        let sum = PublicPolynomial::new(
+            arithmetic().sums(&(0..threshold.into()).map(of_degree).collect::<Vec<_>>()),
+        );
         Ok(Self { hash, sum, offset: Hasher::new("ledgerline/keygen/offset/v1").with(hash).scalar() })
     }
 }

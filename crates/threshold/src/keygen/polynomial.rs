@@ -4,6 +4,7 @@ use k256::{AffinePoint, ProjectivePoint, Scalar};
 use rand::{CryptoRng, RngCore};
 
 use super::Context;
+use crate::arithmetic::{arithmetic, horner, times_small};
 use crate::curve::{Point, SecretScalar, random_bytes};
 use crate::hash::Hasher;
 use crate::{MemberIndex, Secret};
@@ -45,7 +46,8 @@ impl Polynomial {
     }
 
     pub fn commitments(&self) -> Vec<Point> {
-        self.0.iter().map(|coefficient| coefficient.public().expect("random scalars are not zero")).collect()
+        let points = arithmetic().secrets_times_generator(&self.0);
+        points.into_iter().map(|point| point.expect("random scalars are not zero")).collect()
     }
 }
 
@@ -69,8 +71,7 @@ impl PublicPolynomial {
 
     /// The member's share times the generator. With Horner's rule, every multiplier is at most 128.
     pub fn image_of(&self, member: MemberIndex) -> ProjectivePoint {
-        let x = member.abscissa();
-        self.0.iter().rev().fold(ProjectivePoint::IDENTITY, |sum, next| times_small(sum, x) + next)
+        horner(member.abscissa(), self.0.iter().copied())
     }
 
     /// Every member's image, in order. It takes the polynomial's forward differences at 0, by Horner's rule over the
@@ -96,12 +97,4 @@ impl PublicPolynomial {
     pub fn commits_to(&self, member: MemberIndex, share: &SecretScalar) -> bool {
         self.image_of(member) == share.public().map_or(ProjectivePoint::IDENTITY, Point::to_projective)
     }
-}
-
-/// Double and add, for a public `factor` other than zero.
-fn times_small(point: ProjectivePoint, factor: u32) -> ProjectivePoint {
-    (0..factor.ilog2()).rev().fold(point, |product, bit| {
-        let doubled = product.double();
-        if factor >> bit & 1 == 1 { doubled + point } else { doubled }
-    })
 }

@@ -44,10 +44,9 @@ impl Share {
         }
         let transcript = Transcript::new(context, dealings)?;
         let add_up = |parts: &[SecretScalar]| SecretScalar::new(parts.iter().map(SecretScalar::expose).sum());
-        let decrypt = |dealing: &&Dealing| {
-            dealing.decrypt(me, dealing.shared_point(secret)).ok_or(DeriveError::BadShare(dealing.dealer()))
-        };
-        let mut parts = dealings.iter().map(decrypt).collect::<Result<Vec<_>, _>>()?;
+        let parts = Dealing::decrypt_all(dealings, me, secret).into_iter().zip(dealings);
+        let parts = parts.map(|(part, dealing)| part.ok_or(DeriveError::BadShare(dealing.dealer())));
+        let mut parts = parts.collect::<Result<Vec<_>, _>>()?;
         if !transcript.sum.commits_to(me, &add_up(&parts)) {
             for (dealing, part) in dealings.iter().zip(&mut parts) {
                 if !dealing.commitments().commits_to(me, part) {

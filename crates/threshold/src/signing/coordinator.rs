@@ -5,7 +5,7 @@ use secp256k1::schnorr;
 use super::equation::{Binder, Equation};
 use super::nonce::AggregateNonce;
 use super::signer_set::SignerSet;
-use super::{Answer, Error, PublicNonce, Request, hints};
+use super::{Answer, Error, PublicNonce, Request};
 use crate::curve::Point;
 use crate::keygen::GroupKey;
 use crate::tweak::TweakedKey;
@@ -50,12 +50,9 @@ impl Session {
             seats.push(Seat { member, verification_share, nonces, answer: None });
         }
 
-        let sum = |index: usize| AggregateNonce::sum(seats.iter().map(|seat| &seat.nonces[index]));
-        let nonces: Vec<_> = (0..messages.len()).map(sum).collect();
-        let equations = Binder::new(&key.output, &signers).equations(&nonces, &messages, &[]);
-        let worth_hinting = messages.len() >= hints::MIN_BATCH;
-        let hints = equations.iter().filter(|_| worth_hinting).map(|equation| equation.r).collect();
-        let request = Request { signers: signers.members().to_vec(), nonces, hints };
+        let nonces = AggregateNonce::sums(&seats.iter().map(|seat| &seat.nonces[..]).collect::<Vec<_>>());
+        let equations = Binder::new(&key.output, &signers).equations(&nonces, &messages);
+        let request = Request { signers: signers.members().to_vec(), nonces };
         Ok(Self { key: key.output, signers, seats, messages, equations, request })
     }
 

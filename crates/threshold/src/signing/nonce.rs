@@ -7,6 +7,7 @@ use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 
 use crate::Secret;
+use crate::arithmetic::arithmetic;
 use crate::curve::{Point, SecretScalar, random_bytes};
 use crate::hash::{Hasher, mask};
 
@@ -34,7 +35,9 @@ pub(super) struct AggregateNonce(pub [Option<Point>; 2]);
 ///
 /// They depend on `rng` alone, which must never repeat itself. A member with a real share uses [`hedged_nonces`].
 pub fn nonces(count: usize, rng: &mut (impl RngCore + CryptoRng)) -> (Vec<SecretNonce>, Vec<PublicNonce>) {
-    (0..count).map(|_| SecretNonce::generate(&random_bytes(rng), None, &UNKNOWN_USE, &[])).unzip()
+    with_public_halves(
+        (0..count).map(|_| SecretNonce::generate(&random_bytes(rng), None, &UNKNOWN_USE, &[])).collect(),
+    )
 }
 
 /// As [`nonces`], but they stay secret if `rng` can be predicted, and differ if it repeats while `label` does not.
@@ -52,26 +55,30 @@ pub fn hedged_nonces(
         let extra = [label, &index.to_be_bytes()].concat();
         SecretNonce::generate(&random_bytes(rng), Some(&secret), &UNKNOWN_USE, &extra)
     };
-    (0..count as u64).map(generate).unzip()
+    with_public_halves((0..count as u64).map(generate).collect())
+}
+
+pub(super) fn with_public_halves(secret: Vec<SecretNonce>) -> (Vec<SecretNonce>, Vec<PublicNonce>) {
+    let points = arithmetic().secrets_times_generator(secret.iter().flat_map(|nonce| &nonce.0));
+    let public = |pair: &[Option<Point>; 2]| PublicNonce(pair.map(|it| it.expect("a hash is not zero")));
+    (secret, points.as_chunks().0.iter().map(public).collect())
 }
 
 /// How `NonceGen` encodes the absence of the signer's id, its public share, the key and the message.
 const UNKNOWN_USE: [u8; 4] = [0; 4];
 
 impl SecretNonce {
-    /// `NonceGen`. `purpose` holds those four arguments, encoded.
+    /// The secret half of `NonceGen`. `purpose` holds those four arguments, encoded.
     pub(super) fn generate(
         random: &[u8; 32],
         secret: Option<&[u8; 32]>,
         purpose: &[u8],
         extra: &[u8],
-    ) -> (Self, PublicNonce) {
+    ) -> Self {
         let masked = secret.map(|secret| mask("BIP0445/aux", secret, random));
         let seed = Hasher::new("BIP0445/nonce").with(masked.as_deref().unwrap_or(random)).with(purpose);
         let seed = seed.with((extra.len() as u32).to_be_bytes()).with(extra);
-        let secret = [0, 1].map(|half| SecretScalar::new(seed.clone().with([half]).scalar()));
-        let public = secret.each_ref().map(|k| k.public().expect("a hash is not zero"));
-        (Self(secret), PublicNonce(public))
+        Self([0, 1].map(|half| SecretScalar::new(seed.clone().with([half]).scalar())))
     }
 
     /// `k1 + b·k2`. This is the only reader of a secret nonce, and it wipes what it has read.
@@ -96,19 +103,17 @@ impl fmt::Debug for SecretNonce {
 }
 
 impl AggregateNonce {
-    /// `NonceAgg`.
-    pub fn sum<'a>(nonces: impl Iterator<Item = &'a PublicNonce> + Clone) -> Self {
-        Self([0, 1].map(|half| Point::sum(nonces.clone().map(|nonce| &nonce.0[half]))))
+    /// `NonceAgg` for each message, given each signer's nonces for all the messages.
+    pub fn sums(signers: &[&[PublicNonce]]) -> Vec<Self> {
+        let messages = signers.first().map_or(0, |nonces| nonces.len());
+        let halves =
+            |message: usize| [0, 1].map(|half| signers.iter().map(|it| it[message].0[half]).collect());
+        let sums = arithmetic().sums(&(0..messages).flat_map(halves).collect::<Vec<_>>());
+        sums.as_chunks().0.iter().copied().map(Self).collect()
     }
 
     /// BIP 445's encoding, which is what gets hashed.
     pub fn compressed(&self) -> [[u8; 33]; 2] {
         self.0.map(|half| half.map_or([0; 33], Point::compressed))
-    }
-
-    /// `R1 + b·R2`.
-    pub fn bind(&self, b: &Scalar) -> Option<Point> {
-        let [r1, r2] = self.0;
-        Point::sum(r1.iter().chain(&r2.and_then(|r2| r2.times(b))))
     }
 }

@@ -1,6 +1,6 @@
 //! Whether the time that signing takes depends on its secrets.
 //!
-//! `cargo test` runs neither check, since one needs a quiet machine and the other Valgrind. `docs/cryptography.md` has the
+//! `cargo test` runs none of these, since they need a quiet machine or Valgrind. `docs/cryptography.md` has the
 //! commands. Each also tries an operation that is known to leak, and fails unless it notices that.
 
 use std::{hint::black_box, time::Instant};
@@ -12,7 +12,7 @@ use super::equation::{Binder, Equation};
 use super::{SecretNonce, Session, nonces, signer_set::SignerSet};
 use crate::curve::{Point, SecretScalar};
 use crate::keygen::{Context, Dealing, GroupKey, Share};
-use crate::{MemberIndex, Secret};
+use crate::{Arithmetic, MemberIndex, Secret};
 
 const MESSAGE: [u8; 32] = [7; 32];
 /// Reparaz, Balasch and Verbauwhede ("Dude, is my code constant time?", 2017) take a larger t as proof of a leak.
@@ -43,7 +43,7 @@ fn equation() -> Equation {
     let key = lone_member().0;
     let request = session(&key, 1).0.request().clone();
     let signers = SignerSet::new(&key, &request.signers).unwrap();
-    Binder::new(&key.output, &signers).equations(&request.nonces, &[MESSAGE], &[])[0]
+    Binder::new(&key.output, &signers).equations(&request.nonces, &[MESSAGE])[0]
 }
 
 /// A tiny secret or a random one, with the same work to make either.
@@ -96,6 +96,28 @@ fn a_stopwatch_cannot_tell_secrets_apart() {
     assert_eq!(found, [false, false, false, true]);
 }
 
+#[test]
+#[ignore = "it measures time: run it alone, in a release build, on a processor with AVX-512 IFMA"]
+fn a_stopwatch_cannot_tell_secrets_apart_in_eightfold() {
+    let (auto, point) = (Arithmetic::Auto, Point::generator());
+    assert_eq!(auto.in_effect(), auto, "this processor lacks the instructions");
+    let eight = |is_fixed| [(); 8].map(|()| secret(is_fixed));
+    let times = |k: [SecretScalar; 8]| auto.secrets_times(&k.each_ref().map(|k| (k, point))).count();
+    let bare = |k: [SecretScalar; 8]| auto.multiples(point, &k.each_ref().map(|k| *k.expose()));
+    // Its time depends on three bits of one secret, by a few additions among ninety.
+    let control = |k: [SecretScalar; 8]| {
+        let x = u32::from(k[0].to_bytes()[31] & 3) + 4 * u32::from(k[0].to_bytes()[30] & 1) + 2;
+        (auto.secrets_times_generator(&k), auto.evaluate(x, &[&[point], &[point]]))
+    };
+    let found = [
+        leaks("secrets times generator", 200_000, eight, |k| auto.secrets_times_generator(&k)),
+        leaks("secrets times point", 100_000, eight, times),
+        leaks("the same, not blinded", 100_000, eight, bare),
+        leaks("control, with a few steps in variable time", 100_000, eight, control),
+    ];
+    assert_eq!(found, [false, false, false, true]);
+}
+
 /// Valgrind reports every branch and every address that depends on memory which it takes to be undefined.
 #[cfg(target_arch = "x86_64")]
 mod valgrind {
@@ -132,7 +154,6 @@ mod valgrind {
     fn no_branch_or_address_in_signing_depends_on_a_secret() {
         let (key, share) = lone_member();
         hide(&share.scalar);
-        // The second is long enough to carry hints.
         for count in [1, 64] {
             let (session, nonces) = session(&key, count);
             nonces.iter().flat_map(|nonce| &nonce.0).for_each(hide);

@@ -119,7 +119,7 @@ impl<'a> Case<'a> {
 
     fn aggregate_nonce(self) -> Outcome<AggregateNonce> {
         let Some(text) = self.case["aggnonce"].as_str() else {
-            return Ok(AggregateNonce::sum(self.public_nonces()?.iter()));
+            return Ok(AggregateNonce::sums(&self.public_nonces()?.chunks(1).collect::<Vec<_>>())[0]);
         };
         let half = |text: &str| match point(text) {
             None if array(text) != [0; 33] => Err(blame(None, "aggnonce")),
@@ -141,7 +141,7 @@ impl<'a> Case<'a> {
         let key = self.key()?;
         let signers = SignerSet::new(&key, &self.signers()).unwrap();
         let equations =
-            Binder::new(&key.output, &signers).equations(&[self.aggregate_nonce()?], &[self.message()], &[]);
+            Binder::new(&key.output, &signers).equations(&[self.aggregate_nonce()?], &[self.message()]);
         Ok((key, signers, equations[0]))
     }
 
@@ -150,8 +150,7 @@ impl<'a> Case<'a> {
         let scalar = scalar.ok_or(refusal("The secshare is out of range."))?;
         let share = Share::new(MemberIndex(number(&self.case["signer_id"]) as u16), scalar).unwrap();
         let partial = if let Ok(message) = self.message().try_into() {
-            let request =
-                Request { signers: self.signers(), nonces: vec![self.aggregate_nonce()?], hints: vec![] };
+            let request = Request { signers: self.signers(), nonces: vec![self.aggregate_nonce()?] };
             let answer = sign(&share, &self.key()?, &request, &[message], vec![self.secret_nonce()?]);
             answer.map_err(|error| self.in_their_words(error))?.0[0].0
         } else {
@@ -208,8 +207,9 @@ fn bip445_nonce_generation() {
         let message = |message: Vec<u8>| [&[1][..], &(message.len() as u64).to_be_bytes(), &message].concat();
         purpose.extend(bytes("msg").map_or(vec![0], message));
         let (share, extra) = (case["secshare"].as_str().map(array), bytes("extra_in").unwrap_or_default());
-        let (secret, public) =
-            SecretNonce::generate(&array(text(&case["rand"])), share.as_ref(), &purpose, &extra);
+        let secret = SecretNonce::generate(&array(text(&case["rand"])), share.as_ref(), &purpose, &extra);
+        let (secret, public) = super::nonce::with_public_halves(vec![secret]);
+        let (secret, public) = (&secret[0], public[0]);
         if share.is_none() {
             assert_eq!(super::nonces(1, &mut Fixed(array(text(&case["rand"])))).1, [public]);
         }

@@ -135,6 +135,10 @@ fn two_bad_shares_that_cancel() {
 
     let sum = Share::derive(&ceremony.context, &[&honest[0], &bad[0], &bad[1]], VICTIM, &ceremony.secrets[1]);
     assert!(sum.is_ok(), "a check of the sum alone would miss them");
+    let all = [&honest[0], &bad[0], &honest[1], &bad[1]];
+    let good = |me: MemberIndex| Dealing::good_dealers(&all, me, &ceremony.secrets[usize::from(me)]);
+    assert_eq!(good(VICTIM), honest[..2].iter().map(Dealing::dealer).collect());
+    assert_eq!(good(MemberIndex(0)).len(), all.len());
     for dealing in &bad {
         let complaint = ceremony.inspect(dealing, VICTIM).unwrap_err();
         assert!(complaint.is_true(&ceremony.context, VICTIM, dealing));

@@ -135,24 +135,6 @@ fn a_nonce_that_cancels_the_others_to_infinity() {
     assert_eq!(session.finish(), Err(Error::Liars(members([4]))));
 }
 
-/// If a coordinator could choose the nonce point, it could forge signatures from concurrent sessions.
-#[test]
-fn a_coordinators_hints_never_change_an_answer() {
-    let messages: Vec<_> = (0..100).map(|byte| [byte; 32]).collect();
-    let honest = answer_to(&messages, |request| assert_eq!(request["hints"].as_array().unwrap().len(), 100));
-    let lies: [fn(&mut Vec<Value>); 5] = [
-        |hints| hints.clear(),
-        |hints| hints[99] = hints[0].clone(),
-        |hints| hints.swap(3, 4),
-        |hints| hints.truncate(99),
-        |hints| hints.push(hints[0].clone()),
-    ];
-    assert!(honest.is_ok());
-    for lie in lies {
-        assert_eq!(answer_to(&messages, |request| lie(request["hints"].as_array_mut().unwrap())), honest);
-    }
-}
-
 #[test]
 fn a_coordinator_cannot_get_another_message_signed() {
     let mut signers = signers(0);
@@ -168,7 +150,7 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
     #[test]
-    fn a_mangled_request_never_panics_a_signer(index in prop_oneof![0..8usize, 0..270usize], byte: u8) {
+    fn a_mangled_request_never_panics_a_signer(index in prop_oneof![0..8usize, 0..269usize], byte: u8) {
         let mut signers = signers(0);
         let (session, mut nonces) = signers.start(&MESSAGES);
         let mut bytes = postcard::to_stdvec(session.request()).unwrap();

@@ -1,0 +1,103 @@
+//! The multiplications. Every table is read whole, and a digit only picks among what has been read.
+
+use std::arch::x86_64::*;
+use std::array::from_fn;
+use std::sync::LazyLock;
+
+use k256::elliptic_curve::{BatchNormalize, PrimeField, point::AffineCoordinates};
+use k256::{AffinePoint, ProjectivePoint, Scalar, U256};
+
+use super::SLOTS;
+use super::digits::{Digits, HALF_BITS, WHOLE_BITS};
+use super::field::{Element, splat};
+use super::point::{Affine, Projective};
+
+/// The bits in a digit for the generator. Its 32 entries fill four vectors, which two permutations can pick from.
+const GENERATOR_WIDTH: usize = 6;
+/// The bits in a digit for any other point, whose table must be made each time.
+const WIDTH: usize = 4;
+/// The cube root of one for which `λ·(x, y) = (β·x, y)`.
+const BETA: U256 = U256::from_be_hex("7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee");
+
+/// For each place, the 32 odd multiples of `64^place·G/2`, one in each slot. That is 110 kB, made by `k256`.
+static GENERATOR_TABLE: LazyLock<Vec<[Affine; 4]>> = LazyLock::new(|| {
+    let mut base = ProjectivePoint::GENERATOR * Scalar::TWO_INV;
+    let row = |_| {
+        let odd: Vec<_> =
+            std::iter::successors(Some(base), |last| Some(base.double() + last)).take(32).collect();
+        base += odd[31];
+        let odd = ProjectivePoint::batch_normalize(odd.as_slice());
+        from_fn(|vector| {
+            let [x, y] = [AffinePoint::x, AffinePoint::y].map(|coordinate| {
+                Element::read(from_fn(|slot| coordinate(&odd[SLOTS * vector + slot]).into()).each_ref())
+            });
+            Affine { x, y }
+        })
+    };
+    (0..WHOLE_BITS / GENERATOR_WIDTH).map(row).collect()
+});
+
+/// `sum + k·G`, with 43 additions and no doubling.
+#[target_feature(enable = "avx512ifma")]
+pub fn plus_times_generator(mut sum: Projective, k: &[Scalar; SLOTS]) -> Projective {
+    let digits = Digits::doubled(k);
+    for (place, [a, b, c, d]) in GENERATOR_TABLE.iter().enumerate() {
+        let (index, is_negative) = digits.at(place, GENERATOR_WIDTH);
+        let pick = |mut first: Element, second: Element| {
+            for i in 0..5 {
+                first.0[i] = _mm512_permutex2var_epi64(first.0[i], index, second.0[i]);
+            }
+            first
+        };
+        let is_upper = _mm512_test_epi64_mask(index, splat(16));
+        let x = pick(a.x, b.x).or_if(is_upper, pick(c.x, d.x));
+        let y = pick(a.y, b.y).or_if(is_upper, pick(c.y, d.y));
+        sum = sum.plus_affine(&Affine { x, y: y.or_if(is_negative, y.scaled::<-1>()) });
+    }
+    sum
+}
+
+/// `k·point`, as `k1·point + k2·λ·point`, whose two halves share 128 doublings.
+#[target_feature(enable = "avx512ifma")]
+pub fn times(point: Projective, k: &[Scalar; SLOTS]) -> Projective {
+    let (halves, beta) = (Digits::halves(k), Element::read([&BETA.to_be_bytes().into(); SLOTS]));
+    let (mut odd, twice) = ([point; 1 << (WIDTH - 1)], point.doubled());
+    for i in 1..odd.len() {
+        odd[i] = odd[i - 1].plus(&twice);
+    }
+    let multiple = |digits: &Digits, place: usize| {
+        let (index, is_negative) = digits.at(place, WIDTH);
+        let mut chosen = odd[0];
+        for i in 1..odd.len() {
+            chosen = chosen.or_if(_mm512_cmpeq_epi64_mask(index, splat(i as u64)), &odd[i]);
+        }
+        Projective { y: chosen.y.or_if(is_negative, chosen.y.scaled::<-1>()), ..chosen }
+    };
+    let both = |place: usize| {
+        let second = multiple(&halves[1], place);
+        multiple(&halves[0], place).plus(&Projective { x: second.x.times(beta), ..second })
+    };
+    let top = HALF_BITS / WIDTH - 1;
+    let mut sum = both(top);
+    for place in (0..top).rev() {
+        for _ in 0..WIDTH {
+            sum = sum.doubled();
+        }
+        sum = sum.plus(&both(place));
+    }
+    sum
+}
+
+/// Double and add, in a time that depends on the public `factor`.
+#[target_feature(enable = "avx512ifma")]
+pub fn times_small(point: Projective, factor: u32) -> Projective {
+    let Some(top) = factor.checked_ilog2() else { return Projective::infinity() };
+    let mut product = point;
+    for bit in (0..top).rev() {
+        product = product.doubled();
+        if factor >> bit & 1 == 1 {
+            product = product.plus(&point);
+        }
+    }
+    product
+}

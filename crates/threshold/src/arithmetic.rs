@@ -1,0 +1,176 @@
+//! Many curve operations at once: by [`eightfold`] where the processor and the operator allow it, and otherwise by
+//! the libraries. The results are the same either way, so nodes need not agree on which they use.
+
+use std::{env, sync::LazyLock};
+
+use eightfold::{INFINITY, Job, Processor, Xy};
+use k256::{ProjectivePoint, Scalar};
+use zeroize::Zeroizing;
+
+use crate::curve::{Point, SecretScalar};
+use crate::multiscalar::{GENERATOR, Table};
+
+/// A whole vector costs more than a library takes for one sum alone.
+const MIN_SUMS: usize = 2;
+/// The best for a table that is used once for each opened round of an escrow.
+const TABLE_WIDTH: usize = 5;
+
+/// Which code does the curve arithmetic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arithmetic {
+    /// `auto`, the default: `eightfold` does all that it can, if the processor has its instructions.
+    Auto,
+    /// `public`: it does so only with public values. A secret meets a point only inside libsecp256k1.
+    Public,
+    /// `library`: it does nothing, as on a processor without the instructions.
+    Library,
+}
+
+/// The environment names no kind of [`Arithmetic`].
+#[derive(Debug, thiserror::Error)]
+#[error("{} must be `auto`, `public` or `library`", Arithmetic::VARIABLE)]
+pub struct UnknownArithmetic;
+
+/// Whether the scalars of a multiplication must stay secret.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Secrecy {
+    Secret,
+    Public,
+}
+
+/// This process's arithmetic. A program should refuse a misspelt setting; if it does not, it gets the most cautious.
+pub(crate) fn arithmetic() -> Arithmetic {
+    static CHOSEN: LazyLock<Arithmetic> =
+        LazyLock::new(|| Arithmetic::from_env().unwrap_or(Arithmetic::Library));
+    *CHOSEN
+}
+
+impl Arithmetic {
+    /// The environment variable that chooses it, for a whole process.
+    pub const VARIABLE: &str = "CUSTODY_ARITHMETIC";
+
+    /// What the environment asks for.
+    pub fn from_env() -> Result<Self, UnknownArithmetic> {
+        match env::var(Self::VARIABLE).as_deref() {
+            Ok("auto") | Err(env::VarError::NotPresent) => Ok(Self::Auto),
+            Ok("public") => Ok(Self::Public),
+            Ok("library") => Ok(Self::Library),
+            _ => Err(UnknownArithmetic),
+        }
+    }
+
+    /// What that comes to on this processor.
+    pub fn in_effect(self) -> Self {
+        if Processor::detect().is_some() { self } else { Self::Library }
+    }
+
+    /// P5: every use of `eightfold` asks here first.
+    pub(crate) fn processor(self, secrecy: Secrecy, sums: usize) -> Option<Processor> {
+        let is_allowed = self == Self::Auto || (self == Self::Public && secrecy == Secrecy::Public);
+        Processor::detect().filter(|_| is_allowed && sums >= MIN_SUMS)
+    }
+
+    /// `k·G` for each secret `k`.
+    pub(crate) fn secrets_times_generator<'a>(
+        self,
+        secrets: impl IntoIterator<Item = &'a SecretScalar>,
+    ) -> Vec<Option<Point>> {
+        let secrets: Vec<_> = secrets.into_iter().collect();
+        let Some(processor) = self.processor(Secrecy::Secret, secrets.len()) else {
+            return secrets.into_iter().map(SecretScalar::public).collect();
+        };
+        let secrets: Vec<_> = secrets.into_iter().map(SecretScalar::expose).collect();
+        points(processor.run(Job::SecretTimesGenerator(&secrets))).collect()
+    }
+
+    /// `k·P` for each `(k, P)` with a secret `k`. The iterator keeps them in memory that it wipes.
+    pub(crate) fn secrets_times(
+        self,
+        terms: &[(&SecretScalar, Point)],
+    ) -> impl Iterator<Item = Option<Point>> + use<> {
+        let Some(processor) = self.processor(Secrecy::Secret, terms.len()) else {
+            return points(Zeroizing::new(terms.iter().map(|(k, point)| xy(k.times(*point))).collect()));
+        };
+        let terms: Vec<_> = terms.iter().map(|(k, point)| (k.expose(), point.to_bytes())).collect();
+        points(processor.run(Job::SecretTimes(&terms)))
+    }
+
+    /// `k·G` for each public `k`. Blinding and wiping cost too little for `eightfold` to have a job without them.
+    pub(crate) fn multiples_of_generator(self, scalars: &[Scalar]) -> Vec<Option<Point>> {
+        let Some(processor) = self.processor(Secrecy::Public, scalars.len()) else {
+            return GENERATOR.times_each(scalars);
+        };
+        points(processor.run(Job::SecretTimesGenerator(&Vec::from_iter(scalars)))).collect()
+    }
+
+    /// `k·point` for each of many public `k`.
+    pub(crate) fn multiples(self, point: Point, scalars: &[Scalar]) -> Vec<Option<Point>> {
+        if self.processor(Secrecy::Public, scalars.len()).is_none() {
+            return Table::new(point, TABLE_WIDTH).times_each(scalars);
+        }
+        self.times_plus(&scalars.iter().map(|k| (*k, Some(point), None)).collect::<Vec<_>>())
+    }
+
+    /// `k·P + Q` for each public `(k, P, Q)`.
+    pub(crate) fn times_plus(self, terms: &[(Scalar, Option<Point>, Option<Point>)]) -> Vec<Option<Point>> {
+        let Some(processor) = self.processor(Secrecy::Public, terms.len()) else {
+            return terms
+                .iter()
+                .map(|(k, p, q)| Point::sum(q.iter().chain(&p.and_then(|p| p.times(k)))))
+                .collect();
+        };
+        let terms: Vec<_> = terms.iter().map(|(k, p, q)| (*k, xy(*p), xy(*q))).collect();
+        points(processor.run(Job::TimesPlus(&terms))).collect()
+    }
+
+    /// The sum of each list of public points.
+    pub(crate) fn sums(self, lists: &[Vec<Point>]) -> Vec<Option<Point>> {
+        self.evaluate(1, &lists.iter().map(Vec::as_slice).collect::<Vec<_>>())
+    }
+
+    /// `Σ x^i·C_i` for each list of public points `C`, and an `x` other than zero.
+    pub(crate) fn evaluate(self, x: u32, lists: &[&[Point]]) -> Vec<Option<Point>> {
+        match self.processor(Secrecy::Public, lists.len()) {
+            Some(processor) => {
+                let bytes = |list: &&[Point]| list.iter().map(|point| point.to_bytes()).collect();
+                points(processor.run(Job::Evaluate(x, &lists.iter().map(bytes).collect::<Vec<_>>())))
+                    .collect()
+            }
+            None if x == 1 => lists.iter().copied().map(Point::sum).collect(),
+            None => {
+                let value = |list: &&[Point]| horner(x, list.iter().map(|point| point.to_affine()));
+                lists.iter().map(|list| Point::from_affine(&value(list).to_affine())).collect()
+            }
+        }
+    }
+}
+
+/// `Σ x^i·C_i` by `k256`, for a small public `x` other than zero.
+pub(crate) fn horner(
+    x: u32,
+    coefficients: impl DoubleEndedIterator<Item = k256::AffinePoint>,
+) -> ProjectivePoint {
+    coefficients.rev().fold(ProjectivePoint::IDENTITY, |sum, next| times_small(sum, x) + next)
+}
+
+/// Double and add, for a public `factor` other than zero.
+pub(crate) fn times_small(point: ProjectivePoint, factor: u32) -> ProjectivePoint {
+    (0..factor.ilog2()).rev().fold(point, |product, bit| {
+        let doubled = product.double();
+        if factor >> bit & 1 == 1 { doubled + point } else { doubled }
+    })
+}
+
+/// `x ‖ y`, and zeros for infinity.
+pub(crate) fn xy(point: Option<Point>) -> Xy {
+    point.map_or(INFINITY, Point::to_bytes)
+}
+
+/// libsecp256k1 checks that each result is on the curve. One that a fault had spoilt would hardly be, and stops the node.
+pub(crate) fn points(results: Zeroizing<Vec<Xy>>) -> impl Iterator<Item = Option<Point>> {
+    (0..results.len()).map(move |index| {
+        let point = Point::from_bytes(&results[index]);
+        assert!(point.is_some() || results[index] == INFINITY, "the arithmetic has left the curve");
+        point
+    })
+}
