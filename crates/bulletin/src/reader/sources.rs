@@ -12,6 +12,8 @@ pub(crate) const PATIENCE_BESIDE_A_REPLICA: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 5;
 /// It halves again after this long without a failure. Readers that left a full link in a herd would fill the next one.
 const FORGIVE_AFTER: Duration = Duration::from_secs(10);
+/// Patience also allows for twice the queueing that answers meet, up to this.
+const MAX_QUEUEING: Duration = Duration::from_millis(500);
 /// A source that delivers this much before its deadline is not slow, although it still owes blocks: we are far behind.
 const FAST_ENOUGH_BYTES: usize = 512 << 10;
 /// A source that keeps sending this fast gets more time. It may be passing a large block to many readers through a thin
@@ -35,6 +37,8 @@ struct Standing {
     live_at: Option<Instant>,
     height: u64,
     round_trip: Option<Duration>,
+    /// The most that its recent answers took beyond that.
+    queueing: Duration,
     left_at: Option<Instant>,
 }
 
@@ -99,7 +103,9 @@ impl Sources {
         standing.live_at = live.then_some(asked_at);
         standing.height = height;
         // Queues only ever add to a round trip, so the least is the distance.
-        standing.round_trip = Some(standing.round_trip.map_or(round_trip, |least| least.min(round_trip)));
+        let least = standing.round_trip.map_or(round_trip, |least| least.min(round_trip));
+        standing.round_trip = Some(least);
+        standing.queueing = (round_trip - least).min(MAX_QUEUEING).max(standing.queueing * 15 / 16);
     }
 
     /// Whether this replica has answered lately.
@@ -156,7 +162,15 @@ impl Sources {
     fn patience(&self) -> Option<Duration> {
         let round_trip = self.replicas[self.current?].round_trip.unwrap_or_default();
         let patience = (PATIENCE + 3 * round_trip.min(PATIENCE * 3)) * (1 << self.failures);
-        Some(patience.max(self.least_patience))
+        Some((patience + 2 * self.queueing()).max(self.least_patience))
+    }
+
+    /// What more than `f` replicas' answers have met lately, so that no liar sets it. Replicas pass on the same blocks, so
+    /// on thin links their queues fill alike.
+    fn queueing(&self) -> Duration {
+        let mut delays: Vec<_> = self.replicas.iter().map(|standing| Reverse(standing.queueing)).collect();
+        let max_faulty = (delays.len() - 1) / 3;
+        delays.select_nth_unstable(max_faulty).1.0
     }
 
     /// Gives up on the source.
@@ -246,6 +260,17 @@ mod tests {
         assert_eq!(terms_served(|_| 100), 2);
         assert_eq!(terms_served(|term| if term == 1 { 100_000 } else { 0 }), 2);
         assert_eq!(terms_served(|_| 0), 1);
+    }
+
+    #[test]
+    fn patience_allows_for_queues_unless_only_the_source_claims_one() {
+        let (mut sources, now, queue) = (Sources::new(4, 0, 0), Instant::now(), Duration::from_millis(300));
+        hear_all(&mut sources, 10, now);
+        sources.choose(now);
+        sources.heard(2, 10, true, now, queue);
+        assert_eq!(sources.patience(), Some(PATIENCE));
+        sources.heard(0, 10, true, now, Duration::from_millis(100) + queue);
+        assert_eq!(sources.patience(), Some(PATIENCE + 2 * queue));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::{
 use tokio::time::Instant;
 
 use crate::{
-    block::{MAX_ENTRY_BYTES, RawBlock, Tagged},
+    block::{RawBlock, Tagged},
     lock,
 };
 
@@ -21,18 +21,17 @@ use crate::{
 const LARGE_ENTRY_BYTES: usize = 2 << 10;
 /// The window is what the readers take in this time, so this is about what a payout can lose behind it.
 const WINDOW_TIME: Duration = Duration::from_millis(200);
-/// But it has room for the largest entry, and for what readers have had and not yet given a receipt for.
-const MIN_WINDOW_BYTES: usize = MAX_ENTRY_BYTES + (32 << 10);
-/// A proposal shares the link with the readers, and must cross it within a timeout. So a window is spread over this many
-/// blocks, as far as its entries allow.
-const BLOCKS_PER_WINDOW: usize = 4;
+/// But it is at least this, with which 64 members' dealings pass a link of 20 Mbit/s in half a phase.
+const MIN_WINDOW_BYTES: usize = 64 << 10;
+/// A proposal shares the link with the readers, and must cross it within a timeout. So it gets only a part of the window.
+const BLOCKS_PER_WINDOW: usize = 2;
 /// A shorter piece of the log would time the distance to a reader, and not its link.
 const MIN_TIMED_BYTES: u64 = 16 << 10;
-/// Anyone can be a slow reader, so large entries get this much whatever the receipts say.
-const LEAST_BYTES_PER_S: u32 = 32 << 10;
+/// Anyone can be a slow reader, so a block has its part this often, whatever the receipts say.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 /// What an append takes of the window.
-fn large_bytes(append: &Tagged) -> usize {
+pub(super) fn large_bytes(append: &Tagged) -> usize {
     Some(append.entry.len()).filter(|bytes| *bytes >= LARGE_ENTRY_BYTES).unwrap_or(0)
 }
 
@@ -95,16 +94,17 @@ impl Audience {
 
     /// Whether the readers are behind, and so this replica's link is probably full.
     pub fn is_behind(&self, end: u64) -> bool {
-        self.window(end).free_bytes < MAX_ENTRY_BYTES
+        let Window { free_bytes, bytes } = self.window(end);
+        free_bytes < bytes / 2
     }
 
-    /// What a block may have of large entries, if blocks that are not final yet hold `unfinal_bytes` of them, and the
-    /// last block that had any is this old.
-    pub fn allowance(&self, end: u64, unfinal_bytes: usize, since_last: Duration) -> Allowance {
-        let window = self.window(end);
-        let least = since_last.saturating_mul(LEAST_BYTES_PER_S).as_secs().min(MAX_ENTRY_BYTES as u64);
-        let bytes = window.free_bytes.saturating_sub(unfinal_bytes).max(least as usize);
-        Allowance { first_bytes: bytes, bytes: bytes.min(window.bytes / BLOCKS_PER_WINDOW) }
+    /// How many bytes of large entries a block may have, if blocks that are not final yet hold `unfinal_bytes` of them,
+    /// and the last block that had any is this old. Its last one may overrun that, so that any size gets through.
+    pub fn allowance(&self, end: u64, unfinal_bytes: usize, since_last: Duration) -> usize {
+        let Window { free_bytes, bytes } = self.window(end);
+        let free_bytes =
+            if since_last < LONGEST_HOLD { free_bytes.saturating_sub(unfinal_bytes) } else { bytes };
+        free_bytes.min(bytes / BLOCKS_PER_WINDOW)
     }
 }
 
@@ -112,28 +112,6 @@ impl Audience {
 struct Window {
     free_bytes: usize,
     bytes: usize,
-}
-
-/// How many more bytes of large entries a block may take.
-#[derive(Clone, Copy)]
-pub(super) struct Allowance {
-    /// Its first one may have this many.
-    pub first_bytes: usize,
-    pub bytes: usize,
-}
-
-impl Allowance {
-    /// Whether this append may go in, and what is left after it. Small entries always may. They pass a large one that
-    /// must wait, and other large ones do not.
-    pub fn take(self, append: &Tagged) -> (bool, Self) {
-        match large_bytes(append) {
-            0 => (true, self),
-            size => (
-                size <= self.first_bytes.max(self.bytes),
-                Self { first_bytes: 0, bytes: self.bytes.saturating_sub(size) },
-            ),
-        }
-    }
 }
 
 #[cfg(test)]
@@ -154,19 +132,18 @@ mod tests {
     fn the_window_follows_the_median_reader_that_is_still_there() {
         let audience = Audience::default();
         let mut readers = Vec::from([1, 2, 100].map(|times| reader(&audience, WINDOW_TIME * times)));
-        let allowance =
-            |end, unfinal_bytes| audience.allowance(end, unfinal_bytes, Duration::ZERO).first_bytes;
-        assert_eq!(allowance(MB, 0), 500_000);
-        assert_eq!(allowance(MB + 100_000, 150_000), 250_000);
+        let allowance = |end, unfinal_bytes| audience.allowance(end, unfinal_bytes, Duration::ZERO);
+        assert_eq!(allowance(MB, 0), 250_000);
+        assert_eq!(allowance(MB + 200_000, 150_000), 150_000);
         readers.drain(..2);
-        assert_eq!(allowance(MB, 0), MIN_WINDOW_BYTES);
+        assert_eq!(allowance(MB, 0), MIN_WINDOW_BYTES / 2);
     }
 
     #[test]
-    fn slow_readers_cannot_keep_the_largest_entry_out() {
+    fn slow_readers_cannot_keep_large_entries_out() {
         let audience = Audience::default();
         let _reader = reader(&audience, WINDOW_TIME);
-        assert_eq!(audience.allowance(100 * MB, 0, Duration::ZERO).first_bytes, 0);
-        assert_eq!(audience.allowance(100 * MB, 0, Duration::from_secs(4)).first_bytes, MAX_ENTRY_BYTES);
+        assert_eq!(audience.allowance(100 * MB, 0, Duration::ZERO), 0);
+        assert_eq!(audience.allowance(100 * MB, 0, LONGEST_HOLD), 500_000);
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Limits, audience::Allowance};
+use super::{Limits, audience::large_bytes};
 use crate::admission::{Admitted, Class, Refusal};
 use crate::block::{AppendId, MAX_BODY_BYTES, RawBlock, Tagged};
 
@@ -29,8 +29,8 @@ pub(super) type Waiter = mpsc::Sender<(u64, u64)>;
 pub(super) struct Bounds<'a> {
     /// The appends in the blocks that it builds on.
     pub proposed: &'a HashSet<AppendId>,
-    /// What it may take of large entries.
-    pub allowance: Allowance,
+    /// It takes large entries until it has this many bytes of them.
+    pub allowance: usize,
 }
 
 struct Pending {
@@ -186,18 +186,17 @@ impl Pool {
         chosen
     }
 
-    /// Large entries use up the `allowance`.
+    /// Large entries use up the `allowance`, and small ones pass those that are left.
     fn waiting(
         &self,
         class: Class,
         proposed: &HashSet<AppendId>,
-        allowance: &Cell<Allowance>,
+        allowance: &Cell<usize>,
     ) -> impl Iterator<Item = &Tagged> {
         let ids = self.queues[class as usize].by_arrival.values();
         ids.filter(|id| !proposed.contains(*id)).map(|id| &self.pending[id].append).filter(|append| {
-            let (fits, left) = allowance.get().take(append);
-            allowance.set(left);
-            fits
+            let size = large_bytes(append);
+            allowance.replace(allowance.get().saturating_sub(size)) > 0 || size == 0
         })
     }
 
@@ -238,7 +237,7 @@ mod tests {
     }
 
     fn beside(proposed: &HashSet<AppendId>) -> Bounds<'_> {
-        Bounds { proposed, allowance: Allowance { first_bytes: 0, bytes: usize::MAX } }
+        Bounds { proposed, allowance: usize::MAX }
     }
 
     fn tagged(tag: u64, bytes: usize) -> Tagged {
@@ -296,13 +295,11 @@ mod tests {
         for (tag, bytes) in (0..).zip([10_000, 50_000, 10_000, 100]) {
             offer(&mut pool, &tagged(tag, bytes), Class::Control, HOME, &waiter);
         }
-        let allowance = Allowance { first_bytes: 45_000, bytes: 40_000 };
-        let chosen = pool.select(&Bounds { proposed: &HashSet::new(), allowance }, 100);
-        assert_eq!(chosen.iter().map(|append| append.tag).collect::<Vec<_>>(), [0, 3]);
+        let chosen = pool.select(&Bounds { proposed: &HashSet::new(), allowance: 40_000 }, 100);
+        assert_eq!(chosen.iter().map(|append| append.tag).collect::<Vec<_>>(), [0, 1, 3]);
         let proposed = chosen.iter().map(Tagged::id).collect();
-        assert!(!pool.wants_block(&Bounds { proposed: &proposed, allowance }));
-        let allowance = Allowance { first_bytes: 60_000, ..allowance };
-        assert_eq!(pool.select(&Bounds { proposed: &proposed, allowance }, 100), [tagged(1, 50_000)]);
+        let wants_block = |allowance| pool.wants_block(&Bounds { proposed: &proposed, allowance });
+        assert_eq!([wants_block(0), wants_block(1)], [false, true]);
     }
 
     #[test]
