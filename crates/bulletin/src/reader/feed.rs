@@ -34,7 +34,7 @@ const POLL_SLOT: Duration = Duration::from_millis(75);
 /// to show that the reader is caught up.
 const FEW_REPLICAS: usize = 7;
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A receipt is sent for the first record, and then for about this much, which is small beside the window that replicas keep.
+/// A receipt is sent for the first bytes, and then for about this much, which is small beside the window that replicas keep.
 const RECEIPT_BYTES: u64 = 8 << 10;
 
 /// What one replica sends.
@@ -56,24 +56,22 @@ impl Feed {
         let connect = async move {
             let (frames, mut write) = wire::connect(&address, namespace).await?;
             write.write_all(&Request::Follow { from }.frame()).await?;
-            let (codec, counter) = (frames.decoder().clone(), total.clone());
-            let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            let mut due_at = 1;
+            let count = move |piece: &[u8]| {
+                let bytes = total.fetch_add(piece.len() as u64, Ordering::Relaxed) + piece.len() as u64;
+                // Only a replica that takes no receipts lets the socket fill, and it has no use for more.
+                if bytes >= due_at && write.try_write(&Request::Receipt { bytes }.frame()).is_ok() {
+                    due_at = bytes + RECEIPT_BYTES;
+                }
+            };
+            let codec = frames.decoder().clone();
             let frames = Frames::new(InspectReader::new(frames.into_inner(), count), codec);
-            let connection = (frames, write, total, 1);
-            io::Result::Ok(stream::try_unfold(
-                connection,
-                async |(mut frames, mut write, total, mut due_at)| {
-                    let bytes = total.load(Ordering::Relaxed);
-                    if bytes >= due_at {
-                        write.write_all(&Request::Receipt { bytes }.frame()).await?;
-                        due_at = bytes + RECEIPT_BYTES;
-                    }
-                    match wire::receive(&mut frames).await? {
-                        Response::Record(record) => Ok(Some((*record, (frames, write, total, due_at)))),
-                        other => Err(other.unexpected()),
-                    }
-                },
-            ))
+            io::Result::Ok(stream::try_unfold(frames, async |mut frames| {
+                match wire::receive(&mut frames).await? {
+                    Response::Record(record) => Ok(Some((*record, frames))),
+                    other => Err(other.unexpected()),
+                }
+            }))
         };
         Self { records: stream::once(connect).try_flatten().boxed(), received_bytes }
     }

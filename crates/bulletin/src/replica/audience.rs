@@ -25,6 +25,8 @@ const WINDOW_TIME: Duration = Duration::from_millis(200);
 const MIN_WINDOW_BYTES: usize = 64 << 10;
 /// A proposal shares the link with the readers, and must cross it within a timeout. So it gets only a part of the window.
 const BLOCKS_PER_WINDOW: usize = 2;
+/// A feed may always have this much on its way.
+const MIN_FEED_BYTES: u64 = 128 << 10;
 /// A shorter piece of the log would time the distance to a reader, and not its link.
 const MIN_TIMED_BYTES: u64 = 16 << 10;
 /// Anyone can be a slow reader, so a block has its part this often, whatever the receipts say.
@@ -51,6 +53,8 @@ pub(super) struct Receipts {
     timed: Option<(Instant, u64, u64)>,
     /// What it would take in [`WINDOW_TIME`], by the last piece that was timed.
     window_bytes: u64,
+    /// The least time that a piece has taken, which is about the round trip with no queue.
+    least_time: Option<Duration>,
 }
 
 impl Receipts {
@@ -61,9 +65,23 @@ impl Receipts {
         }
     }
 
+    /// Whether more may be sent after `offset`, if the feed began at `start`. Left to TCP, one reader of history would fill
+    /// the link's queue, and consensus would wait behind that. It gets twice what its distance needs, as in BBR.
+    pub fn has_room(&self, start: u64, offset: u64) -> bool {
+        let round_trips = 2.0 * self.least_time.unwrap_or_default().div_duration_f64(WINDOW_TIME);
+        let most = MIN_FEED_BYTES.max((self.window_bytes as f64 * round_trips) as u64);
+        offset.saturating_sub(self.reached.unwrap_or(start)) < most
+    }
+
+    /// Whether the reader has sent any.
+    pub fn are_sent(&self) -> bool {
+        self.reached.is_some()
+    }
+
     pub fn reached(&mut self, offset: u64, now: Instant) {
         self.reached = Some(offset);
         if let Some((sent_at, start, end)) = self.timed.take_if(|(_, _, end)| *end <= offset) {
+            self.least_time = Some(self.least_time.unwrap_or(Duration::MAX).min(now - sent_at));
             self.window_bytes = ((end - start) as f64 * WINDOW_TIME.div_duration_f64(now - sent_at)) as u64;
         }
     }
@@ -137,6 +155,18 @@ mod tests {
         assert_eq!(allowance(MB + 200_000, 150_000), 150_000);
         readers.drain(..2);
         assert_eq!(allowance(MB, 0), MIN_WINDOW_BYTES / 2);
+    }
+
+    #[test]
+    fn a_reader_of_history_has_twice_what_its_distance_needs_on_its_way_however_long_the_queue_grows() {
+        let (mut receipts, now) = (Receipts::default(), Instant::now());
+        assert!(receipts.has_room(0, 0) && !receipts.has_room(0, MIN_FEED_BYTES));
+        // The link carries a megabyte in a round trip.
+        for (start, end) in [(0, 1), (1, 3), (3, 6)] {
+            receipts.sending(start * MB, end * MB, now);
+            receipts.reached(end * MB, now + WINDOW_TIME * (end - start) as u32);
+            assert!(receipts.has_room(0, (end + 1) * MB) && !receipts.has_room(0, (end + 2) * MB));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use service::{Seat, Seats, http::spare_descriptors};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
-    sync::{Semaphore, mpsc},
+    sync::{Notify, Semaphore, mpsc},
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
@@ -24,6 +24,8 @@ use crate::{
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that neither sends nor takes anything for this long is dropped. If alive, it reconnects.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A reader that has sent no receipt by now is one that sends none, and only TCP holds its feed back.
+const FIRST_RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How many requests, or about how many bytes of them, a connection has in hand at a time.
 const BATCH_REQUESTS: usize = 512;
 const BATCH_BYTES: usize = 128 << 10;
@@ -190,10 +192,17 @@ impl Session {
             // The reader has hung up.
             _ = frames.next() => return Ok(()),
         };
-        let receipts = node.audience.admit();
+        let (receipts, receipt) = (node.audience.admit(), Notify::new());
         let copy = async {
-            let mut offset = start;
+            let (mut offset, mut is_paced) = (start, true);
             loop {
+                while is_paced && !lock(&receipts).has_room(start, offset) {
+                    if lock(&receipts).are_sent() {
+                        timeout(IDLE_TIMEOUT, receipt.notified()).await?;
+                    } else {
+                        is_paced = timeout(FIRST_RECEIPT_TIMEOUT, receipt.notified()).await.is_ok();
+                    }
+                }
                 let chunk = node.log.read(offset).await?;
                 let end = offset + chunk.len() as u64;
                 lock(&receipts).sending(offset, end, Instant::now());
@@ -204,6 +213,7 @@ impl Session {
         let take_receipts = async {
             while let Request::Receipt { bytes } = parse(frames.next().await)? {
                 lock(&receipts).reached(start.saturating_add(bytes), Instant::now());
+                receipt.notify_one();
             }
             Ok(())
         };
