@@ -52,7 +52,7 @@ whatever had been ordered. Large entries have to wait *before* they are ordered,
 
 ## Results
 
-@@RESULTS@@
+The figures are in [the measurements across regions](leading-the-log.md#on-74-machines).
 
 The regression tests count bytes. In `bulletin/tests/bulletin/thin_links.rs`, the old writer sent 2.0 MB where 0.4 is needed, and the old
 readers had not got a megabyte through a thin link after two minutes. `signer/tests/duties/watching.rs` counts the outputs that are posted.
