@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use tokio::time::Instant;
 
 /// How long a source may take over a block that another replica has proved final, beside round trips.
-pub(super) const PATIENCE: Duration = Duration::from_millis(100);
+pub(super) const PATIENCE: Duration = Duration::from_millis(150);
 /// The same for a replica's own readers, on which no payout waits. It must leave them caught up.
 pub(crate) const PATIENCE_BESIDE_A_REPLICA: Duration = Duration::from_secs(1);
 /// Patience doubles with each source that is too slow: the trouble may be our own link or processor.
@@ -161,7 +161,7 @@ impl Sources {
 
     fn patience(&self) -> Option<Duration> {
         let round_trip = self.replicas[self.current?].round_trip.unwrap_or_default();
-        let patience = (PATIENCE + 3 * round_trip.min(PATIENCE * 3)) * (1 << self.failures);
+        let patience = (PATIENCE + 3 * round_trip.min(PATIENCE * 2)) * (1 << self.failures);
         Some((patience + 2 * self.queueing()).max(self.least_patience))
     }
 
@@ -256,7 +256,7 @@ mod tests {
 
     #[test]
     fn a_source_is_kept_for_a_while_if_it_sends_steadily_and_not_if_it_trickles_or_stops() {
-        assert_eq!(terms_served(|_| 10_000), 31);
+        assert_eq!(terms_served(|_| 10_000), 21);
         assert_eq!(terms_served(|_| 100), 2);
         assert_eq!(terms_served(|term| if term == 1 { 100_000 } else { 0 }), 2);
         assert_eq!(terms_served(|_| 0), 1);

@@ -19,8 +19,9 @@ use crate::{
 
 /// Requests, votes and ordinary reports are smaller than this.
 const LARGE_ENTRY_BYTES: usize = 2 << 10;
-/// The window is what the readers take in this time, so this is about what a payout can lose behind it.
-const WINDOW_TIME: Duration = Duration::from_millis(200);
+/// The window is what the median reader takes in this time. A payout can lose twice as much behind it, as a link may
+/// serve its readers one after another.
+const WINDOW_TIME: Duration = Duration::from_millis(100);
 /// But it is at least this, with which 64 members' dealings pass a link of 20 Mbit/s in half a phase.
 const MIN_WINDOW_BYTES: usize = 64 << 10;
 /// A proposal shares the link with the readers, and must cross it within a timeout. So it gets only a part of the window.
@@ -28,7 +29,9 @@ const BLOCKS_PER_WINDOW: usize = 2;
 /// A feed may always have this much on its way.
 const MIN_FEED_BYTES: u64 = 128 << 10;
 /// A shorter piece of the log would time the distance to a reader, and not its link.
-const MIN_TIMED_BYTES: u64 = 16 << 10;
+const MIN_TIMED_BYTES: u64 = 32 << 10;
+/// A shaped link lets a short burst through at any speed, so a piece vouches for a window only this many times its size.
+const MAX_GROWTH: u64 = 3;
 /// Anyone can be a slow reader, so a block has its part this often, whatever the receipts say.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
@@ -82,7 +85,8 @@ impl Receipts {
         self.reached = Some(offset);
         if let Some((sent_at, start, end)) = self.timed.take_if(|(_, _, end)| *end <= offset) {
             self.least_time = Some(self.least_time.unwrap_or(Duration::MAX).min(now - sent_at));
-            self.window_bytes = ((end - start) as f64 * WINDOW_TIME.div_duration_f64(now - sent_at)) as u64;
+            let measured = ((end - start) as f64 * WINDOW_TIME.div_duration_f64(now - sent_at)) as u64;
+            self.window_bytes = measured.min(self.window_bytes.max(MAX_GROWTH * (end - start)));
         }
     }
 }
@@ -167,6 +171,14 @@ mod tests {
             receipts.reached(end * MB, now + WINDOW_TIME * (end - start) as u32);
             assert!(receipts.has_room(0, (end + 1) * MB) && !receipts.has_room(0, (end + 2) * MB));
         }
+    }
+
+    #[test]
+    fn a_short_piece_that_arrives_at_once_does_not_open_the_window_wide() {
+        let (mut receipts, now) = (Receipts::default(), Instant::now());
+        receipts.sending(0, MIN_TIMED_BYTES, now);
+        receipts.reached(MIN_TIMED_BYTES, now);
+        assert_eq!(receipts.window_bytes, MAX_GROWTH * MIN_TIMED_BYTES);
     }
 
     #[test]
