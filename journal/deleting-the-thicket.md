@@ -16,7 +16,7 @@ a deployment needs.
 | A payout's first session is hedged after 5 ms | "not shown to help" |
 | Pings slow down as a sweep ages, and a busy coordinator reviews the sweep less often | fewer messages in virtual time, and no measured gain |
 
-All went in `f42e6cc`. The only tests that failed were the eight that tested these mechanisms themselves, and those went too.
+All went in `f42e6cc`. The eight tests of these mechanisms went with them, and every other test passed unchanged.
 
 In the same spirit, members near the ledger no longer submit for a distant lead, since [one of them now leads](choosing-the-lead.md). The
 coordinator became its sessions and three policies with [one clock for stand-bys](who-coordinates-a-key.md#stand-bys-count-waves-not-seconds), and

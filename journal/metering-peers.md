@@ -54,6 +54,10 @@ the processors, and what their flooders may ask adds up to more than the host ha
 earned again every 4 s, which feeds the flood. A machine for each node would bear that far better, and a longer `renewal_s` should help. The second guess
 would matter on any machine: a flood keeps a member's background threads busy, and a busy member is slow to take over the sweeps of others, the flooders' among them.
 
+Arithmetic bears out the first guess, and shows that it is not only a matter of one host. A sweep of 40,000 coins earns each peer 8,300 units. Renewed every 4 s,
+that lets 21 flooders order 43,000 nonces a second from each member, which is 1.7 cores for as long as the sweep is unsigned. It is now renewed every 30 s. An
+honest coordinator needs about 1,500 of those units, so it still has room for several failed sessions.
+
 ## What stays
 
 - Each flooder can cause twice an honest coordinator's work, so 21 can cause 42 times one lead's. That is small for ordinary payouts. It is not for

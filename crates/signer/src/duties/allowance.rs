@@ -36,10 +36,11 @@ struct Tariff {
 }
 
 /// The background lane earns a whole sweep at once. Its messages cost more, or that would buy a flood of small ones.
+/// It is renewed slowly, or a flood that held a sweep up would be paid for by the very sweep that it holds up.
 fn tariff(lane: Lane) -> Tariff {
     match lane {
         Lane::Urgent => Tariff { message: 2.0, per_s: 16.0, burst: 256.0, renewal_s: 1.0 },
-        Lane::Background => Tariff { message: 32.0, per_s: 64.0, burst: 2_048.0, renewal_s: 4.0 },
+        Lane::Background => Tariff { message: 32.0, per_s: 64.0, burst: 2_048.0, renewal_s: 30.0 },
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keeps each peer within its [allowance](crate::allowance). No message reaches the duties before it is paid for.
+//! Keeps each peer within its [allowance](crate::duties::allowance). No message reaches the duties before it is paid for.
 //!
 //! A link whose message cannot be paid for is not read, so TCP holds the peer back, and nothing is lost.
 
