@@ -205,7 +205,8 @@ impl Subject {
         };
         let keys: Vec<_> = (0..ROUNDS).map(|number| self.round_secret(number, &draw(number))).collect();
         let terms: Vec<_> = keys.iter().flat_map(|e| self.keys.iter().map(move |key| (e, *key))).collect();
-        let mut shared_points = arithmetic().secrets_times(&terms).flatten();
+        // P5: only a fault gives infinity. Skipping it would seal one round with the key of the next, which may be opened.
+        let mut shared_points = arithmetic().secrets_times(&terms).map(|it| it.expect("a hash is not zero"));
         let round = |(number, round_key): (_, Option<Point>)| {
             let round_key = round_key.expect("a hash is not zero").x();
             let pad = |(member, shared)| self.pad(number, member, &round_key, shared);
