@@ -27,6 +27,8 @@ use crate::{
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 + ENTRY_OVERHEAD_BYTES + MAX_ENTRY_BYTES;
 pub(crate) const MAX_RESPONSE_BYTES: usize =
     1 + BLOCK_OVERHEAD_BYTES + MAX_BODY_BYTES + MAX_CERTIFICATE_BYTES;
+/// A reader sends a receipt for a feed's first bytes, and then whenever this many more have come.
+pub(crate) const RECEIPT_BYTES: u64 = 8 << 10;
 const MAX_REASON_BYTES: usize = 200;
 /// What a replica says to a client of another log.
 pub(crate) const OTHER_NAMESPACE: &str = "expected a hello with this bulletin's namespace";

@@ -25,7 +25,7 @@ use crate::{
     Cluster, Hash,
     block::Record,
     head::Head,
-    wire::{self, Frames, Request, Response},
+    wire::{self, Frames, RECEIPT_BYTES, Request, Response},
 };
 
 /// Some replica may be asked this often. With the patience, it bounds how long a silent source goes unnoticed.
@@ -34,8 +34,6 @@ const POLL_SLOT: Duration = Duration::from_millis(75);
 /// to show that the reader is caught up.
 const FEW_REPLICAS: usize = 7;
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A receipt is sent for the first bytes, and then for about this much, which is small beside the window that replicas keep.
-const RECEIPT_BYTES: u64 = 8 << 10;
 
 /// What one replica sends.
 pub(super) struct Feed {

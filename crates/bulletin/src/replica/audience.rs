@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::{
     block::{RawBlock, Tagged},
     lock,
+    wire::RECEIPT_BYTES,
 };
 
 /// Requests, votes and ordinary reports are smaller than this.
@@ -28,6 +29,8 @@ const MIN_WINDOW_BYTES: usize = 64 << 10;
 const BLOCKS_PER_WINDOW: usize = 2;
 /// A feed may always have this much on its way.
 const MIN_FEED_BYTES: u64 = 128 << 10;
+/// A round trip within one region.
+const NEAR: Duration = Duration::from_millis(20);
 /// A shorter piece of the log would time the distance to a reader, and not its link.
 const MIN_TIMED_BYTES: u64 = 32 << 10;
 /// A shaped link lets a short burst through at any speed, so a piece vouches for a window only this many times its size.
@@ -58,11 +61,17 @@ pub(super) struct Receipts {
     window_bytes: u64,
     /// The least time that a piece has taken, which is about the round trip with no queue.
     least_time: Option<Duration>,
+    /// When the bytes after this offset were sent, if they are sure to earn a receipt and have not yet.
+    probe: Option<(Instant, u64)>,
+    is_near: bool,
 }
 
 impl Receipts {
     /// Notes that the log is being sent from `start` to `end`.
     pub fn sending(&mut self, start: u64, end: u64, now: Instant) {
+        if self.reached.is_none() || end - start >= RECEIPT_BYTES {
+            self.probe.get_or_insert((now, start));
+        }
         if end - start >= MIN_TIMED_BYTES {
             self.timed.get_or_insert((now, self.reached.unwrap_or(start).min(start), end));
         }
@@ -81,8 +90,21 @@ impl Receipts {
         self.reached.is_some()
     }
 
+    /// Whether they show that the byte at this offset has arrived.
+    pub fn cover(&self, offset: u64) -> bool {
+        self.reached.is_some_and(|reached| reached > offset)
+    }
+
+    /// Whether one has ever come at once.
+    pub fn is_near(&self) -> bool {
+        self.is_near
+    }
+
     pub fn reached(&mut self, offset: u64, now: Instant) {
         self.reached = Some(offset);
+        if let Some((sent_at, _)) = self.probe.take_if(|(_, start)| *start < offset) {
+            self.is_near |= now - sent_at < NEAR;
+        }
         if let Some((sent_at, start, end)) = self.timed.take_if(|(_, _, end)| *end <= offset) {
             self.least_time = Some(self.least_time.unwrap_or(Duration::MAX).min(now - sent_at));
             let measured = ((end - start) as f64 * WINDOW_TIME.div_duration_f64(now - sent_at)) as u64;

@@ -15,6 +15,7 @@ mod audience;
 mod config;
 mod engine;
 mod error;
+mod feed;
 mod log;
 mod marshal;
 mod network;

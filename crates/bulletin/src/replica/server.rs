@@ -8,12 +8,16 @@ use service::{Seat, Seats, http::spare_descriptors};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
-    sync::{Notify, Semaphore, mpsc},
+    sync::{Semaphore, mpsc},
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
 
-use super::{node::Node, pool::Waiter};
+use super::{
+    feed::{Feed, Uplink},
+    node::Node,
+    pool::Waiter,
+};
 use crate::{
     Admitted, Class, Refusal,
     block::{AppendId, Malformed, Tagged},
@@ -23,9 +27,7 @@ use crate::{
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that neither sends nor takes anything for this long is dropped. If alive, it reconnects.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A reader that has sent no receipt by now is one that sends none, and only TCP holds its feed back.
-const FIRST_RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests, or about how many bytes of them, a connection has in hand at a time.
 const BATCH_REQUESTS: usize = 512;
 const BATCH_BYTES: usize = 128 << 10;
@@ -36,13 +38,14 @@ const QUEUED_ANSWERS: usize = 1 << 14;
 struct Server {
     node: Arc<Node>,
     admission_threads: Semaphore,
+    uplink: Uplink,
     started: Instant,
 }
 
 pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible {
     let limits = node.config.limits;
     let admission_threads = Semaphore::new(limits.admission_threads.max(1));
-    let server = Arc::new(Server { node, admission_threads, started: Instant::now() });
+    let server = Arc::new(Server { node, admission_threads, uplink: Uplink::new(), started: Instant::now() });
     let mut seats = Seats::new(limits.connections.min(spare_descriptors()));
     loop {
         match listener.accept().await {
@@ -186,39 +189,23 @@ impl Session {
     }
 
     async fn feed(&mut self, from: u64) -> io::Result<()> {
-        let (node, write, frames) = (&self.server.node, &mut self.write, &mut self.frames);
+        let Self { server, write, frames, .. } = self;
         let start = tokio::select! {
-            start = timeout(IDLE_TIMEOUT, node.log.offset_of(from)) => start??,
+            start = timeout(IDLE_TIMEOUT, server.node.log.offset_of(from)) => start??,
             // The reader has hung up.
             _ = frames.next() => return Ok(()),
         };
-        let (receipts, receipt) = (node.audience.admit(), Notify::new());
-        let copy = async {
-            let (mut offset, mut is_paced) = (start, true);
-            loop {
-                while is_paced && !lock(&receipts).has_room(start, offset) {
-                    if lock(&receipts).are_sent() {
-                        timeout(IDLE_TIMEOUT, receipt.notified()).await?;
-                    } else {
-                        is_paced = timeout(FIRST_RECEIPT_TIMEOUT, receipt.notified()).await.is_ok();
-                    }
-                }
-                let chunk = node.log.read(offset).await?;
-                let end = offset + chunk.len() as u64;
-                lock(&receipts).sending(offset, end, Instant::now());
-                timeout(IDLE_TIMEOUT, write.write_all(&chunk)).await??;
-                offset = end;
-            }
-        };
+        // There is no link to overflow on the way to this machine.
+        let uplink = (!self.from.is_loopback()).then_some(&server.uplink);
+        let feed = Feed::new(&server.node.log, &server.node.audience, uplink, start);
         let take_receipts = async {
             while let Request::Receipt { bytes } = parse(frames.next().await)? {
-                lock(&receipts).reached(start.saturating_add(bytes), Instant::now());
-                receipt.notify_one();
+                feed.take_receipt(bytes);
             }
             Ok(())
         };
         tokio::select! {
-            error = copy => error,
+            Err(error) = feed.copy(write) => Err(error),
             ended = take_receipts => ended,
         }
     }
