@@ -70,6 +70,15 @@ inputs that the sweep then does not have, and 200 coins that are made and swept 
 `full-blocks` pays 6 sat/vB, so its fees here are scaled. The inputs are 93 to 99% of each, and no planner avoids those. A slow ledger needs five times the pieces, so it saves less. The
 first planner's sweep was smaller there because its many payouts had spent 2,400 coins beforehand, at 15 vB a withdrawal against 1.6 now.
 
+The default `custody bench handover`, three alternating runs of each commit on an otherwise idle VM with 32 vCPUs of AMD EPYC. Other work landed between the two.
+
+| | Worst 5 s p99, ms | Sweep, s | Handover, s | Beyond the inputs, vB |
+|---|---|---|---|---|
+| before, `3bb9ee2` | 130, 163, 137 | 3.3, 3.1, 2.9 | 18.4, 16.7, 14.1 | 117,733, 117,743, 117,345 |
+| after, `99cf3d6` | 148, 150, 159 | 3.1, 3.0, 3.1 | 18.6, 19.1, 19.2 | 33,677, 33,774, 33,796 |
+
+The waits and the sweep are within the earlier range. The whole handover was longer in all three runs, and we have not found out whether that is chance.
+
 ## The number of coins
 
 Beyond `max_coins` the smallest free coins are merged, 200 at a time, and beyond nine tenths of it while fees are at or below their average of the last 144 blocks.
