@@ -52,7 +52,7 @@ The relays, the load and the checker together used about 60 s of CPU in the firs
 ## In chaos, the simulator and CI
 
 Each has a profile of its own, so that old seeds keep their runs; the simulator's fingerprint for its first 60 seeds did not change.
-CI plays the last row above with 10,000 deposits at once, and allows a replica five times the log's bytes. It was 2.55 after the log's fix.
+CI plays the last row above with 10,000 deposits at once, and allows a replica five times the log's bytes. It was 2.55 after the log's fix, and 3.38 at `cbde1d9`.
 
 The simulator's links are far thinner than real ones, because its scenarios have tens of coins. Its check is that no honest member's
 queue passes 10 s. In 800 seeds the median of the longest queue was 0.6 s, and the worst 6.0 s. At first the check covered liars too, and failed in

@@ -50,5 +50,5 @@ At first only `busy` and `overloaded` had turns. Then `.ci/chaos thin 3 3` faile
 5,000 clients gathered, each calling every 2 to 3 s. By our estimate that is 9 Mbit/s at each gateway. Their readers of the log got one connection's share of a full link, so they stayed
 behind, said `catching_up`, and kept the clients calling. The faults ended, and three minutes later nothing had changed.
 
-Now every 503 gets a turn, at 500 a second while the gateway can decide nothing, and the client's own pauses grow to 8 s instead of 2. That seed then passed, with a longest wait of 107 s, which is near
+Now every 503 that a depositor cannot provoke at will gets a turn, at 500 a second while the gateway can decide nothing, and the client's own pauses grow to 8 s instead of 2. That seed then passed, with a longest wait of 107 s, which is near
 the limit of 120. The price is that after an outage the last of 5,000 clients returns 10 s later than it could. Clients that ignore `Retry-After` can still fill a link; only a proxy in front can stop them.

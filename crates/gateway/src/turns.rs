@@ -30,6 +30,8 @@ impl Turns {
     pub fn give(&self, problem: &Problem, now: Instant) -> Option<u32> {
         match problem.status {
             503 if problem.is_shed() => Some(self.full.join(now, WHILE_FULL).max(1)),
+            // Any depositor can get these from a healthy gateway, and so could keep the queue long.
+            503 if matches!(&*problem.code, "future_id" | "coins_in_flight") => None,
             503 => Some(self.stalled.join(now, WHILE_STALLED)).filter(|seconds| *seconds > 0),
             _ => None,
         }
@@ -57,7 +59,7 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use federation::Position;
+    use federation::{Position, withdrawals::Deferral};
 
     use super::*;
     use crate::problem::Fault;
@@ -76,6 +78,13 @@ mod tests {
         assert_eq!((crowd[0], &crowd[2..20], crowd[21]), (0, &[10_000; 18][..], 0));
         assert_eq!(returns(&turns, Fault::Busy, 1_000_000, now)[0], 0);
         assert_eq!(returns(&turns, Fault::Busy, 1, now + LONGEST)[1], 1);
+    }
+
+    #[test]
+    fn requests_from_the_future_put_nobody_else_off() {
+        let (turns, now) = (Turns::default(), Instant::now());
+        returns(&turns, Fault::Deferred(Deferral::FutureId), 30_000, now);
+        assert_eq!(returns(&turns, Fault::Undecided, 1, now)[0], 1);
     }
 
     /// Found by `.ci/chaos thin 3 3`: after an outage, the retries filled the link over which it had to catch up.

@@ -173,8 +173,10 @@ impl Call<'_> {
             // A straggler of the last round does not cut the pause short.
             Next::At(time) if time > now => self.next,
             _ if self.attempts.contains(&Attempt::Untried) && may_go_on() => Next::At(now),
-            _ if now - self.started >= self.patience => Next::Never,
-            _ => Next::At(now + self.end_round().max(turn.unwrap_or_default())),
+            _ => {
+                let time = now + self.end_round().max(turn.unwrap_or_default());
+                if time - self.started <= self.patience { Next::At(time) } else { Next::Never }
+            }
         };
     }
 

@@ -93,3 +93,14 @@ async fn rounds_of_failures_grow_rarer_and_end_with_the_last_error() {
     client.persist(Duration::ZERO, &send).await.unwrap_err();
     assert_eq!(sent.load(Relaxed), 2);
 }
+
+#[tokio::test]
+async fn a_turn_that_lies_beyond_the_callers_patience_is_not_waited_for() {
+    let (client, sent) = (Client::new([gateway(Duration::ZERO).await]), AtomicUsize::new(0));
+    let send = async |_| {
+        sent.fetch_add(1, Relaxed);
+        undecided::<()>(Fault::Busy, Some(5))
+    };
+    client.persist(Duration::from_secs(4), &send).await.unwrap_err();
+    assert_eq!(sent.load(Relaxed), 1);
+}
