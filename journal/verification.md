@@ -25,3 +25,4 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `789142a` | `checks/outside/run --tamper` | One clause of P2 failed. The checker was wrong: it took a dealing that had missed the full deadline as timely. Mended in `663ed2a`, and the same record passes |
 | 2027-01-05 | `662f148` | Independent review of the meter and of expiring keys | Two ways round the meter, mended in `8d022f7`, and two gaps in the documents ([details](metering-peers.md)) |
 | 2027-01-05 | `8d022f7` | `bench handover --flood 21`, six runs on a quiet host. By the author | None had ended its handover at the limit of 80 s, so neither the waits nor the promises were checked ([details](metering-peers.md#measurements)) |
+| 2027-01-05 | `1017c5b`, `a1e6e5d` | Independent hostile review of `eightfold`, of every use of it, and of the escrow's tables. Limb bounds, formulas and digits by hand. Both secret jobs single-stepped in a small release program, on the secrets 0, −1 and random ones. The stopwatch tests and 5,000 differential rounds on a busy host. The tests of `threshold` under each setting. No other architecture was built, only the code that its `cfg` selects | No wrong result and no difference of verdict was found. The instructions and their addresses were the same for the secrets compared. The largest t was 2.2, and 14.1 for `eightfold`'s control. A trap in both secret jobs was never reached under `public`. **Mended in `47cb265`:** one injected fault that gave infinity shifted an escrow's pads, and anyone could then compute a share from it; the dealer now stops. The test was a throwaway. **Also mended:** no test failed if a key off the curve was read as infinity. **Left, and documented:** one table is read by masked loads, and a fault that stays on the curve is not noticed |

@@ -95,6 +95,16 @@ fn a_signature_by_the_negated_key_fails_even_with_that_key_as_the_hint() {
     }
 }
 
+/// Anyone could sign for a key that was read as infinity, since `s·G` would be the whole equation.
+#[test]
+fn a_key_off_the_curve_is_not_taken_for_infinity() {
+    let signature = signature(&Point::generator().x(), &Scalar::ONE.to_bytes());
+    for key in [[0; 32], [0xff; 32]] {
+        let claim = Claim { key, message: [1; 32], signature, hints: Hints::NONE };
+        assert_eq!([passes_alone(&claim), verify_all(&[claim])], [false; 2]);
+    }
+}
+
 #[test]
 fn wrong_hints_fail_no_genuine_signature() {
     let mut claims = genuine(4);
