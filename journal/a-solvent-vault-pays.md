@@ -98,6 +98,9 @@ worst moment, with deposits that had not settled).
   because taking gathering out seemed to cost nothing. Both mistakes have tests.
 - Before we found the second, `slow-blocks` had waits of up to 464 s in 15 seeds, and we blamed the size of the pool. A larger one hid them. Pieces that followed the number of
   payouts in flight brought them to 77 s, and were dropped. With the float mended, 2,400 pieces have a longest wait of 10 s.
+- Pieces were made for as long as the reserve stayed at its floor. A hostile review paid in one coin of 100 BTC at 100 sat/vB: its split took the whole
+  reserve, and the next withdrawal was refused for good. Splits, and any outputs beyond two, now get only the [spare reserve](dust.md#the-rule), and each new coin
+  must leave what is kept for sweeping it. A margin of ten times the fee would not do, since split after split would wear the reserve down all the same.
 - We expected to need the gap of 2S ÷ F between payouts. S ÷ F is enough, and a smaller float could not afford more.
 
 ## Limits

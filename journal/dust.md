@@ -32,4 +32,16 @@ handed over meanwhile, and withdrawals go on. We prefer that to spending deposit
 sends tens of thousands of coins of more than 116,000 sat raises the cost of the next handover as honest depositors would, and
 `reserve_short` says so beforehand.
 
+## What a hostile review found
+
+Each of these has a test in `federation/tests/federation/reserve.rs`, which failed before.
+
+- **Dust was moved with the money that the sweep needed.** A sweep is planned over several blocks of the log, and its small coins come last, while
+  all moves were planned in the first. So 4,000 held coins of 2,000 sat stalled a retirement that the reserve could have paid for. Moves now leave as much
+  for each unswept small coin as is kept for a large one.
+- **Dust crowded the reports.** A report lists 1,000 stuck transactions, oldest first, and moves from a retired key may never be signed. A thousand of them
+  hid every later sweep, which then got no child. What may stay in flight for ever is now listed last.
+- **Dust lowered a payout's bid.** The reserve had to last for a like child of every transaction that was due one, moves of dust included. With 100 of those
+  stuck, a payout spent its last output on a fifth of the maximum. Only what an epoch waits for now counts.
+
 The held coins that may have to move are now kept in order of amount. Before, each settled block looked through all the dust.

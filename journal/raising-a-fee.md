@@ -82,6 +82,10 @@ request stays undecided: over an hour on Bitcoin. So it is paid at once in versi
 pin does nothing. That costs 5 to 47 million sat, which the owner of that much can bring about again and again. So it is paid only
 while it is a tenth of the reserve at most; otherwise the payment goes at the usual rate, and its own recipient can pin it.
 
+That bounds each payment, and not their sum: a depositor can repeat it until the reserve is ten such fees above its floor
+(`oversized_withdrawals_are_prepaid_only_until_ten_times_their_fee_is_left`). The cure is to charge the account for it, or to refuse such a request and have it
+asked for in parts. Either changes what clients are promised, so it is listed in [SECURITY.md](../SECURITY.md#known-weaknesses) and left open.
+
 ## What is still not covered
 
 - A transaction that a reorganisation deeper than the confirmation depth undoes gets a child only if some of its change is unspent, and

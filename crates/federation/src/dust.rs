@@ -49,8 +49,31 @@ impl State {
         let free = self.vault.pools().flat_map(|(_, pool)| pool.largest_first().take_while(is_large));
         let arriving = self.vault.awaited_flights().flat_map(Flight::arriving).filter(is_large);
         let young = self.young_coins().map(|(_, coin)| coin).filter(is_large);
-        self.sweep_fee_rate()
-            .of(SWEEPS_KEPT * Size::INPUT_VBYTES * free.chain(arriving).chain(young).count() as u64)
+        self.kept_for(free.chain(arriving).chain(young).count() as u64)
+    }
+
+    /// What the reserve keeps for this many large coins.
+    pub(crate) fn kept_for(&self, coins: u64) -> Amount {
+        self.sweep_fee_rate().of(SWEEPS_KEPT * Size::INPUT_VBYTES * coins)
+    }
+
+    /// As much of `wanted` as the reserve can spare. While it is ample, this takes no pass over the free coins.
+    pub(crate) fn spare_up_to(&self, wanted: Amount) -> Amount {
+        let free = self.vault.pools().map(|(_, pool)| pool.count());
+        let young = self.young_tallies().values().map(|young| young.count);
+        let arriving = self.vault.flights().map(|flight| flight.planned.change.len() as u64);
+        let is_ample = self.can_afford(wanted + self.kept_for(free.chain(young).chain(arriving).sum()));
+        if is_ample { wanted } else { wanted.min(self.spare_reserve()) }
+    }
+
+    /// What moves may spend. The small coins that are yet to be swept come first, as a retirement waits for them.
+    pub(crate) fn spare_for_moves(&self) -> Amount {
+        let old =
+            self.vault.pools().filter(|(epoch, _)| *epoch < self.active_epoch() && !self.is_retired(*epoch));
+        let small = old.flat_map(|(_, pool)| {
+            pool.smallest_from(Amount::ZERO).take_while(|coin| self.params.is_small(coin))
+        });
+        self.spare_reserve().checked_sub(self.kept_for(small.count() as u64)).unwrap_or_default()
     }
 
     /// Takes the small coins out of a sweep's inputs unless the reserve can spare their fee.
@@ -58,7 +81,7 @@ impl State {
     pub(crate) fn drop_unaffordable_small_coins(&self, inputs: &mut Vec<Coin>) -> bool {
         let small = inputs.iter().filter(|coin| self.params.is_small(coin)).count();
         let fee = self.sweep_fee_rate().of(Size::of(small, 1).vbytes());
-        let is_unaffordable = small > 0 && fee > self.spare_reserve();
+        let is_unaffordable = small > 0 && fee > self.spare_up_to(fee);
         inputs.retain(|coin| !is_unaffordable || !self.params.is_small(coin));
         is_unaffordable
     }

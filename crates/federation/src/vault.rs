@@ -226,6 +226,17 @@ impl Vault {
         self.trace([*txid].into()).filter_map(|(flight, is_stranded)| is_stranded.then_some(flight))
     }
 
+    /// The transactions that some payout in flight descends from. One pass will do, as parents are planned first.
+    pub(crate) fn ancestors_of_payouts(&self) -> BTreeSet<Txid> {
+        let mut ancestors = BTreeSet::new();
+        for Flight { planned, .. } in self.flights.values().rev() {
+            if planned.is_payout() || ancestors.contains(&planned.txid) {
+                ancestors.extend(planned.inputs.iter().map(|coin| coin.outpoint.txid));
+            }
+        }
+        ancestors
+    }
+
     /// The transactions in flight that do not descend from an abandoned deposit. Nothing waits for the others.
     pub(crate) fn awaited_flights(&self) -> impl Iterator<Item = &Flight> {
         self.trace(self.abandoned.clone())

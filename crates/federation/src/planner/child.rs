@@ -7,7 +7,9 @@
 //!
 //! `rescue` sees to it that a transaction has such outputs, and the money for its children.
 
-use bitcoin::Amount;
+use std::{cell::OnceCell, collections::BTreeSet};
+
+use bitcoin::{Amount, Txid};
 
 use super::Draft;
 use crate::{
@@ -31,7 +33,9 @@ struct Bid {
 
 impl State {
     pub(super) fn plan_children(&mut self) {
-        let due = self.stuck().filter(|(flight, missing)| self.is_due_a_child(flight, *missing));
+        // This runs in every block of the log, so whatever takes a pass over the vault is worked out only once.
+        let ancestors = OnceCell::new();
+        let due = self.stuck().filter(|(flight, missing)| self.is_due_a_child(flight, *missing, &ancestors));
         let mut due: Vec<Flight> = due.map(|(flight, _)| flight.clone()).collect();
         if due.is_empty() {
             return;
@@ -39,14 +43,18 @@ impl State {
         // A child of what a lost deposit strands could be stranded for good too, with the coins that top it up.
         let stranded = self.vault.lost_with_deposits();
         due.retain(|flight| !stranded.contains(&flight.planned.txid));
-        due.sort_by_key(|flight| !flight.planned.is_payout());
+        due.sort_by_key(|flight| (flight.planned.is_best_effort(), !flight.planned.is_payout()));
+        // Anyone can bring about any number of best-effort moves, so the others save nothing for them.
+        let awaited = due.partition_point(|flight| !flight.planned.is_best_effort());
 
-        let mut planned = 0;
+        let (mut planned, mut spare) = (0, OnceCell::new());
         for (place, parent) in due.iter().enumerate() {
-            if let Some(draft) = self.draft_child(parent, (due.len() - place) as u64) {
+            let waiting = if place < awaited { awaited } else { due.len() } - place;
+            if let Some(draft) = self.draft_child(parent, waiting as u64, &spare) {
                 let settled = draft.inputs.iter().filter(|coin| coin.outpoint.txid != parent.planned.txid);
                 self.vault.take(draft.signer, &settled.copied().collect::<Vec<_>>());
                 self.launch(draft);
+                spare.take();
                 planned += 1;
             }
             if planned == MAX_CHILDREN_PER_BLOCK {
@@ -55,15 +63,15 @@ impl State {
         }
     }
 
-    fn is_due_a_child(&self, flight: &Flight, missing: bool) -> bool {
+    fn is_due_a_child(&self, flight: &Flight, missing: bool, ancestors: &OnceCell<BTreeSet<Txid>>) -> bool {
         let (planned, market) = (&flight.planned, self.market_fee_rate());
         let may_be_mined = !missing || self.can_sign(planned.signer);
         let may_be_awaited = planned.is_best_effort() || !self.awaits_a_retired_key(flight);
         if !may_be_mined || !may_be_awaited || !self.can_sign(planned.destination) {
             return false;
         }
-        let descendants = || self.vault.stranded_by(&planned.txid);
-        let holds_up_a_payout = flight.orphaned && descendants().any(|it| it.planned.is_payout());
+        let holds_up_a_payout = flight.orphaned
+            && ancestors.get_or_init(|| self.vault.ancestors_of_payouts()).contains(&planned.txid);
         // Nobody waits for the others by the block, so they are bumped only to a rate that has come to stay.
         let is_pressing = planned.is_payout() || holds_up_a_payout;
         self.pays_less_than(flight, if is_pressing { market } else { market.min(self.lasting_fee_rate()) })
@@ -82,7 +90,7 @@ impl State {
     }
 
     /// The best child that we have the coins for. The reserve must last for `waiting` such children.
-    fn draft_child(&self, parent: &Flight, waiting: u64) -> Option<Draft> {
+    fn draft_child(&self, parent: &Flight, waiting: u64, spare: &OnceCell<Amount>) -> Option<Draft> {
         let (planned, outputs) = (&parent.planned, self.vault.outputs_for_children(parent));
         let (market, padding) = (self.market_fee_rate(), padding(planned));
         // Only payouts have to be in the next block, by which the market may have doubled again.
@@ -104,8 +112,11 @@ impl State {
             let draft = self.fund_child(planned, &outputs, bids)?;
             let cost = (draft.fee() * count).min(Amount::MAX_MONEY);
             // Anyone can bring about a best-effort move, so its child must not cost what others need.
-            let is_affordable =
-                if planned.is_best_effort() { self.spare_reserve() >= cost } else { self.can_afford(cost) };
+            let is_affordable = if planned.is_best_effort() {
+                *spare.get_or_init(|| self.spare_for_moves()) >= cost
+            } else {
+                self.can_afford(cost)
+            };
             is_affordable.then_some(draft)
         })
     }

@@ -81,7 +81,7 @@ impl State {
                 continue;
             }
             // Anyone can pay us without a memo, or pay an old address for ever. That must not spend depositors' money.
-            spare = spare.unwrap_or_else(|| self.spare_reserve()).checked_sub(fee);
+            spare = spare.unwrap_or_else(|| self.spare_for_moves()).checked_sub(fee);
             if spare.is_none() {
                 break;
             }

@@ -17,6 +17,8 @@ use crate::{
 const MIN_PIECE: Amount = Amount::from_sat(100_000);
 /// A new coin must be worth this many times what it costs to make and to spend, or high fees would eat the vault.
 const MIN_WORTH: u64 = 20;
+/// So many outputs are for children to spend. More only make the vault more liquid, which can wait for the reserve.
+const RESCUE_OUTPUTS: u64 = 2;
 
 impl State {
     pub(super) fn piece(&self) -> Amount {
@@ -51,12 +53,24 @@ impl State {
         let room = self.max_vbytes().saturating_sub(size.vbytes() + 2) / Size::CHANGE_VBYTES;
         let upkeep = fee_rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES);
         let worthwhile = value.to_sat() / (upkeep * MIN_WORTH).to_sat();
-        (1..=pieces.min(room).min(worthwhile).max(1)).rev().find_map(|count| {
-            let fee = fee_rate.of(size.with_change(count).vbytes());
-            let rest = value.checked_sub(fee).filter(|_| count == 1 || self.can_afford(fee))?;
-            let mut change = vec![Some(rest / count).filter(|piece| *piece >= DUST)?; count as usize];
-            change[0] += rest % count;
-            Some(change)
-        })
+        (1..=self.affordable_pieces(pieces.min(room).min(worthwhile), fee_rate).max(1)).rev().find_map(
+            |count| {
+                let fee = fee_rate.of(size.with_change(count).vbytes());
+                let rest = value.checked_sub(fee).filter(|_| count == 1 || self.can_afford(fee))?;
+                let mut change = vec![Some(rest / count).filter(|piece| *piece >= DUST)?; count as usize];
+                change[0] += rest % count;
+                Some(change)
+            },
+        )
+    }
+
+    /// How many of these outputs the spare reserve can make, and keep enough for. If they could take the reserve to its
+    /// floor, one giant deposit would have every withdrawal refused.
+    fn affordable_pieces(&self, wanted: u64, fee_rate: FeeRate) -> u64 {
+        if wanted <= RESCUE_OUTPUTS {
+            return wanted;
+        }
+        let each = fee_rate.of(Size::CHANGE_VBYTES) + self.kept_for(1);
+        (self.spare_up_to(each * wanted).to_sat() / each.to_sat()).max(RESCUE_OUTPUTS)
     }
 }

@@ -21,8 +21,6 @@ const WINDOW_BLOCKS: u64 = 3;
 
 impl State {
     pub(super) fn plan_upkeep(&mut self) {
-        // It takes a pass over all coins, so it is worked out at most once.
-        let mut spare_reserve = None;
         for _ in 0..MAX_RESHAPED_PER_BLOCK {
             let Some(pool) = self.vault.pool(self.active_epoch()) else { return };
             let liquidity = self.liquidity();
@@ -31,10 +29,8 @@ impl State {
             else {
                 return;
             };
-            if draft.purpose == Purpose::Merge {
-                let spare = spare_reserve.get_or_insert_with(|| self.spare_reserve());
-                let Some(rest) = spare.checked_sub(draft.fee()) else { return };
-                *spare = rest;
+            if self.spare_up_to(draft.fee()) < draft.fee() {
+                return;
             }
             self.vault.take(draft.signer, &draft.inputs);
             self.launch(draft);

@@ -39,7 +39,7 @@ pub struct Stuck {
 impl State {
     /// What a member reports as stuck, in order of number, given what its ledger node shows.
     pub fn stuck_flights(&self, seen: &Observation, sight: impl Fn(&Flight) -> Sighting) -> Vec<Stuck> {
-        let mut listed = Vec::new();
+        let (mut listed, stranded) = (Vec::new(), self.vault.lost_with_deposits());
         for flight in self.vault.flights() {
             let planned = &flight.planned;
             let (is_payout, is_underpaid) = (planned.is_payout(), self.pays_less_than(flight, seen.fee_rate));
@@ -56,10 +56,15 @@ impl State {
                 && sighting != Sighting::Mined
                 && parent.is_none_or(|it| sight(it) == Sighting::Mined)
             {
-                listed.push(((!is_underpaid, !is_payout), Stuck { number: planned.number, missing }));
+                let may_stay = planned.is_best_effort()
+                    || self.awaits_a_retired_key(flight)
+                    || stranded.contains(&planned.txid);
+                let priority = (may_stay, !is_underpaid, !is_payout);
+                listed.push((priority, Stuck { number: planned.number, missing }));
             }
         }
         // If there are too many, those that a child would help come first, and payouts before the others.
+        // Those that may stay for ever come last, since anyone can make more by paying a retired key.
         listed.sort_by_key(|(priority, _)| *priority);
         let mut stuck: Vec<Stuck> = listed.into_iter().take(MAX_STUCK).map(|(_, stuck)| stuck).collect();
         stuck.sort_by_key(|stuck| stuck.number);

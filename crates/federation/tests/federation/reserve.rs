@@ -1,0 +1,99 @@
+//! What a depositor can make the federation spend, or wait for, by what it pays in.
+
+use bitcoin::Amount;
+use federation::{
+    Epoch, Event, FeeRate, Params, Purpose,
+    settlement::{Memo, Observation, Sighting},
+};
+
+use crate::world::{BTC, World, sats};
+
+/// A vault of these coins, whose reserve is `headroom` above its floor.
+fn with_headroom(params: Params, coins: &[u64], headroom: u64) -> World {
+    let reserve_floor = sats(coins.iter().sum::<u64>() / 10 - headroom);
+    World::funded(Params { reserve_floor, ..params }, coins)
+}
+
+/// Nothing is split, and a move holds only nine coins, so that little dust makes many moves.
+fn small_blocks() -> Params {
+    Params { block_vbytes: 2_000, pool_coins: 20, ..Params::default() }
+}
+
+/// Cutting the deposit into 500 pieces would cost twice the reserve.
+#[test]
+fn a_giant_deposit_is_not_cut_up_with_the_money_that_payouts_need() {
+    let mut world = with_headroom(Params::default(), &[190_000; 60], 1_000_000);
+    world.market = FeeRate(100);
+    world.pay(&world.address(0), &[100 * BTC], Some(Memo::Account(world.account())));
+    world.settle();
+    world.wait(31_000);
+    world.advance(30);
+    assert!(world.planned().any(|planned| planned.purpose == Purpose::Split));
+    for amount in [10_000, 20 * BTC, 10_000] {
+        assert!(matches!(world.withdraw(amount), Event::Accepted { .. }));
+        world.wait(1_000);
+    }
+}
+
+/// The reserve could sweep the small coins or move the dust, but not both. The sweep takes several blocks of the log.
+#[test]
+fn dust_is_not_moved_with_the_money_that_a_handover_needs() {
+    let coins = [vec![BTC / 4; 20], vec![40_000; 3_000]].concat();
+    let mut world = with_headroom(Params { pool_coins: 20, ..Params::default() }, &coins, 800_000);
+    world.pay(&world.address(0), &[2_000; 4_000], None);
+    world.settle();
+    world.rotate(4..8);
+    world.advance(40);
+    assert!(world.is_retired(0));
+    assert!(world.planned().any(|planned| planned.is_best_effort()));
+}
+
+/// A retired key's moves are never signed, so they stay in flight, and any rise leaves them underpaid.
+#[test]
+fn dust_sent_to_a_retired_key_crowds_no_sweep_out_of_the_reports() {
+    let mut world = World::funded(small_blocks(), &[BTC; 40]);
+    world.rotate(4..8);
+    world.advance(30);
+    world.unsigned.insert(Epoch(0));
+    world.pay(&world.address(0), &[2_000; 9_000], None);
+    world.settle();
+    world.rotate(8..12);
+    let seen = Observation { tip: world.tip() + 1, fee_rate: FeeRate(50) };
+    let listed = world.state.stuck_flights(&seen, |_| Sighting::Missing);
+    let sweep = world.planned().rfind(|planned| planned.purpose == Purpose::Sweep).unwrap();
+    assert!(world.state.vault().flights().count() > listed.len());
+    assert!(listed.iter().any(|stuck| stuck.number == sweep.number));
+}
+
+/// A hundred moves of dust are stuck for good, as none can pay for a child. The reserve need not last for theirs.
+#[test]
+fn stuck_dust_does_not_lower_the_bid_of_a_payouts_last_child() {
+    let mut world = with_headroom(small_blocks(), &[BTC; 40], 20_000_000);
+    world.pay(&world.address(0), &[2_000; 900], None);
+    world.settle();
+    world.rotate(4..8);
+    world.market = FeeRate(20);
+    world.advance(45);
+    world.withdraw(10_000);
+    let payout = world.planned().last().unwrap().clone();
+    assert!(payout.is_payout() && payout.change.len() == 1 && world.state.stuck().count() == 100);
+    world.market = FeeRate(40);
+    world.advance(1);
+    let child = world.planned().find(|planned| planned.parent() == Some(payout.txid)).unwrap();
+    assert_eq!(payout.fee + child.fee, FeeRate(500).of(payout.vbytes + 1_111));
+}
+
+/// A known weakness, and its bound. Each request takes 200 coins, which is too many for version 3.
+#[test]
+fn oversized_withdrawals_are_prepaid_only_until_ten_times_their_fee_is_left() {
+    let params = Params { pool_coins: 20, ..Params::default() };
+    let mut world = with_headroom(params, &[1_000_000; 4_000], 80_000_000);
+    let mut fees = Vec::new();
+    for _ in 0..6 {
+        world.withdraw(199_500_000);
+        world.wait(1_000);
+        fees.push(world.planned().rfind(|planned| planned.is_payout()).unwrap().fee);
+    }
+    assert!(fees[0] > sats(5_000_000) && fees[5] < sats(50_000), "{fees:?}");
+    assert!(world.state.can_afford(fees[0] * 8) && fees.into_iter().sum::<Amount>() > sats(20_000_000));
+}
