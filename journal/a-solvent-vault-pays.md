@@ -101,6 +101,8 @@ worst moment, with deposits that had not settled).
 - Pieces were made for as long as the reserve stayed at its floor. A hostile review paid in one coin of 100 BTC at 100 sat/vB: its split took the whole
   reserve, and the next withdrawal was refused for good. Splits, and any outputs beyond two, now get only the [spare reserve](dust.md#the-rule), and each new coin
   must leave what is kept for sweeping it. A margin of ten times the fee would not do, since split after split would wear the reserve down all the same.
+- A coin of more than a quarter of the vault is never split while the vault is busy, and from 45% on it was a handover's whole float. The same review
+  showed that one payout then took it, and every later request waited for a settlement. The other coins now keep a float of their own beside it.
 - We expected to need the gap of 2S ÷ F between payouts. S ÷ F is enough, and a smaller float could not afford more.
 
 ## Limits

@@ -55,10 +55,20 @@ impl State {
     pub(super) fn float_count(&self, epoch: Epoch) -> usize {
         let Some(pool) = self.vault.pool(epoch).filter(|_| self.can_sign(epoch)) else { return 0 };
         let liquidity = self.liquidity();
-        let elsewhere = liquidity.free - pool.value();
-        let kept = liquidity.share(SWEEP_FLOAT_PERCENT).checked_sub(elsewhere).unwrap_or_default();
-        let count = |value| pool.count_to_reach(value, usize::MAX).unwrap_or(pool.count() as usize);
-        // The last tenth may take an eighth more coins. Else thousands of crumbs would stay to make up for one payout.
-        count(kept).min((count(kept / 10 * 9) * 9).div_ceil(8))
+        let (liquid, elsewhere) = (liquidity.free + liquidity.borrowed, liquidity.free - pool.value());
+        let count_beside = |aside: Amount| {
+            let Some(kept) = ((liquid - aside) / 100 * SWEEP_FLOAT_PERCENT).checked_sub(elsewhere) else {
+                return 0;
+            };
+            let count =
+                |value| pool.count_to_reach(aside + value, usize::MAX).unwrap_or(pool.count() as usize);
+            // The last tenth may take an eighth more coins. Else thousands of crumbs would stay to make up for one payout.
+            count(kept).min((count(kept / 10 * 9) * 9).div_ceil(8))
+        };
+        // A coin that no split may borrow funds one payout and is then gone, so the other coins need a float of their own.
+        let amounts = pool.largest_first().map(|coin| coin.amount);
+        let giants: Amount = amounts.take_while(|it| *it > liquidity.share(100 - UPKEEP_FLOAT_PERCENT)).sum();
+        let beside_giants = if giants > Amount::ZERO { count_beside(giants) } else { 0 };
+        count_beside(Amount::ZERO).max(beside_giants)
     }
 }

@@ -97,3 +97,21 @@ fn oversized_withdrawals_are_prepaid_only_until_ten_times_their_fee_is_left() {
     assert!(fees[0] > sats(5_000_000) && fees[5] < sats(50_000), "{fees:?}");
     assert!(world.state.can_afford(fees[0] * 8) && fees.into_iter().sum::<Amount>() > sats(20_000_000));
 }
+
+/// The deposit is too large to be split while the vault is busy. As the whole float, it would fund one payout.
+#[test]
+fn a_giant_deposit_does_not_leave_a_handover_with_a_float_of_one_coin() {
+    for giant in [60 * BTC, 1_000 * BTC] {
+        let mut world = World::funded(Params::default(), &[BTC / 10; 400]);
+        world.pay(&world.address(0), &[giant], Some(Memo::Account(world.account())));
+        world.settle();
+        world.rotate(4..8);
+        world.report();
+        for _ in 0..10 {
+            assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+            world.wait(1_000);
+        }
+        world.advance(25);
+        assert!(world.is_retired(0));
+    }
+}
