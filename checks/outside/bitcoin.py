@@ -123,14 +123,19 @@ def taproot_script(key):
 
 
 def segwit_address(version, program, prefix="bcrt"):
+    return bech32(prefix, [version], program)
+
+
+def bech32(prefix, version, program):
+    """`version` is a list of one, or empty for an account. All but version 0 get the checksum of bech32m."""
     bits = "".join(f"{byte:08b}" for byte in program)
-    data = [version] + [int(bits[at : at + 5].ljust(5, "0"), 2) for at in range(0, len(bits), 5)]
+    data = version + [int(bits[at : at + 5].ljust(5, "0"), 2) for at in range(0, len(bits), 5)]
     check = 1
     for value in [ord(c) >> 5 for c in prefix] + [0] + [ord(c) & 31 for c in prefix] + data + [0] * 6:
         top, check = check >> 25, (check & 0x1FFFFFF) << 5 ^ value
         for bit, generator in enumerate([0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3]):
             check ^= generator * (top >> bit & 1)
-    check ^= 0x2BC830A3 if version else 1
+    check ^= 1 if version == [0] else 0x2BC830A3
     data += [check >> 5 * (5 - place) & 31 for place in range(6)]
     return prefix + "1" + "".join("qpzry9x8gf2tvdw0s3jn54khce6mua7l"[value] for value in data)
 

@@ -99,18 +99,21 @@ class Clients:
 
     async def withdraw(self, rate):
         """Open loop: no request waits for another's answer."""
-        due, gateways = now_ms(), len(self.net.gateways)
+        due = now_ms()
         while True:
             due += self.rng.expovariate(rate) * 1000
             await asyncio.sleep((due - now_ms()) / 1000)
             rng = random.Random(self.rng.random())
             (kind,) = rng.choices(list(KINDS), KINDS.values())
             for request, script in self.requests(kind, rng):
-                number = len(self.sent)
-                self.sent.append(request)
-                self.net.record("request", intent=kind, script=script.hex(), **request)
-                for gateway in range(gateways) if kind == "duplicate" else [number % gateways]:
-                    self.pending.append(asyncio.create_task(self.insist(number, gateway)))
+                self.send(kind, request, script)
+
+    def send(self, kind, request, script):
+        number, gateways = len(self.sent), len(self.net.gateways)
+        self.sent.append(request)
+        self.net.record("request", intent=kind, script=script.hex(), **request)
+        for gateway in range(gateways) if kind == "duplicate" else [number % gateways]:
+            self.pending.append(asyncio.create_task(self.insist(number, gateway)))
 
     async def read(self, gateway):
         while True:

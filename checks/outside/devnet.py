@@ -51,12 +51,14 @@ class Devnet:
             raise RuntimeError(f"custody {' '.join(row['words'])}: {row['err']}")
         return row["out"]
 
-    async def found(self, *options):
+    async def init(self, *options):
         await self.must("devnet", "init", self.folder, *options)
         self.manifest = json.loads((self.folder / "devnet.json").read_text())
         self.nodes = {node["name"]: node for node in self.manifest["nodes"]}
         self.genesis = self.folder / self.manifest["genesis"]
         self.gateways = self.manifest["gateways"]
+
+    async def found(self):
         for name in self.nodes:
             self.start(name)
         await self.must("devnet", "fund", self.folder)

@@ -31,6 +31,7 @@ class Facts:
             self.rows[row["kind"]].append(row)
         (setup,) = self.rows["setup"]
         self.opening, self.genesis = setup["opening"], tomllib.loads(setup["genesis"])
+        self.profile = setup["profile"]
         self.federation = bitcoin.sha256(setup["genesis"].encode())
         self.params = SimpleNamespace(**self.genesis["params"])
         self.replicas = tuple(bytes.fromhex(replica["key"]) for replica in self.genesis["replicas"])
@@ -47,6 +48,9 @@ class Facts:
 
     def happened(self, kind):
         return [event for event in self.events if event["type"] == kind]
+
+    def span(self, name):
+        return next(row for row in self.rows["span"] if row["name"] == name)
 
     def epoch_at(self, position):
         return [epoch for epoch in self.epochs if epoch["activated_at"] <= position][-1]
@@ -143,6 +147,14 @@ class Facts:
     def settlement_of(self, txid):
         return self.settled_at.get(self.mined_at.get(txid), NEVER)
 
+    def time_mined(self, txid):
+        height = self.mined_at.get(txid)
+        return max((row["sent"] for row in self.rows["mined"] if row["height"] == height), default=NEVER)
+
+    @cached_property
+    def plans(self):
+        return [event["transaction"] for event in self.happened("planned")]
+
     @cached_property
     def planned_at(self):
         return {event["transaction"]["txid"]: event["position"] for event in self.happened("planned")}
@@ -158,7 +170,22 @@ class Facts:
         for _, transaction in self.mined:
             if held.issuperset(transaction.inputs):
                 held |= {(transaction.txid, vout) for vout in range(len(transaction.outputs))}
+            elif transaction.inputs[0] in held:  # A move's child with a top-up, whose change is free.
+                held.add((transaction.txid, 0))
         return held
+
+    @cached_property
+    def spent_at(self):
+        return {coin: height for height, transaction in self.mined for coin in transaction.inputs}
+
+    @cached_property
+    def settled_coins(self):
+        return {coin: output for coin, output in self.coins.items() if self.settlement_of(coin[0]) < NEVER}
+
+    @cached_property
+    def unspent(self):
+        coins = self.settled_coins.items()
+        return sum(amount for coin, (amount, _) in coins if self.spent_at.get(coin) not in self.settled_at)
 
     @cached_property
     def highest_tips(self):
@@ -237,6 +264,22 @@ class Facts:
             place = self.place(request, request["position"]) or (request["position"], 0)
             movements[request["account"]].append((place, -request["amount"] - self.params.withdrawal_fee))
         return movements
+
+    @cached_property
+    def reserve_changes(self):
+        """By position. Every output to us from outside that is no listed deposit is the reserve's."""
+        listed = {(each["txid"], each["vout"]) for each in self.deposits}
+        changes = defaultdict(int, {0: -sum(self.opening.values())})
+        for (txid, vout), (amount, _) in self.coins.items():
+            if txid not in self.taken and (txid, vout) not in listed:
+                changes[self.settlement_of(txid)] += amount
+        for request in self.accepted:
+            changes[request["position"]] += self.params.withdrawal_fee
+        for txid, (transaction, _) in self.taken.items():
+            changes[self.planned_at.get(txid, 0)] -= self.fee(transaction)
+        for event in self.happened("coin_left"):
+            changes[event["position"]] -= event["coin"]["amount"]
+        return changes
 
     def balance_before(self, account, place):
         return sum(change for at, change in self.movements[account] if at < place)

@@ -9,7 +9,15 @@ import sys
 import tempfile
 from pathlib import Path
 
+import hostile
 import scenario
+
+# Each profile's scenario, and its own defaults.
+PROFILES = {
+    "faults": (scenario.Scenario, {}),
+    "hostile": (hostile.Hostile, {"replace": 7, "rate": 15, "phase_ms": 4000}),
+    "lean": (hostile.Lean, {"coins": 100, "rate": 10}),
+}
 
 
 def parse():
@@ -17,6 +25,7 @@ def parse():
     parser.formatter_class = argparse.ArgumentDefaultsHelpFormatter
     add = parser.add_argument
     add("--custody", type=lambda path: str(Path(path).resolve()), default="target/release/custody", help="the binary")
+    add("--profile", choices=PROFILES, default="faults", help="what goes wrong; some have other defaults")
     add("--seed", type=int, default=1, help="fixes money, load and faults, though not their timing")
     add("--signers", type=int, default=7, help="members of each committee")
     add("--replace", type=int, default=2, help="members that each rotation replaces")
@@ -33,6 +42,7 @@ def parse():
     add("--check", type=Path, metavar="RECORD", help="only check this record")
     add("--tamper", action="store_true", help="also falsify the record, and expect each check to notice")
     add("--interface", action="store_true", help="instead, hold the commands and the API to their interface")
+    parser.set_defaults(**PROFILES[parser.parse_args().profile][1])
     return parser.parse_args()
 
 
@@ -58,7 +68,7 @@ def main():
 
         passed = interface.report(options.custody, folder)
     else:
-        asyncio.run(scenario.record(options, folder, folder / "record.jsonl"))
+        asyncio.run(scenario.record(PROFILES[options.profile][0], options, folder, folder / "record.jsonl"))
         passed = judge(folder / "record.jsonl", options)
     if passed and not options.keep:
         shutil.rmtree(folder)

@@ -10,8 +10,8 @@ NOBODY = segwit_address(0, bytes(20))
 
 
 class Miner:
-    def __init__(self, net, clients, seed, depth):
-        self.net, self.clients, self.depth = net, clients, depth
+    def __init__(self, net, clients, seed, depth, interval_ms):
+        self.net, self.clients, self.depth, self.interval_ms = net, clients, depth, interval_ms
         self.rng, self.lock = random.Random(f"{seed} miner"), asyncio.Lock()
         self.depositing = True
 
@@ -44,9 +44,9 @@ class Miner:
         self.net.record("mined", height=self.tip, sent=now_ms())
         await self.net.rpc(method, *params)
 
-    async def run(self, interval_ms):
+    async def run(self):
         while True:
-            await asyncio.sleep(interval_ms / 1000)
+            await asyncio.sleep(self.interval_ms / 1000)
             async with self.lock:
                 await self.pay(broadcast=True)
                 to_federation = self.depositing and self.rng.random() < 0.05

@@ -22,7 +22,7 @@ from miner import Miner
 LIFETIME_S = 20
 
 
-async def record(options, folder, path):
+async def record(scenario, options, folder, path):
     with open(path, "w") as file:
 
         def write(kind, **row):
@@ -32,7 +32,7 @@ async def record(options, folder, path):
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), read_bufsize=2**22) as http:
             net = Devnet(options.custody, folder / "net", http, write)
             try:
-                await Scenario(options, net).play(folder)
+                await scenario(options, net).play(folder)
             finally:
                 net.close()
 
@@ -47,16 +47,18 @@ async def decided(exchange):
 
 
 class Scenario:
+    settings = []  # Further genesis parameters.
+
     def __init__(self, options, net):
         self.options, self.net = options, net
         self.clients = Clients(net, options.seed, LIFETIME_S)
-        self.miner = Miner(net, self.clients, options.seed, options.depth)
+        self.miner = Miner(net, self.clients, options.seed, options.depth, options.block_ms)
         self.faults = Faults(net, self.miner, options.seed)
         self.gateways = range(options.gateways)
 
     async def play(self, folder):
         await self.found(folder)
-        mining = asyncio.create_task(self.miner.run(self.options.block_ms))
+        mining = asyncio.create_task(self.miner.run())
         failure = None
         try:
             await self.storm()
@@ -70,10 +72,17 @@ class Scenario:
         self.net.record("ending", failure=failure)
         await self.collect(folder, settled=not failure)
 
+    def owed(self, assets):
+        """The opening balances of the rich. What is left is the reserve, and the poor's."""
+        return assets * 8 // 10
+
+    async def prepare(self):
+        """Runs before any node has started."""
+
     async def found(self, folder):
         options, rng = self.options, random.Random(f"{self.options.seed} money")
         coins = [100_000 + int(rng.lognormvariate(16, 1.5)) for _ in range(options.coins)]
-        opening = {account.key: sum(coins) * 8 // 10 // len(self.clients.rich) for account in self.clients.rich}
+        opening = {account.key: self.owed(sum(coins)) // len(self.clients.rich) for account in self.clients.rich}
         opening |= {account.key: 150_000 for account in self.clients.poor}
         (folder / "coins").write_text("".join(f"{coin}\n" for coin in coins))
         (folder / "balances").write_text("".join(f"{key},{amount}\n" for key, amount in opening.items()))
@@ -81,48 +90,57 @@ class Scenario:
             --replicas {options.replicas} --gateways {options.gateways} --set confirmation_depth={options.depth}
             --set block_interval_ms={options.block_ms} --set request_lifetime_s={LIFETIME_S}
             --set phase_deadline_ms={options.phase_ms} --set snapshot_interval={options.signers * 100}""".split()
-        await self.net.found(*words, "--coins-file", folder / "coins", "--balances-file", folder / "balances")
-        self.net.record("setup", seed=options.seed, genesis=self.net.genesis.read_text(), opening=opening)
+        words += [word for setting in self.settings for word in ("--set", setting)]
+        await self.net.init(*words, "--coins-file", folder / "coins", "--balances-file", folder / "balances")
+        await self.prepare()
+        await self.net.found()
+        genesis = self.net.genesis.read_text()
+        self.net.record("setup", profile=options.profile, seed=options.seed, genesis=genesis, opening=opening)
         await self.miner.take_over()
         await until("the first address", lambda: self.clients.learn_epochs(0))
         say("funded")
 
     async def storm(self):
-        """Lasts for `seconds`, and then until the last rotation's key is active."""
-        options, start = self.options, now_ms()
         replicas = tomllib.loads(self.net.genesis.read_text())["replicas"]
         async with asyncio.TaskGroup() as tasks:
             load = [tasks.create_task(self.clients.read(gateway)) for gateway in self.gateways]
             load += [tasks.create_task(self.clients.ask_who_may_leave(gateway)) for gateway in self.gateways]
             load += [tasks.create_task(self.clients.ask_for_heads(replica)) for replica in replicas]
-            load.append(tasks.create_task(self.clients.withdraw(options.rate)))
-            rotating = tasks.create_task(self.rotate())
-            await self.faults.run(lambda: rotating.done() and now_ms() > start + options.seconds * 1000)
-            say(f"faults over, after {(now_ms() - start) / 1000:.0f} s")
+            load.append(tasks.create_task(self.clients.withdraw(self.options.rate)))
+            await self.ordeal(tasks)
             await until("deposits beyond the last grace height", self.is_past_grace)
             for task in load:
                 task.cancel()
 
+    async def ordeal(self, tasks, first_epoch=1):
+        """Lasts for `seconds`, and then until the last rotation's key is active."""
+        start, rotating = now_ms(), tasks.create_task(self.rotate(first_epoch))
+        await self.faults.run(lambda: rotating.done() and now_ms() > start + self.options.seconds * 1000)
+        say(f"faults over, after {(now_ms() - start) / 1000:.0f} s")
+
     async def is_past_grace(self):
         return self.miner.tip > self.clients.epochs[-2]["last_grace_height"] + 1
 
-    async def rotate(self):
-        options, start = self.options, now_ms()
-        for epoch in range(1, options.rotations + 1):
-            await asyncio.sleep((start - now_ms()) / 1000 + (epoch - 0.8) * options.seconds / options.rotations)
-            first = 1 + epoch * options.replace
-            words = ["--members", f"s{first}-s{first + options.signers - 1}", "--parent", epoch - 1]
-
-            async def activated():
-                # It is refused while the ceremony runs, and carried again if the faults have aborted that.
-                if (await self.net.custody("devnet", "rotate", self.net.folder, *words))["code"] == 0:
-                    self.faults.cue.set()
-                await asyncio.sleep(2)
-                return len(self.clients.epochs) > epoch
-
+    async def rotate(self, first_epoch):
+        epochs, start = range(first_epoch, self.options.rotations + 1), now_ms()
+        for done, epoch in enumerate(epochs):
+            await asyncio.sleep((start - now_ms()) / 1000 + (done + 0.2) * self.options.seconds / len(epochs))
             await self.faults.signers_down.wait()  # The first attempt starts in the middle of a failure.
-            await until(f"epoch {epoch}", activated)
-            say(f"epoch {epoch} is active")
+            await self.activate(epoch)
+
+    async def activate(self, epoch):
+        first = 1 + epoch * self.options.replace
+        words = ["--members", f"s{first}-s{first + self.options.signers - 1}", "--parent", epoch - 1]
+
+        async def activated():
+            # It is refused while the ceremony runs, and carried again if the faults have aborted that.
+            if (await self.net.custody("devnet", "rotate", self.net.folder, *words))["code"] == 0:
+                self.faults.cue.set()
+            await asyncio.sleep(2)
+            return len(self.clients.epochs) > epoch
+
+        await until(f"epoch {epoch}", activated)
+        say(f"epoch {epoch} is active")
 
     async def calm(self):
         self.miner.depositing = False

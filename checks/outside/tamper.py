@@ -7,7 +7,7 @@ from coincurve import PrivateKey
 
 import bitcoin
 from facts import Facts
-from promises import PROMISES
+from promises import BY_PROFILE
 
 AT_ONCE = 4
 SECRET = PrivateKey(b"\x07" * 32)
@@ -151,6 +151,39 @@ def unsettle(facts):
     facts.rows["read"].append({**row, "body": later})
 
 
+def delay_payouts(facts):
+    """Everything is mined five blocks later."""
+    facts.mined_at = {txid: height + 5 for txid, height in facts.mined_at.items()}
+
+
+def overload_the_handover(facts):
+    start = facts.span("handover")["start"]
+    answers(facts, lambda row, _: row["sent"] > start)[0].update(status=503, body={"code": "overloaded"})
+
+
+def resend_payouts(facts):
+    facts.rows["submission"] += [row for row in facts.rows["submission"] if row["accepted"]] * 8
+
+
+def hide_evictions(facts):
+    for row in facts.reads("/v1/withdrawals/"):
+        row["body"]["evicted"] = False
+
+
+def probed(facts, when):
+    return next(row for row in facts.rows["probe"] if row["when"] == when)
+
+
+def spend_a_young_coin(facts):
+    spends = ((txid, coin[0]) for txid, (transaction, _) in facts.taken.items() for coin in transaction.inputs)
+    txid, source = next(spend for spend in spends if spend[1] not in facts.taken)
+    facts.planned_at[txid] = facts.settlement_of(source)
+
+
+def accept_after(kind):
+    return lambda facts: facts.accepted[-1].update(position=facts.happened(kind)[0]["position"] + 1)
+
+
 TAMPERINGS = {
     "once": lambda facts: resubmit(facts, rival),
     "signed": lambda facts: resubmit(facts, other_signature),
@@ -205,6 +238,24 @@ TAMPERINGS = {
     "leave": lambda facts: facts.reads("/v1/members")[0]["body"]["items"][0].update(switch_off="for_good"),
     "alive": lambda facts: facts.rows["life"][0].update(alive=False),
     "healed": lambda facts: facts.rows["ending"][0].update(failure="a payout is stuck"),
+    "version": lambda facts: bump(vars(facts.entries["report"][-1]), "rules"),
+    "attested": lambda facts: facts.events.remove(facts.happened("refused")[0]),
+    **dict.fromkeys(("risen", "dropped", "pinned", "others"), delay_payouts),
+    "handover": lambda facts: facts.happened("retired")[0].update(time=facts.span("handover")["end"] + 1),
+    "open": overload_the_handover,
+    "resent": resend_payouts,
+    "evicted": hide_evictions,
+    "absent": lambda facts: facts.ceremony_of(1)["ready"].remove(facts.span("absent")["nodes"][0]),
+    "seasoned": spend_a_young_coin,
+    "solvent": lambda facts: facts.last("/v1/reserves").update(reserve=-1),
+    "liquid": lambda facts: facts.decisions[0][0]["body"].update(code="insufficient_liquidity"),
+    "stuck": lambda facts: probed(facts, "ignored")["alarms"]["items"].clear(),
+    "stalled": lambda facts: probed(facts, "stalled")["status"].update(log_stalled_ms=None),
+    "quiet": lambda facts: probed(facts, "calm")["alarms"]["items"].append({"code": "transaction_stuck"}),
+    "filters": lambda facts: facts.rows["list"][-1]["items"].pop(),
+    "halted": accept_after("halted"),
+    "short": accept_after("resumed"),
+    "missing": lambda facts: bump(facts.last("/v1/reserves"), "missing"),
 }
 
 
@@ -218,7 +269,8 @@ def try_to_deceive(promise, clause, rows):
 def report(rows):
     """Each falsification has a process of its own, and so its own copy of the record and of all that is cached."""
     fork, missed = multiprocessing.get_context("fork").Process, 0
-    cases = [(promise, clause, rows) for promise in PROMISES.values() for clause in promise.CLAUSES]
+    promises = BY_PROFILE[Facts(rows).profile].values()
+    cases = [(promise, clause, rows) for promise in promises for clause in promise.CLAUSES]
     for first in range(0, len(cases), AT_ONCE):
         processes = [fork(target=try_to_deceive, args=case) for case in cases[first : first + AT_ONCE]]
         for process in processes:

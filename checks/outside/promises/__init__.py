@@ -8,10 +8,18 @@ from collections import Counter, defaultdict
 
 from facts import Facts
 
-from . import coins, deposits, keys, log, reads, secrets, transactions, withdrawals
+from . import coins, deposits, keys, log, loss, operators, outsiders, reads, rules, secrets, solvency
+from . import transactions, withdrawals
 
 PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets}
-PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads}
+PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads, "The rules": rules}
+BY_PROFILE = {
+    "faults": PROMISES,
+    "hostile": PROMISES | {"A hostile ledger": outsiders, "Solvency": solvency, "Alarms and lists": operators},
+    # The others take a settled block to be final.
+    "lean": {name: PROMISES[name] for name in ("P1", "P2", "P4", "P5", "The log")}
+    | {"Solvency": solvency, "A loss": loss},
+}
 
 
 def load(path):
@@ -32,7 +40,8 @@ def report(rows):
     """Prints the verdicts. A clause with no evidence has not passed."""
     facts, failed = Facts(rows), 0
     describe(facts)
-    for name, promise in PROMISES.items():
+    promises = BY_PROFILE[facts.profile]
+    for name, promise in promises.items():
         evidence, violations = weigh(promise, facts)
         bad = [clause for clause in promise.CLAUSES if violations[clause] or not evidence[clause]]
         failed += len(bad)
@@ -41,7 +50,7 @@ def report(rows):
             print(f"  {'FAIL' if clause in bad else 'ok':4} {evidence[clause]:7}  {text}")
             for subject in violations[clause][:3]:
                 print(f"{'':16}one of {len(violations[clause])}: {str(subject)[:900]}")
-    print(f"{sum(len(promise.CLAUSES) for promise in PROMISES.values()) - failed} passed, {failed} failed")
+    print(f"{sum(len(promise.CLAUSES) for promise in promises.values()) - failed} passed, {failed} failed")
     return not failed
 
 

@@ -35,6 +35,10 @@ def check(facts):
     yield from check_books(facts)
     yield from check_reserve(facts)
     yield from check_leaving(facts)
+    yield from check_recovery(facts)
+
+
+def check_recovery(facts):
     for row in facts.rows["life"]:
         yield "alive", row["alive"], row
     (ending,) = facts.rows["ending"]
@@ -105,35 +109,20 @@ def check_books(facts):
         )
         yield "books", holds, (books, balances, held)
 
-    spent_at = {coin: height for height, transaction in facts.mined for coin in transaction.inputs}
-    coins = {coin: output for coin, output in facts.coins.items() if facts.settlement_of(coin[0]) < NEVER}
-    unspent = sum(amount for coin, (amount, _) in coins.items() if spent_at.get(coin) not in facts.settled_at)
-    yield "backed", facts.last("/v1/reserves")["assets"] == unspent, (facts.last("/v1/reserves"), unspent)
+    yield "backed", facts.last("/v1/reserves")["assets"] == facts.unspent, (facts.last("/v1/reserves"), facts.unspent)
 
     # Moving a held coin is a best effort.
-    coins = {coin: output for coin, output in coins.items() if coin not in facts.held}
+    coins = {coin: output for coin, output in facts.settled_coins.items() if coin not in facts.held}
     for event in facts.happened("retired"):
         epoch = facts.epochs[event["epoch"]]
         its = [coin for coin, (_, script) in coins.items() if facts.epoch_of[script] is epoch]
-        for height in [epoch["last_grace_height"]] + [spent_at.get(coin) for coin in its]:
+        for height in [epoch["last_grace_height"]] + [facts.spent_at.get(coin) for coin in its]:
             yield "retired", facts.settled_at.get(height, NEVER) <= event["position"], (event, height)
 
 
 def check_reserve(facts):
-    """Every output to us from outside that is no listed deposit is the reserve's."""
-    listed = {(each["txid"], each["vout"]) for each in facts.deposits}
-    changes = defaultdict(int, {0: -sum(facts.opening.values())})
-    for (txid, vout), (amount, _) in facts.coins.items():
-        if txid not in facts.taken and (txid, vout) not in listed:
-            changes[facts.settlement_of(txid)] += amount
-    for request in facts.accepted:
-        changes[request["position"]] += facts.params.withdrawal_fee
-    for txid, (transaction, _) in facts.taken.items():
-        changes[facts.planned_at.get(txid, 0)] -= facts.fee(transaction)
-    for event in facts.happened("coin_left"):
-        changes[event["position"]] -= event["coin"]["amount"]
     for books in (row["body"] for row in facts.reads("/v1/reserves")):
-        due = sum(change for position, change in changes.items() if position <= books["position"])
+        due = sum(change for position, change in facts.reserve_changes.items() if position <= books["position"])
         yield "reserve", books["reserve"] == due, (books["position"], books["reserve"], due)
 
 
