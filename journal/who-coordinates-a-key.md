@@ -28,8 +28,12 @@ only by looking in its mempool, which it does every 100 ms while it has one wait
 (`cargo test -p signer --test duties -- --nocapture a_split_between`), the worst wait from planning to the ledger was 54 ms in a split, against
 7 ms without one. On Bitcoin it would be the seconds that a transaction takes to pass from one side's node to the other's.
 
-One case still needs a link. A child that pays the fee of an old key's payout spends the new key's change, so if both are under the mempool's
-floor, some member needs both signatures to submit them as a package. During a split that pair waits for the split or the high fees to end.
+A child that pays the fee of an old key's payout spends the new key's change, so if both are under the mempool's floor, some member needs both
+signatures to submit them as a package. The child's then [go by the log](raising-a-fee.md#what-we-got-wrong).
+
+**We had missed a stream of the other side's payouts.** A relayer put off its first look for any payout behind one whose signatures it lacked, so it found
+one a second. The outside client saw it: requests were deferred as `overloaded`, and after a rise in fees payouts missed up to 28 blocks. In virtual
+time, 5 of 30 were mined in two blocks and then one in each. The first look now comes half a second after planning, whatever is in front, and all 30 are mined within three.
 
 ## Stand-bys count waves, not seconds
 

@@ -205,3 +205,26 @@ fn our_last_child_outbids_a_recipients_at_every_rate_up_to_the_maximum() {
     world.mine(3);
     assert!(world.is_mined(&payout));
 }
+
+/// The new committee learns of the old one's payouts only from its ledger nodes, and must not look for them one by one.
+#[test]
+fn a_committee_that_is_cut_off_keeps_up_with_the_others_payouts_and_rescues_them_all() {
+    for evicts in [false, true] {
+        let mut world = World::funded(4, 8, 400);
+        world.mining = false;
+        world.net.reaches = |one, other| one / 4 == other / 4;
+        world.run_for(ms(1_500));
+        world.rotate(4..8);
+        for _ in 0..30 {
+            world.withdraw(1_000);
+            world.run_for(ms(150));
+        }
+        let payouts: Vec<_> =
+            world.planned.iter().map(|it| it.1.clone()).filter(|it| it.is_payout()).collect();
+        assert!(payouts.len() == 30 && payouts.iter().all(|it| it.signer != it.destination));
+        world.raise_fees(8, evicts);
+        world.mine(3);
+        assert_eq!(payouts.iter().filter(|it| world.is_mined(it)).count(), 30);
+        assert_eq!(world.state.backlog(), 0);
+    }
+}

@@ -187,8 +187,9 @@ impl Tracker {
             return;
         }
         self.asked_at = step.now;
+        // One that waits behind a payout whose signatures we lack is looked for too: others may have submitted both.
         let is_due = |t: &&Tracked| {
-            hurried || t.standing != Standing::Fresh || step.since(t.since) >= FIRST_CHECK_AFTER
+            hurried || t.standing != Standing::Fresh || step.since(t.checked_at) >= FIRST_CHECK_AFTER
         };
         let mut open: Vec<&Tracked> = self.open().filter(is_due).collect();
         open.sort_by_key(|tracked| (tracked.standing == Standing::Missing, tracked.checked_at));
