@@ -25,6 +25,8 @@ const MAX_EXTENSION: Duration = Duration::from_secs(3);
 const NEAR: Duration = Duration::from_millis(20);
 /// How long a source that was left is a last resort.
 const SHUN_FOR: Duration = Duration::from_secs(10);
+/// And this many times as long as it had kept us waiting, or liars that are near could keep a reader between them.
+const SHUN_PER_WAIT: u32 = 20;
 /// An answer older than this no longer shows that a replica is up.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -39,7 +41,7 @@ struct Standing {
     round_trip: Option<Duration>,
     /// The most that its recent answers took beyond that.
     queueing: Duration,
-    left_at: Option<Instant>,
+    shunned_until: Option<Instant>,
 }
 
 /// A height that is known to be final, and that the source has not delivered.
@@ -176,7 +178,8 @@ impl Sources {
     /// Gives up on the source.
     pub fn leave(&mut self, now: Instant) {
         if let Some(source) = self.current.take() {
-            self.replicas[source].left_at = Some(now);
+            let waited = self.debt.as_ref().map_or(Duration::ZERO, |debt| now - debt.since.0);
+            self.replicas[source].shunned_until = Some(now + SHUN_FOR + waited * SHUN_PER_WAIT);
             self.replicas[source].heard_at = None;
         }
         self.debt = None;
@@ -186,18 +189,18 @@ impl Sources {
     pub fn choose(&mut self, now: Instant) -> Option<usize> {
         let distance = |index: usize| self.replicas[index].round_trip.unwrap_or_default();
         let up = (0..self.replicas.len()).filter(|&i| self.is_up(i, now));
-        let shunned_since = |i: usize| self.replicas[i].left_at.filter(|&at| now < at + SHUN_FOR);
+        let shunned_until = |i: usize| self.replicas[i].shunned_until.filter(|&until| now < until);
         let best = match self.current {
             None => up.min_by_key(|&i| {
                 let turn = (i + self.favourite) % self.replicas.len();
                 let lacks_next =
                     self.replicas[i].height <= self.delivered && self.replicas[i].live_at.is_none();
-                (lacks_next, shunned_since(i), distance(i).as_millis() / NEAR.as_millis(), turn)
+                (lacks_next, shunned_until(i), distance(i).as_millis() / NEAR.as_millis(), turn)
             }),
             // What is on its way would be sent twice.
             Some(_) if self.debt.is_some() => None,
             Some(source) => up
-                .filter(|&i| shunned_since(i).is_none() && self.replicas[i].live_at.is_some())
+                .filter(|&i| shunned_until(i).is_none() && self.replicas[i].live_at.is_some())
                 .filter(|&i| distance(i) + NEAR < distance(source))
                 .min_by_key(|&i| distance(i)),
         }?;
@@ -271,6 +274,38 @@ mod tests {
         assert_eq!(sources.patience(), Some(PATIENCE));
         sources.heard(0, 10, true, now, Duration::from_millis(100) + queue);
         assert_eq!(sources.patience(), Some(PATIENCE + 2 * queue));
+    }
+
+    /// The share of an hour for which a reader has an honest source, if the nearest `liars` send only junk, steadily.
+    fn share_with_an_honest_source(liars: usize, failures: u32) -> f64 {
+        let (mut sources, start) = (Sources::new(3 * liars + 1, 0, 0), Instant::now());
+        (sources.failures, sources.failed_at) = (failures, Some(start));
+        let (mut received, mut served) = (0, 0);
+        for height in 1..=36_000 {
+            let now = start + PATIENCE * height as u32;
+            for replica in 0..=3 * liars {
+                sources.heard(replica, height, true, now, PATIENCE * u32::from(replica >= liars));
+            }
+            sources.choose(now);
+            received += 10_000;
+            if sources.current().is_some_and(|source| source >= liars) {
+                sources.delivered(height, 0, Duration::ZERO);
+                served += 1;
+            }
+            if sources.deadline(now, received).is_some_and(|due| due <= now) && !sources.extend(now, received)
+            {
+                sources.leave(now);
+            }
+        }
+        f64::from(served) / 36_000.0
+    }
+
+    /// Two liars could pass a reader to and fro for ever, and one could keep its patience at the longest.
+    #[test]
+    fn near_replicas_that_keep_sending_junk_waste_little_of_a_readers_time() {
+        let shares = [(1, 0), (1, MAX_DOUBLINGS), (2, 0), (2, MAX_DOUBLINGS)]
+            .map(|(liars, failures)| share_with_an_honest_source(liars, failures));
+        assert!(shares.iter().all(|share| *share > 0.85), "{shares:?}");
     }
 
     #[test]

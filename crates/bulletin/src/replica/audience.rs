@@ -35,8 +35,8 @@ const NEAR: Duration = Duration::from_millis(20);
 const MIN_TIMED_BYTES: u64 = 32 << 10;
 /// A shaped link lets a short burst through at any speed, so a piece vouches for a window only this many times its size.
 const MAX_GROWTH: u64 = 3;
-/// Anyone can be a slow reader, so a block has its part this often, whatever the receipts say.
-const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// Anyone can be a slow reader, so each leader's block has its part this often, whatever the receipts say.
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
 
 /// What an append takes of the window.
 pub(super) fn large_bytes(append: &Tagged) -> usize {
@@ -143,7 +143,7 @@ impl Audience {
     }
 
     /// How many bytes of large entries a block may have, if blocks that are not final yet hold `unfinal_bytes` of them,
-    /// and the last block that had any is this old. Its last one may overrun that, so that any size gets through.
+    /// and this leader last had room for any this long ago. Its last one may overrun that, so that any size gets through.
     pub fn allowance(&self, end: u64, unfinal_bytes: usize, since_last: Duration) -> usize {
         let Window { free_bytes, bytes } = self.window(end);
         let free_bytes =

@@ -45,7 +45,7 @@ pub(super) struct Proposer {
     /// The last few blocks proposed or seen, and when: no sooner than there was room for them. Pacing goes by
     /// these times, so that no clock's skew enters it.
     candidates: Arc<Mutex<VecDeque<Candidate>>>,
-    /// When the last block with a large entry was proposed or seen.
+    /// When a block of our own last had room for large entries. Other leaders' do not count, since a liar's hold junk.
     large_at: Arc<Mutex<Instant>>,
 }
 
@@ -66,9 +66,6 @@ impl Proposer {
         let mut candidates = lock(&self.candidates);
         candidates.push_front((at, block.clone()));
         candidates.truncate(KEPT_CANDIDATES);
-        if large_bytes_in(block.inner()) > 0 {
-            *lock(&self.large_at) = at;
-        }
     }
 
     /// What may go into a block that builds on these ancestors, as of now.
@@ -180,6 +177,9 @@ impl Application<Runtime> for Proposer {
             self.wait_for_near_deadline().await;
             let max_entries = self.node.config.limits.entries_in(self.room());
             let bounds = self.bounds(&ancestors);
+            if bounds.allowance > 0 {
+                *lock(&self.large_at) = Instant::now();
+            }
             lock(&self.node.pool).select(&bounds, max_entries)
         } else {
             self.wait_for_cause(&Unfinal::default()).await;

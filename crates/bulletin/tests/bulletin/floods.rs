@@ -1,14 +1,17 @@
 //! Leaders put on the log all that they can. No replica has code for lying, so a liar is one with other limits.
 
-use std::{num::NonZero, time::Instant};
+use std::{
+    num::NonZero,
+    time::{Duration, Instant},
+};
 
-use bulletin::{Block, Timing};
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use bulletin::{Block, Timing, Writer};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::sleep};
 
 use crate::{
-    frames::{append, hello},
-    load::{Load, read, until_voting},
-    testnet::Testnet,
+    frames::{FOLLOW, RECEIPT, append, framed, hello},
+    load::{Load, eventually, read, until_voting},
+    testnet::{NOWHERE, Testnet},
 };
 
 const LIAR: usize = 3;
@@ -57,4 +60,54 @@ async fn full_blocks_in_quick_succession_do_not_pass_the_limit() {
     let junk = log.iter().flat_map(|block| &block.entries).filter(|entry| entry.len() == 1).count();
     let allowed = MAX_BLOCK + (seconds * f64::from(ENTRIES_PER_S)) as usize;
     assert!((1..=allowed).contains(&junk), "{junk} entries in {seconds} s");
+}
+
+/// The liar shuts the honest leaders' windows, with readers that seem to take nothing, and keeps its own blocks large.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_with_large_junk_and_slow_readers_keeps_no_large_entry_out() {
+    let net = Testnet::started(4);
+    let mut stuck_reader = hello(&net.cluster.namespace);
+    stuck_reader.extend(framed(&[&[FOLLOW][..], &1u64.to_be_bytes()].concat()));
+    stuck_reader.extend(framed(&[&[RECEIPT][..], &0u64.to_be_bytes()].concat()));
+    for index in 0..4 {
+        until_voting(&net, index, 1).await;
+    }
+    let mut readers = Vec::new();
+    let mut add_readers = async || {
+        for replica in net.cluster.replicas[..LIAR].iter().cycle().take(9 * LIAR) {
+            let mut stream = TcpStream::connect(&replica.client_address).await.unwrap();
+            stream.write_all(&stuck_reader).await.unwrap();
+            readers.push(stream);
+        }
+    };
+    add_readers().await;
+    let liar = Writer::new(net.only(LIAR));
+    let junk = async |bytes| drop(liar.append(vec![0; bytes]).await);
+    eventually("more junk than a window holds", junk(100_000)).await;
+
+    let mut censored = net.cluster.clone();
+    censored.replicas[LIAR].client_address = NOWHERE.into();
+    let honest = Writer::new(censored);
+    let entries = async {
+        for _ in 0..3 {
+            honest.append(vec![1; 5_000]).await.unwrap();
+        }
+    };
+    let more_junk = async {
+        loop {
+            tokio::join!(junk(3_000), junk(3_001));
+        }
+    };
+    // Replicas drop a stuck reader after a minute.
+    let more_readers = async {
+        loop {
+            sleep(Duration::from_secs(30)).await;
+            add_readers().await;
+        }
+    };
+    tokio::select! {
+        () = more_readers => {}
+        () = eventually("the honest entries", entries) => {}
+        () = more_junk => {}
+    }
 }
