@@ -40,7 +40,7 @@ the rule by which members near the ledger submitted for a distant lead, which ha
 
 **What it costs.** Each payout is signed once for each region, so four regions make four times the partial signatures for payouts: about 2,000 a second over
 64 members, which is nothing beside a sweep. On one site everyone is a neighbour, and nothing changes. Members that are spread evenly over the world have more leads than four,
-and we have not measured such a layout. To keep submissions at eight, a lead now has one stand-by on call, where it had two.
+and a review found that if all are far apart, every member led. So the nearest eighth of a committee now count as neighbours at any distance, which leaves about eight leads. To keep submissions at eight, a lead now has one stand-by on call, where it had two.
 
 **A trap.** Neighbours must be judged by the *quickest* pong, and not the last. Otherwise a busy lead looks far away, more members lead, and everyone gets busier.
 

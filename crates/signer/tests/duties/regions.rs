@@ -60,3 +60,15 @@ fn a_region_that_is_cut_off_costs_one_timeout() {
         assert!(worst(&world.waits_over(ms(3_000))) <= 700);
     }
 }
+
+/// Each custodian is in a city of its own, so nobody is much nearer than a quorum is. Every member used to lead.
+#[test]
+fn members_that_are_all_far_apart_do_not_all_lead() {
+    let mut world = World::unfounded(MEMBERS, MEMBERS, 400);
+    world.net.one_way_ms = |from, to| if from == to { 1 } else { 25 + ((from + 3) * (to + 3) % 11) as u64 };
+    let mut world = world.found(400);
+    world.run_for(ms(10_000));
+    world.waits_over(ms(1_000));
+    let leads = world.net.total(|s| (s.rank == Some(0)).into());
+    assert!(leads <= 8, "{leads} leads, and submissions {:?}", world.submissions.values());
+}

@@ -10,6 +10,9 @@ use crate::{
     timing::{MAX_TIMEOUT, MIN_TIMEOUT, SAME_SITE},
 };
 
+/// The nearest eighth of a committee are neighbours however far they are. So if all are far apart, about this many lead.
+const LEADS: usize = 8;
+
 /// A committee's members, measured against one another.
 ///
 /// The timeout follows the slowest member of the fastest quorum. So it needs no setting for distance, a stalled
@@ -33,10 +36,11 @@ impl Pace {
             (delay.unwrap_or(Duration::MAX), distance.unwrap_or(Duration::MAX))
         };
         let (delays, distances): (Vec<_>, Vec<_>) = committee.members.iter().map(of).unzip();
-        let of_quorum = |all: &[Duration]| *all.to_vec().select_nth_unstable(committee.threshold() - 1).1;
+        let nth = |all: &[Duration], n| *all.to_vec().select_nth_unstable(n).1;
+        let of_quorum = |all| nth(all, committee.threshold() - 1);
         let quorum = of_quorum(&delays);
         Self {
-            radius: SAME_SITE + of_quorum(&distances) / 3,
+            radius: nth(&distances, distances.len() / LEADS).max(SAME_SITE + of_quorum(&distances) / 3),
             timeout: quorum.saturating_mul(2).saturating_add(MIN_TIMEOUT).min(MAX_TIMEOUT),
             has_quorum: quorum < MAX_TIMEOUT,
             delays,
