@@ -31,7 +31,7 @@ pub use script::{Fault, FaultProfile, Kind, Phase};
 use self::{handover::Handover, machines::Machines, script::Script, world::World};
 use crate::{
     Devnet, Options, Recorder, Role, evidence, hostile,
-    load::Profile,
+    load::{Habits, On503, Profile},
     lock,
     network::{Network, Places, Shape},
 };
@@ -158,7 +158,9 @@ impl World {
             self.fund_pinner().await?;
         }
         let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
-        let load = self.recorder.load(profile).await?;
+        // Clients that ignore their turns can keep a gateway on a thin link from catching up, as SECURITY.md says.
+        let on_503 = if plan.profile == FaultProfile::ThinLinks { On503::Retry } else { On503::Insist };
+        let load = self.recorder.load_with(profile, Habits { on_503, ..Habits::default() }).await?;
         tokio::time::sleep(WARM_UP).await;
         for old in (0..plan.handovers.into()).map(Epoch) {
             Handover::run(self, old, script.handover(), plan.replace.into()).await?;

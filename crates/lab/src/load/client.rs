@@ -15,6 +15,7 @@ use gateway::{
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::insistent::insist;
 use crate::{Answer, PATIENCE, lock};
 
 /// Fewer than there are ports to connect from.
@@ -45,8 +46,10 @@ pub enum GatewayChoice {
 #[serde(rename_all = "kebab-case")]
 pub enum On503 {
     /// It sends the request again, and all that time is part of its wait.
-    #[default]
     Retry,
+    /// The same, but it ignores the turn that it is given, and pauses for 2 s at most. Fault tests do this, as the harder load.
+    #[default]
+    Insist,
     /// It goes away after one round of the gateways, and the request counts as refused.
     GiveUp,
 }
@@ -87,9 +90,10 @@ impl Clients {
 
     /// When the request was first sent, and every answer up to the first final one.
     pub(crate) async fn withdraw(&self, request: &SignedRequest, habits: Habits) -> (u64, Vec<Answer>) {
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed);
         let client = match habits.choice {
             GatewayChoice::Nearest => self.client.clone(),
-            GatewayChoice::InTurn => self.client.in_order_from(self.turn.fetch_add(1, Ordering::Relaxed)),
+            GatewayChoice::InTurn => self.client.in_order_from(turn),
         };
         let (sent_us, answers) = (OnceLock::new(), Mutex::new(Vec::new()));
         let send = async |gateway| {
@@ -99,8 +103,12 @@ impl Clients {
             lock(&answers).push(describe(&answer));
             answer
         };
-        let patience = if habits.on_503 == On503::Retry { PATIENCE } else { Duration::ZERO };
-        let _it_is_among_the_answers = client.persist(patience, &send).await;
+        // The outcome is among the answers.
+        match habits.on_503 {
+            On503::Retry => drop(client.persist(PATIENCE, &send).await),
+            On503::GiveUp => drop(client.persist(Duration::ZERO, &send).await),
+            On503::Insist => insist(turn, self.urls.len(), &send).await,
+        }
         (*sent_us.wait(), std::mem::take(&mut lock(&answers)))
     }
 }

@@ -1,6 +1,7 @@
 //! Load on a running federation: a pure [`Schedule`], and the thread that keeps to it.
 
 pub(crate) mod client;
+mod insistent;
 mod schedule;
 
 use std::{
