@@ -30,6 +30,8 @@ const FIRST_RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 const UPLINK_BYTES: usize = 128 << 10;
 /// A reader that is slower than this with its receipt holds up the others no longer.
 const LONGEST_TURN: Duration = Duration::from_millis(100);
+/// Anyone can be many such readers, so a feed waits no longer for its turn. A window takes 17 readers this long at 20 Mbit/s.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// What the feeds share.
 pub(super) struct Uplink(Semaphore);
@@ -39,8 +41,8 @@ impl Uplink {
         Self(Semaphore::new(UPLINK_BYTES))
     }
 
-    async fn turn(&self, bytes: usize) -> SemaphorePermit<'_> {
-        self.0.acquire_many(bytes.min(UPLINK_BYTES) as u32).await.expect("it is never closed")
+    async fn turn(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        timeout(LONGEST_WAIT, self.0.acquire_many(bytes.min(UPLINK_BYTES) as u32)).await.ok()?.ok()
     }
 }
 
@@ -79,7 +81,7 @@ impl<'a> Feed<'a> {
             // A smaller piece may earn no receipt, and a far reader's would take too long.
             let takes_turn = end - offset >= RECEIPT_BYTES && lock(&self.receipts).is_near();
             let turn = match self.uplink.filter(|_| takes_turn) {
-                Some(uplink) => Some(uplink.turn(piece.len()).await),
+                Some(uplink) => uplink.turn(piece.len()).await,
                 None => None,
             };
             lock(&self.receipts).sending(offset, end, queued_at);
@@ -140,5 +142,16 @@ mod tests {
         feeds[0].take_receipt(large);
         assert_eq!(served(moment).await, 1);
         assert_eq!(served(LONGEST_TURN + moment).await, 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_sits_out_its_turns_holds_up_a_reader_only_so_long() {
+        let (uplink, start) = (Uplink::new(), Instant::now());
+        let sit_out = async |_| {
+            let _turn = uplink.turn(UPLINK_BYTES).await;
+            tokio::time::sleep(LONGEST_TURN).await;
+        };
+        join_all((0..1_000).map(sit_out)).await;
+        assert!(start.elapsed() < 2 * LONGEST_WAIT);
     }
 }

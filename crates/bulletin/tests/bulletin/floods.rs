@@ -9,7 +9,7 @@ use bulletin::{Block, Timing, Writer};
 use tokio::{io::AsyncWriteExt, net::TcpStream, time::sleep};
 
 use crate::{
-    frames::{FOLLOW, RECEIPT, append, framed, hello},
+    frames::{FOLLOW, RECEIPT, append, framed, hello, receive},
     load::{Load, eventually, read, until_voting},
     testnet::{NOWHERE, Testnet},
 };
@@ -66,9 +66,7 @@ async fn full_blocks_in_quick_succession_do_not_pass_the_limit() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_with_large_junk_and_slow_readers_keeps_no_large_entry_out() {
     let net = Testnet::started(4);
-    let mut stuck_reader = hello(&net.cluster.namespace);
-    stuck_reader.extend(framed(&[&[FOLLOW][..], &1u64.to_be_bytes()].concat()));
-    stuck_reader.extend(framed(&[&[RECEIPT][..], &0u64.to_be_bytes()].concat()));
+    let frame = |kind, number: u64| framed(&[&[kind][..], &number.to_be_bytes()].concat());
     for index in 0..4 {
         until_voting(&net, index, 1).await;
     }
@@ -76,7 +74,9 @@ async fn a_leader_with_large_junk_and_slow_readers_keeps_no_large_entry_out() {
     let mut add_readers = async || {
         for replica in net.cluster.replicas[..LIAR].iter().cycle().take(9 * LIAR) {
             let mut stream = TcpStream::connect(&replica.client_address).await.unwrap();
-            stream.write_all(&stuck_reader).await.unwrap();
+            stream.write_all(&[hello(&net.cluster.namespace), frame(FOLLOW, 1)].concat()).await.unwrap();
+            receive(&mut stream).await.unwrap();
+            stream.write_all(&frame(RECEIPT, 0)).await.unwrap();
             readers.push(stream);
         }
     };
