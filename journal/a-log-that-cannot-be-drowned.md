@@ -66,6 +66,16 @@ readers had not got a megabyte through a thin link after two minutes. `signer/te
 - A lying leader can still propose 1 MiB in each of its turns.
 - At 20 Mbit/s the dealings of 64 members need half of the default `phase_deadline_ms`. Thinner links, or many escrows, need a longer one.
 
+### What a review found
+
+- **One lying leader could keep every large entry out.** Large entries got a turn after a second without any, and the liar's junk counted. With the window shut,
+  by its own blocks or by readers that it faked, no dealing or chunk entered. Now each leader counts only its own blocks. It waits 2 s, so that two leaders pass as much as before.
+- **Lying sources could keep a reader.** Junk earned a source up to 96 s, and it was then shunned for 10. In a simulated hour, a reader had an honest source for 75% of the time
+  with one near liar, for 16% if congestion had first raised its patience, and for under 0.1% with two. A source is now also shunned for twenty times what it wasted, and all those shares are above 85%.
+- **The wait for a turn on the uplink had no bound,** so each reader that sat out its turn cost all the others 100 ms. It is now 500 ms at most.
+
+None of the three was measured on thin links afterwards. What stays is in [SECURITY.md](../SECURITY.md#known-weaknesses). Serving authors' large entries in turn, and not by arrival, would close the worst of it.
+
 ## A stalled log says so
 
 Every node has a reader, which sees the newest certificate of any replica even while it lags. So the reader is where a stall is noticed: after
