@@ -13,6 +13,7 @@ macro_rules! targets {
 }
 
 mod api;
+mod arithmetic;
 mod blocks;
 mod entries;
 mod escrows;
@@ -28,6 +29,7 @@ mod transactions;
 
 pub const ALL: &[Target] = targets![
     api,
+    arithmetic,
     blocks,
     entries,
     escrows,
