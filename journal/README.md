@@ -7,6 +7,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 
 - [Signing: our own FROST3, on library arithmetic](signing-scheme.md)
 - [Signers check nonce points in batches](checking-nonce-points-in-batches.md)
+- [Curve arithmetic, eight at a time](eight-at-a-time.md)
 - [Key generation: Pedersen's, with proofs of possession, on the log](key-generation.md)
 - [Complaints: open one share, and let everyone judge](complaints.md)
 - [Escrow: every member gets a good share, present or not](escrow.md)

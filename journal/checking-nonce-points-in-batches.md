@@ -42,3 +42,7 @@ This puts code of ours on the path that guards the key, so we kept its reach sma
 - The weights are hashed from everything that they test, as in BIP 340's batch verification, so signing needs no
   randomness. A test makes two errors cancel under the honest weights; it fails if the hints are left out of that hash.
 - The sum is tested against the library's at every digit width.
+
+## Later
+
+[Eight at a time](eight-at-a-time.md), computing a nonce point costs less than checking it. Hints are now sent and checked only on processors that cannot do that.

@@ -59,9 +59,9 @@ impl Arithmetic {
         }
     }
 
-    /// What that comes to on this processor.
-    pub fn in_effect(self) -> Self {
-        if Processor::detect().is_some() { self } else { Self::Library }
+    /// What this process uses, given its environment and its processor.
+    pub fn in_effect() -> Self {
+        Processor::detect().map_or(Self::Library, |_| arithmetic())
     }
 
     /// P5: every use of `eightfold` asks here first.

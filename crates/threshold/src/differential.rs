@@ -13,15 +13,15 @@ use crate::multiscalar::sum_of_products;
 use crate::{Arithmetic, Claim, Hints, Secret, verify};
 
 /// About a second for each test. `DIFFERENTIAL_ROUNDS` asks for more.
-fn rounds() -> u64 {
+pub fn rounds() -> u64 {
     std::env::var("DIFFERENTIAL_ROUNDS").map_or(400, |rounds| rounds.parse().unwrap())
 }
 
-fn pick<T: Copy>(items: &[T], rng: &mut ChaCha20Rng) -> T {
+pub fn pick<T: Copy>(items: &[T], rng: &mut ChaCha20Rng) -> T {
     *items.choose(rng).unwrap()
 }
 
-fn random_scalar(rng: &mut ChaCha20Rng) -> Scalar {
+pub fn random_scalar(rng: &mut ChaCha20Rng) -> Scalar {
     *SecretScalar::random(rng).expose()
 }
 

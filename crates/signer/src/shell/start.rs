@@ -68,6 +68,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     };
     let follower = aside.spawn(async move { Follower::start(&federation, options).await });
     let follower = follower.await.map_err(io::Error::other)??;
+    tracing::info!(arithmetic = ?threshold::Arithmetic::in_effect(), "the signer starts");
 
     let (inputs, inbox) = mpsc::channel(QUEUED_INPUTS);
     let health =

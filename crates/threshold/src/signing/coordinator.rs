@@ -5,7 +5,8 @@ use secp256k1::schnorr;
 use super::equation::{Binder, Equation};
 use super::nonce::AggregateNonce;
 use super::signer_set::SignerSet;
-use super::{Answer, Error, PublicNonce, Request};
+use super::{Answer, Error, PublicNonce, Request, hints};
+use crate::arithmetic::arithmetic;
 use crate::curve::Point;
 use crate::keygen::GroupKey;
 use crate::tweak::TweakedKey;
@@ -51,8 +52,10 @@ impl Session {
         }
 
         let nonces = AggregateNonce::sums(&seats.iter().map(|seat| &seat.nonces[..]).collect::<Vec<_>>());
-        let equations = Binder::new(&key.output, &signers).equations(&nonces, &messages);
-        let request = Request { signers: signers.members().to_vec(), nonces };
+        let equations = Binder::new(&key.output, &signers).equations(&nonces, &messages, &[]);
+        let worth_hinting = hints::pay_off(arithmetic(), messages.len());
+        let hints = equations.iter().filter(|_| worth_hinting).map(|equation| equation.r).collect();
+        let request = Request { signers: signers.members().to_vec(), nonces, hints };
         Ok(Self { key: key.output, signers, seats, messages, equations, request })
     }
 

@@ -8,7 +8,7 @@ use secp256k1::schnorr;
 
 use super::nonce::AggregateNonce;
 use super::signer_set::SignerSet;
-use super::{PublicNonce, SecretNonce};
+use super::{PublicNonce, SecretNonce, hints};
 use crate::arithmetic::arithmetic;
 use crate::curve::{Point, SecretScalar, negate_if};
 use crate::hash::Hasher;
@@ -42,20 +42,22 @@ impl Binder {
         }
     }
 
-    /// `GetSessionValues` for each message.
-    pub fn equations(&self, nonces: &[AggregateNonce], messages: &[impl AsRef<[u8]>]) -> Vec<Equation> {
-        let term = |(nonce, message): (&AggregateNonce, _)| {
-            (self.coefficient(nonce, message), nonce.0[1], nonce.0[0])
-        };
-        let terms: Vec<_> = zip(nonces, messages.iter().map(AsRef::as_ref)).map(term).collect();
-        // `R = b·R2 + R1`. Only a liar brings about infinity. The BIP carries on with the generator, so that blame finds it.
-        let points = arithmetic().times_plus(&terms).into_iter().map(|r| r.unwrap_or_else(Point::generator));
+    /// `GetSessionValues` for each message. The result is the same whatever `hints` holds.
+    pub fn equations(
+        &self,
+        nonces: &[AggregateNonce],
+        messages: &[impl AsRef<[u8]>],
+        hints: &[Point],
+    ) -> Vec<Equation> {
+        let coefficients: Vec<_> =
+            zip(nonces, messages).map(|(nonce, message)| self.coefficient(nonce, message.as_ref())).collect();
+        let points = hints::nonce_points(arithmetic(), hints, nonces, &coefficients);
         let equation = |((b, r), message): ((_, Point), _)| Equation {
             b,
             r,
             e: self.challenge.clone().with(r.x()).with(self.key).with(message).scalar(),
         };
-        zip(terms.iter().map(|term| term.0), points).zip(messages).map(equation).collect()
+        zip(coefficients, points).zip(messages).map(equation).collect()
     }
 
     fn coefficient(&self, nonce: &AggregateNonce, message: &[u8]) -> Scalar {

@@ -13,6 +13,7 @@
 
 mod coordinator;
 mod equation;
+mod hints;
 mod nonce;
 mod signer;
 mod signer_set;
@@ -28,7 +29,7 @@ pub use signer::sign;
 
 use self::nonce::AggregateNonce;
 use crate::MemberIndex;
-use crate::curve::PublicScalar;
+use crate::curve::{Point, PublicScalar};
 
 /// The most messages in a request that can be decoded.
 pub const MAX_MESSAGES: usize = 2_048;
@@ -39,6 +40,9 @@ pub struct Request {
     signers: Vec<MemberIndex>,
     #[serde(deserialize_with = "crate::wire::at_most::<MAX_MESSAGES, _, _>")]
     nonces: Vec<AggregateNonce>,
+    /// Each message's nonce point, or none of them. They only save the signer time, and are never trusted.
+    #[serde(deserialize_with = "crate::wire::at_most::<MAX_MESSAGES, _, _>")]
+    hints: Vec<Point>,
 }
 
 impl Request {

@@ -29,7 +29,7 @@ pub fn sign(
         return Err(Error::WrongCount(share.member));
     }
 
-    let equations = Binder::new(&key.output, &signers).equations(&request.nonces, messages);
+    let equations = Binder::new(&key.output, &signers).equations(&request.nonces, messages, &request.hints);
     let weight = signers.weight(share.member) * key.output.share_sign();
     let weighted_share = SecretScalar::new(weight * share.scalar.expose());
     let partials =

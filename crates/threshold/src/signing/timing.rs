@@ -43,7 +43,7 @@ fn equation() -> Equation {
     let key = lone_member().0;
     let request = session(&key, 1).0.request().clone();
     let signers = SignerSet::new(&key, &request.signers).unwrap();
-    Binder::new(&key.output, &signers).equations(&request.nonces, &[MESSAGE])[0]
+    Binder::new(&key.output, &signers).equations(&request.nonces, &[MESSAGE], &[])[0]
 }
 
 /// A tiny secret or a random one, with the same work to make either.
@@ -100,7 +100,7 @@ fn a_stopwatch_cannot_tell_secrets_apart() {
 #[ignore = "it measures time: run it alone, in a release build, on a processor with AVX-512 IFMA"]
 fn a_stopwatch_cannot_tell_secrets_apart_in_eightfold() {
     let (auto, point) = (Arithmetic::Auto, Point::generator());
-    assert_eq!(auto.in_effect(), auto, "this processor lacks the instructions");
+    assert!(eightfold::Processor::detect().is_some(), "this processor lacks the instructions");
     let eight = |is_fixed| [(); 8].map(|()| secret(is_fixed));
     let times = |k: [SecretScalar; 8]| auto.secrets_times(&k.each_ref().map(|k| (k, point))).count();
     let bare = |k: [SecretScalar; 8]| auto.multiples(point, &k.each_ref().map(|k| *k.expose()));
@@ -154,6 +154,7 @@ mod valgrind {
     fn no_branch_or_address_in_signing_depends_on_a_secret() {
         let (key, share) = lone_member();
         hide(&share.scalar);
+        // The second is long enough to carry hints.
         for count in [1, 64] {
             let (session, nonces) = session(&key, count);
             nonces.iter().flat_map(|nonce| &nonce.0).for_each(hide);

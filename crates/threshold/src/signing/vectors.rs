@@ -141,7 +141,7 @@ impl<'a> Case<'a> {
         let key = self.key()?;
         let signers = SignerSet::new(&key, &self.signers()).unwrap();
         let equations =
-            Binder::new(&key.output, &signers).equations(&[self.aggregate_nonce()?], &[self.message()]);
+            Binder::new(&key.output, &signers).equations(&[self.aggregate_nonce()?], &[self.message()], &[]);
         Ok((key, signers, equations[0]))
     }
 
@@ -150,7 +150,8 @@ impl<'a> Case<'a> {
         let scalar = scalar.ok_or(refusal("The secshare is out of range."))?;
         let share = Share::new(MemberIndex(number(&self.case["signer_id"]) as u16), scalar).unwrap();
         let partial = if let Ok(message) = self.message().try_into() {
-            let request = Request { signers: self.signers(), nonces: vec![self.aggregate_nonce()?] };
+            let request =
+                Request { signers: self.signers(), nonces: vec![self.aggregate_nonce()?], hints: vec![] };
             let answer = sign(&share, &self.key()?, &request, &[message], vec![self.secret_nonce()?]);
             answer.map_err(|error| self.in_their_words(error))?.0[0].0
         } else {

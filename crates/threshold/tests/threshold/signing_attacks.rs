@@ -150,7 +150,7 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
     #[test]
-    fn a_mangled_request_never_panics_a_signer(index in prop_oneof![0..8usize, 0..269usize], byte: u8) {
+    fn a_mangled_request_never_panics_a_signer(index in prop_oneof![0..8usize, 0..270usize], byte: u8) {
         let mut signers = signers(0);
         let (session, mut nonces) = signers.start(&MESSAGES);
         let mut bytes = postcard::to_stdvec(session.request()).unwrap();
