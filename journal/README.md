@@ -31,6 +31,8 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [The bulletin's engine: `commonware` simplex](bulletin-engine.md)
 - [The bulletin's log is a flat file beside the engine](bulletin-log-on-disk.md)
 - [Readers and writers that one replica cannot fool or stall](bulletin-clients.md)
+- [When things are slow, nobody sends more](a-log-that-cannot-be-drowned.md)
+- [Who leads the log: the `f + 1` nearest replicas, in turn](leading-the-log.md)
 - [The bulletin's latency](bulletin-latency.md)
 - [The stand-in ledger: never laxer than Core, except for one faucet](stand-in-ledger.md)
 - [At the ledger, sweeps queue before the locks and yield the processor](sweeps-and-payouts-at-the-ledger.md)

@@ -35,7 +35,8 @@ whatever had been ordered. Large entries have to wait *before* they are ordered,
 | Shrink the chunks | A real deposit is 64 bytes of txid and account, which do not compress. Not built |
 | Only the lead's window of chunks | Built, and kept, as it also bounds what replicas receive. It does nothing for dealings or escrows |
 | A fixed window of 256 KiB, by readers' receipts (`65c574a`) | Enough at 100 Mbit/s. At 20 a ceremony aborted, and in a second run key generation took 36 s and the median wait was 26 s |
-| **A window of 200 ms of the median reader's rate, and at least 160 KiB** | Chosen |
+| A window of 200 ms of the median reader's rate, and at least 160 KiB (`1bd353b`) | At 20 Mbit/s, a worst 5 s of 2.2 s on one host with 5,000 coins, but 11 s on real machines |
+| **100 ms of that rate, and at least 64 KiB, which one entry may overrun** | Chosen |
 
 ## What we got wrong
 
@@ -47,24 +48,31 @@ whatever had been ordered. Large entries have to wait *before* they are ordered,
 - **A replica's own two readers left it** when it was 100 ms late, and fetched the log twice more over the very link that made it late.
   They now wait a second.
 - A [shorter leader timeout](leading-the-log.md) made views fail under the dealings at 20 Mbit/s, and the worst wait rose to 6 s. A
-  window is now spread over four blocks, and timeouts double as soon as a load shows, before any view has failed.
+  window is now spread over two blocks, and timeouts double as soon as a load shows, before any view has failed.
+- **One host hides lost packets, and they were the largest cost.** On 74 machines at 100 Mbit/s the worst 5 s stayed near 1.2 s whatever we did to the
+  window (1,261, 1,137 and 1,289 ms). The sockets showed why: a block written to 19 readers at once overflows the link's queue, up to an eighth of a feed's
+  bytes were retransmitted, and one replica had had 1,428 retransmission timeouts, of 200 ms or more. Near readers now take turns, with 128 KiB on its way to all
+  together. The next run added no timeout, and its worst 5 s was 678 ms. The relays on one host lose nothing, so only a unit test guards this.
+- A single reader of history, the command that proposes a rotation, stopped the log for a second by filling a replica's queue. Receipts now pace it.
 - The benchmark charged a replica's link for what it read from itself, which was a third of what it seemed to receive.
 
 ## Results
 
-The figures are in [the measurements across regions](leading-the-log.md#on-74-machines).
+[On 74 machines](leading-the-log.md#on-74-machines) the log's longest gap is 0.3 s at 100 Mbit/s with 40,000 deposits at once, and 3.1 s at 20 Mbit/s, where the
+handover ends in 31 s. Bytes are counted on one host, with `--network regions --link-mbit 100 --deposit-burst 40000`: at `8465836` the busiest replica received
+2.3 times the log's bytes, in one run. At 20 Mbit/s with 5,000 coins, where consensus weighs more, it was 2.8 to 3.8.
 
 The regression tests count bytes. In `bulletin/tests/bulletin/thin_links.rs`, the old writer sent 2.0 MB where 0.4 is needed, and the old
 readers had not got a megabyte through a thin link after two minutes. `signer/tests/duties/watching.rs` counts the outputs that are posted.
 
 ## What it costs, and what stays
 
-- A flood of deposits settles at two chunks for each round trip of the log: 40,000 take about 20 s in four regions. Later blocks
+- A flood of deposits settles at two chunks for each round trip of the log: 40,000 take about 17 s in four regions. Later blocks
   settle behind it, so a handover that meets one takes that much longer.
 - A source that keeps sending junk can now hold a reader for 3 s, where it had a few hundred milliseconds. One that is silent cannot.
 - Only large entries are paced. Thousands of requests at once still go into one block, and take a thin link seconds.
 - A lying leader can still propose 1 MiB in each of its turns.
-- At 20 Mbit/s the dealings of 64 members need half of the default `phase_deadline_ms`. Thinner links, or many escrows, need a longer one.
+- At 20 Mbit/s the dealings of 64 members need more than half of the default `phase_deadline_ms` (key generation took 8.3 s). Thinner links, or many escrows, need a longer one.
 
 ### What a review found
 

@@ -1,6 +1,7 @@
 # Readers and writers that one replica cannot fool or stall
 
 These choices were made by argument; only the chosen ones were built. [Their measurements](bulletin-latency.md) are apart.
+On thin links, their resends and timeouts [later had to change](a-log-that-cannot-be-drowned.md).
 
 ## Getting an entry to the leader
 
