@@ -26,7 +26,7 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `789142a` | `checks/outside/run --tamper` | One clause of P2 failed. The checker was wrong: it took a dealing that had missed the full deadline as timely. Mended in `663ed2a`, and the same record passes |
 | 2027-01-05 | `662f148` | Independent review of the meter and of expiring keys | Two ways round the meter, mended in `8d022f7`, and two gaps in the documents ([details](metering-peers.md)) |
 | 2027-01-05 | `8d022f7` | `bench handover --flood 21`, six runs on a quiet host. By the author | None had ended its handover at the limit of 80 s, so neither the waits nor the promises were checked ([details](metering-peers.md#measurements)) |
-| 2027-01-05 | `1017c5b`, `a1e6e5d` | Independent hostile review of `eightfold`, of every use of it, and of the escrow's tables. Limb bounds, formulas and digits by hand. Both secret jobs single-stepped in a small release program, on the secrets 0, −1 and random ones. The stopwatch tests and 5,000 differential rounds on a busy host. The tests of `threshold` under each setting. No other architecture was built, only the code that its `cfg` selects | No wrong result and no difference of verdict was found. The instructions and their addresses were the same for the secrets compared. The largest t was 2.2, and 14.1 for `eightfold`'s control. A trap in both secret jobs was never reached under `public`. **Mended in `47cb265`:** one injected fault that gave infinity shifted an escrow's pads, and anyone could then compute a share from it; the dealer now stops. The test was a throwaway. **Also mended:** no test failed if a key off the curve was read as infinity. **Left, and documented:** one table is read by masked loads, and a fault that stays on the curve is not noticed |
+| 2027-01-05 | `a1e6e5d`, `1017c5b`, `42b0255` | Independent hostile review of `eightfold`, of every use of it, and of the escrow's tables. Limb bounds, formulas and digits by hand. Both secret jobs single-stepped in a small release program, comparing 0 with a random secret, and −1 with another. The stopwatch tests and 5,000 differential rounds on a busy host. The tests of `threshold` under each setting. No other architecture was built, only the code that its `cfg` selects | No wrong result and no difference of verdict was found. The instructions and their addresses were the same for the secrets compared. The largest t was 2.2, and 14.1 for `eightfold`'s control. A trap in both secret jobs was never reached under `public`. **Mended in `47cb265`:** one injected fault that gave infinity shifted an escrow's pads, and anyone could then compute a share from it; the dealer now stops. The test was a throwaway. **Also mended:** no test failed if a key off the curve was read as infinity (`8b749c3`), and no node said which arithmetic it used (`42b0255`, which was only read and tested). **Left, and documented:** one table is read by masked loads, and a fault that stays on the curve is not noticed |
 | 2027-01-05 | `c780bb3` to `658259b` | Every change to a test, harness, checker or script, and the corrections to the new profiles, read by one who wrote none of them. Tests were compared by name; seeds' scripts by reading, not by running | Classic seeds of chaos and the simulator draw the same faults, liars and requests, under the same limits. Their deposits are larger, and their pool smaller, by the new defaults. **Looser, and restored:** the load's client had come to obey turns and to pause for 8 s, which eased every outage in classic chaos and the cluster tests. They have the old one back (`--on-503 insist`). **Looser, and not restored:** thin-link chaos keeps the gentler client, since seed 3 failed with one that retried every 2 s; SECURITY.md states that limit. The hostile ledger's profile stops its three-block clock while an orphan is off the chain, and lowers fees for one that P1 leaves no way to bump. It also strikes only a funded vault, and takes `liquidity_patience_ms` from the pace. The simulator's thin-link check exempts liars' own links. `--on-503 give-up` tries every gateway before it counts a refusal. **Looser, as the new rules demand:** the random histories pay into the reserve before dust is swept, and `one_vote_passes_every_payout_…` pays in the shortfall. The outside `dealers` clause lets a valid but unconfirmed dealing be left out, and `apart` lets a child add a top-up. The checker hears complaints only until the dealers are fixed. `a_stalled_ceremony_…` and the dashboard's rotation must need their absent member. **Gone with their mechanisms:** three tests of late complaints, five of hints, and eight of starvation, gulps, the ledger's fallback, taking turns, the early hedge and slowing pings; among them were the quick versions of chaos seeds 403 and 407. The rest are as strict or stricter |
 | 2027-01-05 | `c29ddb4` | Independent hostile review of the bulletin's window, receipts and enquiries, of backoff, the gateway's turns and client, and the racing leads | Six faults, each mended with a test. A lying leader could keep all large entries out, lying sources could keep a reader for ever, and readers could hold the uplink ([details](a-log-that-cannot-be-drowned.md#what-a-review-found)). With members all far apart, all 28 led, and each payout was submitted 28 times. A depositor could put every client's turn off by a minute, and the client outran its caller's patience. No wrong answer or unbounded memory was found. Still more is sent when things are slow, each within a bound: members ping every 300 ms while a payout is overdue, stand-bys join, and a client tries every gateway. The limits that stay are in SECURITY.md |
 | 2027-01-05 | `75dc6b0` | The tests of `bulletin`, by their author, at a load average of about 235 on 32 vCPUs | `readers_on_a_thin_link_take_each_block_once…` failed once, and its output was not kept. The test is unchanged. A reader that had itself been held up could blame its source, which `8465836` mends; that this was the cause is a guess. It has passed in every run since |
