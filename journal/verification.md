@@ -5,7 +5,7 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 
 | Date | Commit | What was done | Result |
 |---|---|---|---|
-| 2027-01-05 | `db7eec5` | Independent hostile review of the planner, dust, seasoning, settlement, children and the relayer, by reading and with tests on the state machine | No panic and no breach of P1 found. Five ways for a depositor to get withdrawals refused or deferred, or a handover or payout stuck, each mended with a test that failed before ([giants](a-solvent-vault-pays.md#what-we-got-wrong), [dust](dust.md#what-a-hostile-review-found)). Left open: [oversized withdrawals drain the reserve](raising-a-fee.md#a-payment-too-large-for-version-3) |
+| 2027-01-05 | `db7eec5` | Independent hostile review of the planner, dust, seasoning, settlement, children and the relayer, by reading and with tests on the state machine | No panic and no breach of P1 found. Five ways for a depositor to get withdrawals refused or deferred, or a handover or payout stuck, each mended with a test that failed before ([giants](a-solvent-vault-pays.md#what-we-got-wrong), [dust](dust.md#what-a-hostile-review-found)). Left open: [oversized withdrawals drain the reserve](raising-a-fee.md#a-payment-too-large-for-version-3). The review missed [a bug in the relayer](who-coordinates-a-key.md#what-it-costs) that the outside client found. With all six mended (`5478414`), 500 seeds each of `classic` and `hostile-ledger` passed, and all 24 planted bugs were caught |
 | 2027-01-05 | `ecc9dcf` | One signer of five upgraded, under load, to a build with another fee rate; both builds' audits; `.ci/gateway/run`. By the author | The signer was named and stopped, its audit failed, and every withdrawal was paid ([details](rules-and-attestations.md#the-same-upgrade-now)). The gateway's checks passed |
 | 2027-01-05 | `42e66cb` | The tests of `follower`, twice, at a load average of about 260 on 32 vCPUs | 9 of 22 failed in the first run, which took 38 s and whose output was not kept. All passed in the second, in 2 s, after a rebase. The cause is not known; a replica's flush of the whole file system at start is suspected |
 | 2027-01-05 | `f6a4078` to `8d022f7` | Independent hostile review of the key handling: escrow and the early close, with their documents; checkpoints; the meter; attestations; key age, renewal, passphrases and salted nonces. All by reading, but for a throwaway test of 2,000 random 5-of-7 ceremonies on the state machine, with two liars, slow members, and up to two absentees that return. The cited papers were not at hand, and no real processes were run | No way to freeze, steal or veto a key was found. In the random ceremonies every honest member got its share of every key, none aborted without an absentee, and no abort named an honest member that was present. **Mended, each with a test:** (1) a frame was read before it was paid for, so each new link bought 512 kB of work on the thread that pays, and (2) a call of two units on the urgent lane bought the hashing of a whole sweep (`8d022f7`); (3) a generator that repeated itself let anyone compute an absentee's part of a dealing from two escrows, and (4) the time for checking escrows did not grow with the work, which was argued and not shown (`be2caf7`). **Mended in the documents:** a robbed operator was told to renew its keys on the same machine; spare cards do not age; the argument for several recipients is ours and not the paper's. **Left:** an honest dealer that a ceremony did not wait for is listed as `silent` (4 of the 2,000); a member that never confirms its shares keeps that ceremony's escrows in every snapshot |
