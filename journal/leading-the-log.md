@@ -44,7 +44,7 @@ notarised trusts the leader before it, so with two leaders a liar could spoil ev
 
 Across regions the first `f + 1` replicas of the genesis file lead in turn. That is the fewest that include an honest one, it keeps no state, and a
 wrong choice of replicas is about as bad as an unlucky order was. `genesis assemble --leaders` names them. A liar now has half of the turns and not a
-quarter. With blocks 125 ms apart each is a batch by itself, so regions use `batch_interval_ms = 25`; overhead stays under 19 vB.
+quarter. With blocks 125 ms apart each is a batch by itself, so regions use `batch_interval_ms = 25`; overhead was 8 to 24 vB a withdrawal in the runs below.
 The leader's timeout fell from 600 to 350 ms, which first [hurt thin links](a-log-that-cannot-be-drowned.md#what-we-got-wrong).
 
 ## On 74 machines
@@ -59,6 +59,7 @@ each.** The checker found no broken promise, and nothing was refused. The gains 
 | the same, and 40,000 deposits at activation | a stop | **1,007** | 1,000 | 2.1 | 6.4 | 297 |
 | every node at 20 Mbit/s | not tried | 2,428 | 3,000 | 8.3 | 14.7 | 3,104 |
 | the eastern replica, a leader, paused at activation | 1,142 (the western) | **1,018** | 850 | 1.4 | 6.7 | 608 |
+| 1% loss and 5 ms of jitter, on all that every node but the ledger sends | 1,136 | 815 | 850 | 2.6 | 5.7 | 333 |
 | disks at 500 operations a second | 849, with a member paused | 564 | 600 | 1.6 | 4.3 | 286 |
 
 Bold figures miss their targets. With a leader paused, the slowest request of each second waits about 680 ms once its turns are being skipped; the miss is the
