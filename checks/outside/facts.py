@@ -180,7 +180,10 @@ class Facts:
 
     @cached_property
     def settled_coins(self):
-        return {coin: output for coin, output in self.coins.items() if self.settlement_of(coin[0]) < NEVER}
+        """Without those that were left as not worth their fee, and charged to the reserve."""
+        left = {event["coin"]["outpoint"] for event in self.happened("coin_left")}
+        coins = {coin: output for coin, output in self.coins.items() if "{}:{}".format(*coin) not in left}
+        return {coin: output for coin, output in coins.items() if self.settlement_of(coin[0]) < NEVER}
 
     @cached_property
     def unspent(self):

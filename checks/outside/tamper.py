@@ -190,7 +190,7 @@ TAMPERINGS = {
     "planned": lambda facts: resubmit(facts, rival),
     "certified": flip_a_certificate,
     "approved": drop("approve"),
-    "dealers": lambda facts: facts.ceremony_of(1)["counted"].pop(),
+    "dealers": lambda facts: facts.ceremony_of(0)["counted"].pop(),
     "served": drop("verdict"),
     "derived": lambda facts: facts.epochs[1].update(group_key=facts.epochs[0]["group_key"]),
     "proven": lambda facts: bump(facts.epochs[1], "activated_at", -1),

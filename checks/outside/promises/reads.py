@@ -1,7 +1,7 @@
 """What the documents promise besides: true reads, books that match the ledger, and failures that cost only time."""
 
 from collections import defaultdict
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 from facts import NEVER
 
@@ -14,7 +14,7 @@ CLAUSES = {
     "books": "reserves that were read add up, and owe what our own books owe at that position",
     "reserve": "the reserve that was read is what was paid in, plus withdrawal fees, less the ledger fees planned",
     "backed": "at the end, the reported assets are exactly the federation's unspent coins on the ledger",
-    "retired": "an epoch retired only once its window and every spend of its coins had settled",
+    "retired": "an epoch retired only once its window and every spend of its coins had settled, but for those not worth one",
     "leave": "a member was told that it may leave only while every epoch that it was in had retired",
     "alive": "a node ran until we ended it",
     "healed": "after the faults, all was decided, settled and retired with no operator's help",
@@ -118,6 +118,11 @@ def check_books(facts):
         its = [coin for coin, (_, script) in coins.items() if facts.epoch_of[script] is epoch]
         for height in [epoch["last_grace_height"]] + [facts.spent_at.get(coin) for coin in its]:
             yield "retired", facts.settled_at.get(height, NEVER) <= event["position"], (event, height)
+    for position, events in groupby(facts.happened("coin_left"), lambda event: event["position"]):
+        amounts = [event["coin"]["amount"] for event in events]
+        rates = {report.author: report.fee_rate for report in facts.entries["report"] if report.position <= position}
+        rate = min(max(rates.values()) + 1, facts.params.max_fee_rate)
+        yield "retired", sum(amounts) < rate * (54 + 58 * len(amounts)) + 330, (position, amounts, rate)
 
 
 def check_reserve(facts):
