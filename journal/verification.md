@@ -30,3 +30,5 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `c780bb3` to `658259b` | Every change to a test, harness, checker or script, and the corrections to the new profiles, read by one who wrote none of them. Tests were compared by name; seeds' scripts by reading, not by running | Classic seeds of chaos and the simulator draw the same faults, liars and requests, under the same limits. Their deposits are larger, and their pool smaller, by the new defaults. **Looser, and restored:** the load's client had come to obey turns and to pause for 8 s, which eased every outage in classic chaos and the cluster tests. They have the old one back (`--on-503 insist`). **Looser, and not restored:** thin-link chaos keeps the gentler client, since seed 3 failed with one that retried every 2 s; SECURITY.md states that limit. The hostile ledger's profile stops its three-block clock while an orphan is off the chain, and lowers fees for one that P1 leaves no way to bump. It also strikes only a funded vault, and takes `liquidity_patience_ms` from the pace. The simulator's thin-link check exempts liars' own links. `--on-503 give-up` tries every gateway before it counts a refusal. **Looser, as the new rules demand:** the random histories pay into the reserve before dust is swept, and `one_vote_passes_every_payout_…` pays in the shortfall. The outside `dealers` clause lets a valid but unconfirmed dealing be left out, and `apart` lets a child add a top-up. The checker hears complaints only until the dealers are fixed. `a_stalled_ceremony_…` and the dashboard's rotation must need their absent member. **Gone with their mechanisms:** three tests of late complaints, five of hints, and eight of starvation, gulps, the ledger's fallback, taking turns, the early hedge and slowing pings; among them were the quick versions of chaos seeds 403 and 407. The rest are as strict or stricter |
 | 2027-01-05 | `c29ddb4` | Independent hostile review of the bulletin's window, receipts and enquiries, of backoff, the gateway's turns and client, and the racing leads | Six faults, each mended with a test. A lying leader could keep all large entries out, lying sources could keep a reader for ever, and readers could hold the uplink ([details](a-log-that-cannot-be-drowned.md#what-a-review-found)). With members all far apart, all 28 led, and each payout was submitted 28 times. A depositor could put every client's turn off by a minute, and the client outran its caller's patience. No wrong answer or unbounded memory was found. Still more is sent when things are slow, each within a bound: members ping every 300 ms while a payout is overdue, stand-bys join, and a client tries every gateway. The limits that stay are in SECURITY.md |
 | 2027-01-05 | `75dc6b0` | The tests of `bulletin`, by their author, at a load average of about 235 on 32 vCPUs | `readers_on_a_thin_link_take_each_block_once…` failed once, and its output was not kept. The test is unchanged. A reader that had itself been held up could blame its source, which `8465836` mends; that this was the cause is a guess. It has passed in every run since |
+| 2027-01-05 | `1017c5b` | With `CUSTODY_MIX_ARITHMETIC=1`, at load averages of 100 to 275: chaos small 1 to 3, medium 103 and full 42. `threshold`'s tests under all three settings. The stopwatch tests. A minute each of the fuzz targets `arithmetic` (50,392 inputs), `entries`, `escrows` and `signing`. By the author | All passed, and the stopwatch noticed only its controls ([details](eight-at-a-time.md#what-was-checked)) |
+| 2027-01-05 | `42b0255` | Mixed chaos again, now that hints are back: small 1 and full 403. By the author | Both passed |
