@@ -57,7 +57,7 @@ impl Coordinator {
         self.sweeps.reconcile(step, turns, relayer, &mut self.sessions, busy_until);
         self.sessions.advance(step, &mut self.peers);
         self.peers.probe(step, step.ago(self.ping_interval(turns)));
-        if turns.is_on_call() {
+        if turns.needs_stock() {
             self.peers.restock(step, STOCK);
         }
     }

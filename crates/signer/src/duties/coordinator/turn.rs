@@ -88,6 +88,12 @@ impl Turns {
         self.epochs.values().map(|turn| turn.place).min()
     }
 
+    /// Whether we are on call where a quorum answers. A member that has just linked up, or whose link is full, hears
+    /// nobody before it and takes itself for the lead. Nonces from everyone would only fill that link further.
+    pub(super) fn needs_stock(&self) -> bool {
+        self.epochs.values().chain(&self.next).any(|turn| turn.rank <= STAND_BYS && turn.pace.has_quorum)
+    }
+
     /// Whether we are a lead or one of its first stand-bys, in an epoch or in the running ceremony.
     pub fn is_on_call(&self) -> bool {
         self.epochs.values().chain(&self.next).any(|turn| turn.rank <= STAND_BYS)
