@@ -32,3 +32,5 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `75dc6b0` | The tests of `bulletin`, by their author, at a load average of about 235 on 32 vCPUs | `readers_on_a_thin_link_take_each_block_once…` failed once, and its output was not kept. The test is unchanged. A reader that had itself been held up could blame its source, which `8465836` mends; that this was the cause is a guess. It has passed in every run since |
 | 2027-01-05 | `1017c5b` | With `CUSTODY_MIX_ARITHMETIC=1`, at load averages of 100 to 275: chaos small 1 to 3, medium 103 and full 42. `threshold`'s tests under all three settings. The stopwatch tests. A minute each of the fuzz targets `arithmetic` (50,392 inputs), `entries`, `escrows` and `signing`. By the author | All passed, and the stopwatch noticed only its controls ([details](eight-at-a-time.md#what-was-checked)) |
 | 2027-01-05 | `42b0255` | Mixed chaos again, now that hints are back: small 1 and full 403. By the author | Both passed |
+| 2027-01-05 | `c007487` | `cargo simulate --profile thin-links --count 1000`, and `custody chaos --seed 1` with the restored client and no liars. By that reviewer | Chaos passed. Seeds 26 and 830 **failed** just before the review's changes, and 26 after them: a member with a full link heard nobody, took itself for the lead, and ordered nonces from everyone. It now waits until a quorum answers. With that, all 1,000 pass, as do 600 classic seeds and 300 hostile ones. Seed 26, at 250 kbit/s with phases of 2 s, still aborts 22 ceremonies before it finishes |
+| 2027-01-05 | `8641c47` | The outside checker's changes for its new profiles, read by one who did not write them | `backed` and `retired` now pass over coins that the log says are left, which is looser, but `retired` checks in exchange that those were not worth a sweep. `apart` is as strict |
