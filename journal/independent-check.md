@@ -72,14 +72,51 @@ is busy with other work can hold up a handover for as long as it is busy. That r
 
 The first, second and fourth were reproduced by running them both ways. The others were judged by reading.
 
+## A hostile ledger and partitions
+
+When the federation learnt to meet rising fees, dust and absent members, someone who had written none of that listed the new promises
+and extended the checker, again from the documents. It has two more profiles and 21 more clauses. The code was read only to find
+the cause of a failure. [The table of runs](verification.md) has each run.
+
+| Promise | From | Checked as |
+|---|---|---|
+| A payout is mined within three blocks of the last rise in fees | runbook.md, testing.md | separately for payouts that were outrun, evicted, pinned by their recipient, and for all others; blocks are 2 s apart, and fees go up to `max_fee_rate` |
+| A split between the committees delays nothing | signer.md | the same rule while they are apart; nobody is told `overloaded`; the old epoch retires meanwhile, with fees still up |
+| A payout that is merely late is submitted at most 8 times | the brief | rows of the ledger's record, also while miners ignore us and while the ledger is paused |
+| An evicted payout is not merely `broadcast` | api.md, testing.md | `evicted` is shown after 5 s under a floor that no child can meet, and never for a payout that was not dropped |
+| Alarms are true | runbook.md, api.md | `transaction_stuck`, `retirement_stalled` and `log_stalled` come when provoked and go afterwards; idle replicas are named; no honest member is blamed |
+| Dust cannot take the reserve below zero, and a solvent vault pays | runbook.md | every reading of a reserve of 3,000,000 sat, through a handover of 6,000 small coins at 20 sat/vB. It fell to 22,000 sat |
+| Seasoning | protocol.md, SECURITY.md | no outsider's coin is spent early. The deepest reorganisation that it covers loses 10 BTC and no more; nothing is accepted while halted or short, and all that was accepted is paid |
+| A transaction's only memo counts wherever it stands | protocol.md | among the deposits' fates |
+| Absent members get their shares | cryptography.md | all that `min_ready` allows sleep through a ceremony; their escrows are verified here, and they prove their shares afterwards |
+| Members attest the same rules and state | protocol.md | each report's fingerprint is worked out again, from the events and our own books. It matched at the first try |
+| Lists filter | api.md | by account in both spellings, txid and status, over small pages; an unknown filter is a 400 |
+
+**It found one bug.** While two committees were split, each learnt of the other's payouts at one a second. A member looked for a new payout
+in its mempool only once that had waited a while, and the wait began again for as long as an earlier one was missing. So at more than
+a payout a second, requests were turned away as `overloaded` after 10 s. After a rise in fees the children waited in the same line,
+and payouts missed up to 28 blocks. The fix is `5478414`.
+
+Three older clauses were wrong about cases that no earlier run had reached: a move's child with a top-up, and coins that are left as not worth
+their fee. They now follow protocol.md, and check that what was left was indeed not worth it.
+
+The documents were not exact enough in these places:
+
+- No document states the limit of 8 submissions.
+- Only testing.md says how soon a block must not come for the three-block rule to count it (1.5 s), and how soon an eviction shows (5 s).
+- "What is not worth its fee is left" is true of the remaining coins together, with the transaction's overhead. So at 500 sat/vB a coin of
+  41,504 sat was left, although its input costs 29,000.
+- `Credited` has an optional account, and protocol.md does not say when there is none.
+
 ## What cannot be seen from outside
 
 - **Most of P5**: memory, messages between signers, and what a group below the threshold could work out. A secret on disk
   is found only as 32 big-endian bytes, and only if it is still there at the end.
 - **A signature that was never submitted.** P1 is checked on what reached the ledger.
 - **Liars**, and so complaints, and a forked bulletin. A normal build cannot lie.
-- **Partitions, delay and power loss.** Signals give only crashes and pauses, and a killed process loses no written page.
-  The ledger is paused but never killed.
+- **Delay, thin links and power loss.** A killed process loses no written page. The ledger is paused, but never killed or cut off.
+  Partitions are relays that hold bytes back, so a node sees a silent peer and not lost packets.
+- **What takes months or a thief**: the bound on the number of coins, keys that expire, forged snapshots, and floods between signers.
 - **The planner's choices.** `insufficient_liquidity` would be believed, though no run got one; `early` deposits are not sent.
 - **Some positions are the gateway's word**: where a block settled, a phase closed and a motion was carried. Each is held
   against the log's signed entries, which shows that it was not too early, but not that it was the first possible.

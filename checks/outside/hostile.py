@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import signal
+import tomllib
 
 from bitcoin import bech32
 from clients import Account
@@ -105,7 +106,8 @@ class Hostile(Harassed):
         outsiders, self.miner.interval_ms = self.outsiders, SLOW_BLOCK_MS
         old, new = self.committee(0), self.committee(1)
         await outsiders.dust()
-        with self.paused("absent", new[-max(1, (len(new) - 1) // 4 - 1) :][: self.options.replace]):
+        min_ready = tomllib.loads(self.net.genesis.read_text())["committee"]["min_ready"]
+        with self.paused("absent", new[min_ready:]):
             await self.activate(1)
         is_disjoint = set(old).isdisjoint(new)
         others = self.net.names("bulletin") + self.net.names("gateway")
