@@ -52,7 +52,6 @@ impl Recording {
 
 /// With `RECORD_RULES=1` it first records the log of a version that has none. It never replaces one.
 #[test]
-#[ignore = "version 1 of the rules is not final yet"]
 fn the_recorded_log_gives_the_recorded_states() {
     let path = Recording::path();
     if std::env::var_os("RECORD_RULES").is_some() && !path.exists() {
