@@ -86,6 +86,11 @@ That bounds each payment, and not their sum: a depositor can repeat it until the
 (`oversized_withdrawals_are_prepaid_only_until_ten_times_their_fee_is_left`). The cure is to charge the account for it, or to refuse such a request and have it
 asked for in parts. Either changes what clients are promised, so it is listed in [SECURITY.md](../SECURITY.md#known-weaknesses) and left open.
 
+**This is still open.** At `c780bb3` the same payment cost the usual rate, and could be pinned, so the drain is new. A cure that keeps the interface, and that we mean to try, is to defer such a
+request and merge coins for it. A merge pays nobody else, so it cannot be pinned, and it only brings forward inputs that the next sweep would pay for
+anyway. It would also make requests of more than 1,650 coins payable. The price is a wait of one settlement for those requests, which has to be weighed
+against `bench vault`'s runs on equal coins, where they are common.
+
 ## What is still not covered
 
 - A transaction that a reorganisation deeper than the confirmation depth undoes gets a child only if some of its change is unspent, and

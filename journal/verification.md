@@ -20,7 +20,6 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `6947647` | `cargo simulate --profile hostile-ledger --count 1500`, `.ci/chaos hostile 1 8 4`, `crates/simulator/plant-bugs` and `checks/outside/run`, with debug builds on a shared host. By the profile's author | All passed, and all 24 planted bugs were caught. Shortly before, `P4-no-stand-by-replaces-an-idle-lead` had gone unnoticed, since it no longer planted anything once several members could lead |
 | 2027-01-05 | `789142a` | `checks/outside/run --tamper`, once, by the author of the children | 52 of 53 clauses passed. One of P2's failed: which dealers are counted or blamed, for one dealer of ceremony 1. The run ended there, before the tampering |
 | 2027-01-05 | `789142a` | Five mechanisms of the children switched off at once, under `signer/tests/duties/rescues.rs`: the padding, the coins kept for top-ups, the coin taken along, the prepaid large payout, and publishing a child | The six tests that are there for them failed |
-| 2027-01-05 | `99cf3d6` | Every scenario of `custody bench vault`, five seeds. By the author. `checks/outside/run` once, shortly before that commit | All correct, and nothing refused ([figures](../docs/performance.md#slow-ledgers-and-runs-on-the-bridge)). `fee-market` had 3,514 late withdrawals of 2.5 million, and `fee-market-climb` 58,210. The outside client's 53 checks passed |
 | 2027-01-05 | `99cf3d6` | Every scenario of `custody bench vault`, five seeds. By the author. `checks/outside/run` once, shortly before that commit | All correct, and nothing refused ([figures](../docs/performance.md#slow-ledgers-and-runs-on-the-bridge)). `fee-market` had 3,514 late withdrawals of 2.5 million, and `fee-market-climb` 58,210; a second run, after `789142a` and with the smaller pool, had none. The outside client's 53 checks passed |
 | 2027-01-05 | `663ed2a` | The test with 21 silent members again, and the one that cheats 15 absent members, at a load average of about 100; the planted bugs in key generation; `.ci/gateway/run`. By the author | All passed, with key generation in 9.4 s among the silent |
 | 2027-01-05 | `789142a` | `checks/outside/run --tamper` | One clause of P2 failed. The checker was wrong: it took a dealing that had missed the full deadline as timely. Mended in `663ed2a`, and the same record passes |
@@ -34,3 +33,4 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `42b0255` | Mixed chaos again, now that hints are back: small 1 and full 403. By the author | Both passed |
 | 2027-01-05 | `c007487` | `cargo simulate --profile thin-links --count 1000`, and `custody chaos --seed 1` with the restored client and no liars. By that reviewer | Chaos passed. Seeds 26 and 830 **failed** just before the review's changes, and 26 after them: a member with a full link heard nobody, took itself for the lead, and ordered nonces from everyone. It now waits until a quorum answers. With that, all 1,000 pass, as do 600 classic seeds and 300 hostile ones. Seed 26, at 250 kbit/s with phases of 2 s, still aborts 22 ceremonies before it finishes |
 | 2027-01-05 | `8641c47` | The outside checker's changes for its new profiles, read by one who did not write them | `backed` and `retired` now pass over coins that the log says are left, which is looser, but `retired` checks in exchange that those were not worth a sweep. `apart` is as strict |
+| 2027-01-05 | `c326060` to `658259b` | `cargo test --workspace` on the main branch, eight times as the work landed, on 32 vCPUs at load averages of 50 to 370 | Four passed and four failed. Four tests failed because a commit had changed what they relied on, and a new one because it depended on the kernel's buffers; all were mended. One, `thorchain_q00t…`, failed once when a gateway answered a read with `catching_up` on the overloaded host; it is unchanged, and its cause was not looked into further |
