@@ -157,8 +157,10 @@ impl State {
                 .all(|(_, pool)| pool.value() == pool.largest_first().map(|c| c.amount).sum())
     }
 
-    /// Whether the reserve can pay this and stay at its floor.
+    /// Whether the reserve can pay this and stay at its floor. What covers a lost deposit does not count, unless we are
+    /// short anyway: payouts that were accepted before the loss must still get their children.
     pub fn can_afford(&self, cost: Amount) -> bool {
-        self.reserve - signed(cost) >= signed(self.params.reserve_floor)
+        let reserve = if self.is_short() { self.reserve } else { self.net_reserve() };
+        reserve - signed(cost) >= signed(self.params.reserve_floor)
     }
 }

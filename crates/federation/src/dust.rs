@@ -40,7 +40,7 @@ impl State {
     /// What the reserve can spend on small and held coins. It takes time in proportion to the large coins.
     pub fn spare_reserve(&self) -> Amount {
         let kept = self.params.reserve_floor + self.kept_for_large_coins();
-        (self.reserve - signed(kept)).to_unsigned().unwrap_or_default()
+        (self.net_reserve() - signed(kept)).to_unsigned().unwrap_or_default()
     }
 
     /// What the reserve keeps above its floor, at today's fee rate, however many small coins wait.
@@ -63,7 +63,7 @@ impl State {
         let young = self.young_tallies().values().map(|young| young.count);
         let arriving = self.vault.flights().map(|flight| flight.planned.change.len() as u64);
         let is_ample = self.can_afford(wanted + self.kept_for(free.chain(young).chain(arriving).sum()));
-        if is_ample { wanted } else { wanted.min(self.spare_reserve()) }
+        if is_ample && !self.is_short() { wanted } else { wanted.min(self.spare_reserve()) }
     }
 
     /// What moves may spend. The small coins that are yet to be swept come first, as a retirement waits for them.

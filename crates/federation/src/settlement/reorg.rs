@@ -9,9 +9,9 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, Txid};
+use bitcoin::{Amount, SignedAmount, Txid};
 
-use crate::{Event, Height, State, coin::Coin, vault::Flight};
+use crate::{Event, Height, State, books::signed, coin::Coin, vault::Flight};
 
 impl State {
     pub(super) fn halt(&mut self) {
@@ -63,6 +63,11 @@ impl State {
     /// in, or else the last to ask would bear the whole loss.
     pub(crate) fn is_short(&self) -> bool {
         self.settlement.missing > self.reserve.to_unsigned().unwrap_or_default()
+    }
+
+    /// The reserve, less what it owes for lost deposits.
+    pub(crate) fn net_reserve(&self) -> SignedAmount {
+        self.reserve - signed(self.settlement.missing)
     }
 
     /// All that the books count on, and that descends from a deposit that is off the ledger. The good coins that a

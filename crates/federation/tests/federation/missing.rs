@@ -134,3 +134,23 @@ fn an_open_batch_with_a_lost_coin_is_missing_before_it_closes() {
     let reserved: Amount = books.coins.values().map(|coins| coins.reserved.amount).sum();
     assert!(reserved > sats(190_000) && books.missing == reserved, "{books:?}");
 }
+
+/// The books' reserve is then as large as the loss, and hardly any of it is ours to spend.
+#[test]
+fn money_that_covers_a_lost_deposit_pays_no_fees() {
+    let (mut world, _) = lose_a_deposit(|_| ());
+    let shortfall = |world: &World| world.state.books().shortfall.unwrap().to_sat();
+    world.advance(20);
+    assert!(shortfall(&world) > 0);
+    assert_eq!(world.state.spare_reserve(), Amount::ZERO, "dust is not moved while we are short");
+
+    world.pay(&world.address(0), &[shortfall(&world) + 100_000], Some(Memo::Reserve));
+    world.advance(20);
+    assert!(world.state.can_afford(sats(10_000)) && !world.state.can_afford(sats(100_001)));
+    world.pay(&world.address(0), &[2_000; 4_000], None);
+    world.settle();
+    world.rotate(4..8);
+    world.advance(40);
+    assert_eq!(shortfall(&world), 0);
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+}
