@@ -25,16 +25,15 @@ class Harassed(Scenario):
     def __init__(self, options, net):
         super().__init__(options, net)
         self.outsiders = Outsiders(net, self.clients, self.miner, options.seed)
-        self.partition, self.rng = Partition(net), random.Random(f"{options.seed} hostile")
+        self.rng = random.Random(f"{options.seed} hostile")
 
     def committee(self, epoch):
         first = 1 + epoch * self.options.replace
         return [f"s{number}" for number in range(first, first + self.options.signers)]
 
-    async def prepare(self):
+    def prepare(self):
         is_disjoint = self.options.replace >= self.options.signers  # A large committee's links are too many to relay.
-        for name in self.net.names("bulletin") + self.net.names("signer") * is_disjoint:
-            await self.partition.stand_before(name)
+        self.partition = Partition(self.net, self.net.names("bulletin") + self.net.names("signer") * is_disjoint)
 
     @contextlib.contextmanager
     def span(self, name, **about):
@@ -81,7 +80,7 @@ class Harassed(Scenario):
             await asyncio.sleep(self.rng.uniform(2, 6))
             side, lasts_s = self.rng.sample(nodes, self.rng.randint(1, len(nodes) // 2)), self.rng.uniform(1, 7)
             self.net.record("fault", action="partition", nodes=side, sent=now_ms(), lasts_s=lasts_s)
-            async with self.partition.cut(side):
+            with self.partition.cut(side):
                 await asyncio.sleep(lasts_s)
 
 
@@ -111,7 +110,7 @@ class Hostile(Harassed):
             await self.activate(1)
         is_disjoint = set(old).isdisjoint(new)
         others = self.net.names("bulletin") + self.net.names("gateway")
-        async with self.partition.cut(old * is_disjoint, neutral=others):
+        with self.partition.cut(old * is_disjoint, neutral=others):
             with self.span("handover", is_split=is_disjoint):
                 async with self.miner.lock:
                     await outsiders.ignore(self.clients.epochs[0]["last_grace_height"] - self.miner.tip + 10)

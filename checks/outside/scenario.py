@@ -76,7 +76,7 @@ class Scenario:
         """The opening balances of the rich. What is left is the reserve, and the poor's."""
         return assets * 8 // 10
 
-    async def prepare(self):
+    def prepare(self):
         """Runs before any node has started."""
 
     async def found(self, folder):
@@ -92,7 +92,7 @@ class Scenario:
             --set phase_deadline_ms={options.phase_ms} --set snapshot_interval={options.signers * 100}""".split()
         words += [word for setting in self.settings for word in ("--set", setting)]
         await self.net.init(*words, "--coins-file", folder / "coins", "--balances-file", folder / "balances")
-        await self.prepare()
+        self.prepare()
         await self.net.found()
         genesis = self.net.genesis.read_text()
         self.net.record("setup", profile=options.profile, seed=options.seed, genesis=genesis, opening=opening)
