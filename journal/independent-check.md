@@ -92,10 +92,13 @@ the cause of a failure. [The table of runs](verification.md) has each run.
 | Members attest the same rules and state | protocol.md | each report's fingerprint is worked out again, from the events and our own books. It matched at the first try |
 | Lists filter | api.md | by account in both spellings, txid and status, over small pages; an unknown filter is a 400 |
 
-**It found one bug.** While two committees were split, each learnt of the other's payouts at one a second. A member looked for a new payout
+**It found two bugs.** While two committees were split, each learnt of the other's payouts at one a second. A member looked for a new payout
 in its mempool only once that had waited a while, and the wait began again for as long as an earlier one was missing. So at more than
 a payout a second, requests were turned away as `overloaded` after 10 s. After a rise in fees the children waited in the same line,
 and payouts missed up to 28 blocks. The fix is `5478414`.
+
+The second needed a small reserve and a lost deposit together. Once the loss had been paid in, the guards on fees took that money for spare reserve.
+Two children at `max_fee_rate` then left the federation short again, and every request was deferred from then on. The fix is `c23fc24`.
 
 Three older clauses were wrong about cases that no earlier run had reached: a move's child with a top-up, and coins that are left as not worth
 their fee. They now follow protocol.md, and check that what was left was indeed not worth it.

@@ -34,3 +34,10 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `c007487` | `cargo simulate --profile thin-links --count 1000`, and `custody chaos --seed 1` with the restored client and no liars. By that reviewer | Chaos passed. Seeds 26 and 830 **failed** just before the review's changes, and 26 after them: a member with a full link heard nobody, took itself for the lead, and ordered nonces from everyone. It now waits until a quorum answers. With that, all 1,000 pass, as do 600 classic seeds and 300 hostile ones. Seed 26, at 250 kbit/s with phases of 2 s, still aborts 22 ceremonies before it finishes |
 | 2027-01-05 | `8641c47` | The outside checker's changes for its new profiles, read by one who did not write them | `backed` and `retired` now pass over coins that the log says are left, which is looser, but `retired` checks in exchange that those were not worth a sweep. `apart` is as strict |
 | 2027-01-05 | `c326060` to `658259b` | `cargo test --workspace` on the main branch, eight times as the work landed, on 32 vCPUs at load averages of 50 to 370 | Four passed and four failed. Four tests failed because a commit had changed what they relied on, and a new one because it depended on the kernel's buffers; all were mended. One, `thorchain_q00t…`, failed once when a gateway answered a read with `catching_up` on the overloaded host; it is unchanged, and its cause was not looked into further |
+| 2027-01-05 | `658259b` | Independent: the first runs of the extended `checks/outside`, seed 1 of each profile, at a load average of about 185 on 32 vCPUs | `faults` kept its 55 clauses and `lean` its 37, but one falsification of `lean` was too mild to be noticed, and was sharpened. `hostile` ended early on a call that the checker got wrong |
+| 2027-01-05 | `658259b` | Independent: `checks/outside/run --profile hostile`, seeds 1 and 2 | Both **failed**: across a split, 51 and 39 payouts missed the three-block rule, and requests were turned away. That was a bug, mended in `5478414` ([details](independent-check.md#a-hostile-ledger-and-partitions)). One older clause was wrong about a move's child |
+| 2027-01-05 | `658259b` with that fix | Independent: the same two seeds | The new clauses held. Two older ones **failed**, as the checker did not know of coins that are left. Once it did, the same records kept all 71 |
+| 2027-01-05 | `da77d05` | Independent: `hostile` seeds 1 and 3 to 7 (6 at 40 requests a second), `lean` seeds 2 and 3, `faults` seed 1, and `--interface` | `lean` seed 3 **failed**: fees took the money that covered a lost deposit, and withdrawals stopped. That was a bug, mended in `c23fc24`. The other nine runs passed, and four of them were tampered with, every clause noticing |
+| 2027-01-05 | `ce82b2c` | Independent: `hostile` seed 64 at 43-of-64 | **Not judged**: it was stopped after four minutes, to leave the machine to CI. Hardly anything was accepted in its last 130 s, and the log stood still for 58 s with one replica wiped. The likely cause is the checker's own relays, which then shared a saturated event loop with its clients (calls took up to 0.9 s). They now have a process of their own |
+| 2027-01-05 | `c23fc24` | Independent, after the last fixes, once each: `lean` seed 3, `hostile` seed 2 and `faults` seed 1, all with `--tamper`; and `--interface` | All passed: 37, 71 and 55 clauses, every falsification noticed, and 122 checks of the interface |
+| 2027-01-05 | `0f34967` | The restored client of the fault tests, read against that of `c780bb3` by one who wrote neither | As strict: the same loop, pauses and patience. A pausing request no longer holds one of the 20,000 slots, which can only add load. The thin-link profile of chaos and `bench handover` still use the client that obeys its turns, so nothing tests a thin link under clients that do not |
