@@ -64,3 +64,5 @@ each.** The checker found no broken promise, and nothing was refused. The gains 
 
 Bold figures miss their targets. With a leader paused, the slowest request of each second waits about 680 ms once its turns are being skipped; the miss is the
 first second. We did not split that between its timeout and the move of its readers.
+
+[Later runs, at `a2cc236`](../docs/performance.md#a-machine-for-each-node), show that one run says little about thin links: at 20 Mbit/s the worst 5 s ranged from 2,115 to 5,460 ms.

@@ -41,7 +41,7 @@ that builds kept at a load average of 80 to 140. They show the size of the effec
 | `--flood 2`, before the meter (`923ba94`) | 790 | 22.4 | 409 |
 | `--flood 2`, with it | 126 | 7.2 | 17 |
 
-**At full size the target is not shown to be met.** It was that 21 flooders at most double the worst 5 s p99. We ran `custody bench handover --seed 1` at
+**At full size on one host, the first runs did not end.** The target is that 21 flooders at most double the worst 5 s p99. We ran `custody bench handover --seed 1` at
 `8d022f7` on 32 vCPUs of AMD EPYC that ran nothing else, three times in each form, with a limit of 80 s on a run.
 
 | | Worst 5 s p99, ms | Handover, s | Processors in use |
@@ -58,8 +58,20 @@ Arithmetic bears out the first guess, and shows that it is not only a matter of 
 that lets 21 flooders order 43,000 nonces a second from each member, which is 1.7 cores for as long as the sweep is unsigned. It is now renewed every 30 s. An
 honest coordinator needs about 1,500 of those units, so it still has room for several failed sessions.
 
+**With a machine for each node the target is met.** These are three pairs of runs at `a2cc236`, with that longer renewal, on
+[74 machines in four regions](../docs/performance.md#a-machine-for-each-node). Each kept every promise and refused nothing.
+
+| | Median wait, ms | Worst 5 s p99, ms | Worst wait, ms | Sweep, s | Handover, s |
+|---|---|---|---|---|---|
+| no flood | 361, 364, 356 | 465, 475, 454 | 482, 485, 458 | 3.8, 3.8, 3.8 | 20, 21, 20 |
+| `--flood 21` | 368, 365, 366 | 800, 822, 740 | 1,165, 1,068, 841 | 21.1, 23.2, 22.0 | 30, 33, 33 |
+
+The worst 5 s grew 1.6 to 1.7 times, and the flooders got 1.7 to 1.9 million calls through. Waits rose only in the first few seconds of the sweep. All the flooders'
+calls came from the benchmark's machine, in the east. The base of the ratio is mostly the regions' delays, so the same 300 ms or so would miss the target on one site, which we did not run.
+
 ## What stays
 
+- A flood makes the sweep take about six times as long. The flooders' own signers share their allowance, so their parts of the sweep may be what is late. We did not check that.
 - Each flooder can cause twice an honest coordinator's work, so 21 can cause 42 times one lead's. That is small for ordinary payouts. It is not for
   a payout of a thousand inputs, or a long backlog, which a flood can make some seconds slower. We have not measured that.
 - The background prices assume that a committee shares that work out. One member that had to coordinate a whole sweep would be held to the spare
