@@ -57,6 +57,9 @@ We did delete the hints in `1017c5b`, guessing from their old entry that a signa
 waits for even when its nonces are ready, took twice as long. They are back. Only a coordinator without `eightfold` sends them, so other requests are a third
 smaller. In a mixed federation, a signer without it pays the higher price when its coordinator has it.
 
+Whole handovers showed the loss too, on 32 idle vCPUs without IFMA. At `794ab90`, which had no hints, the sweep took 4.6, 5.7 and 5.6 s, against 2.8, 3.0 and 3.8 s for `c780bb3` in turn
+with it. The worst 5 s were 147, 177 and 168 ms against 125, 139 and 177. With hints back, [`a2cc236` sweeps as fast as `c780bb3`](../docs/performance.md#on-one-host-without-ifma), in 3.3 to 3.4 s, though its worst 5 s is still about 30 ms longer.
+
 | Lines, without comments, attributes and tests | `c780bb3` | Now | Of those, run with IFMA |
 |---|---|---|---|
 | `eightfold` | | 502 | 502 |

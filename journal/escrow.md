@@ -60,7 +60,18 @@ A dealer that had not dealt when the key was fixed is listed as `silent`, even i
 
 ## Measurements
 
-`custody bench handover --absent N`, three runs each on an otherwise idle machine with 32 vCPUs of AMD EPYC. All were correct, refused
+`custody bench handover --absent N` at `a2cc236`, on an otherwise idle machine with 32 vCPUs of AMD EPYC, without AVX-512 IFMA. All were correct and refused
+nothing. Each row meets its targets, but most are [single runs](../docs/performance.md#on-one-host-without-ifma).
+
+| Absent | Key generation, s | Target | Worst 5 s p99, ms (target 300) |
+|---|---|---|---|
+| 0 | 0.31, 0.35, 0.33 | 0.7 | 170, 190, 175 |
+| 1 | 2.5 | 3 | 167 |
+| 3 | 3.4 | 5 | 160 |
+| 15 | 6.5 | 15 | 178 |
+| 21, `--min-ready 43` | 7.3 | 20 | 210 |
+
+Earlier we made three runs each on an otherwise idle machine with 32 vCPUs of AMD EPYC. All were correct, refused
 nothing, and ended with a share proof from every member. **These are from before the tables**, which take three fifths off the checking.
 
 | Absent | Checks run in | Commit | Key generation, s | Target | Worst 5 s p99, ms (target 300) |
@@ -78,7 +89,7 @@ We first ran the checks in the background lane, and then moved them to the urgen
 background and the checks have a cut-off. We guessed that one thread would not disturb payouts. It doubled their worst wait. Now the checks
 start in the background, and move only once `phase_deadline_ms` has passed.
 
-The code as it is now (`643ff55`) has not been measured on an idle machine. On a shared one, at a load average of 80 to 150, one run each gave
+On a shared machine, at a load average of 80 to 150, one run each of `643ff55` gave
 2.6 s and 309 ms with one absent, and 16.6 s and 2,193 ms with 15, where the checks had to move to the urgent lane. With 15 absent the signers
 used 232 s of processor time, against 400 to 480 before.
 

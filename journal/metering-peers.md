@@ -58,6 +58,17 @@ Arithmetic bears out the first guess, and shows that it is not only a matter of 
 that lets 21 flooders order 43,000 nonces a second from each member, which is 1.7 cores for as long as the sweep is unsigned. It is now renewed every 30 s. An
 honest coordinator needs about 1,500 of those units, so it still has room for several failed sessions.
 
+**On one host the runs now end, but miss the target by far.** These are on 32 vCPUs of AMD EPYC without AVX-512 IFMA, which ran nothing else.
+
+| Commit | | Worst 5 s p99, ms | Sweep, s |
+|---|---|---|---|
+| `794ab90` | no flood | 147, 177, 168 | 4.6, 5.7, 5.6 |
+| `794ab90` | `--flood 21` | 1,495, 1,759, 2,647 | 42, 51, 58 |
+| `a2cc236` | no flood | 170, 190, 175 | 3.4, 3.3, 3.3 |
+| `a2cc236` | `--flood 21`, one run | 2,801 | 49 |
+
+That last run kept every promise and refused nothing. Its median wait was 146 ms against 77, and its nodes used 1,636 s of processor time against 380.
+
 **With a machine for each node the target is met.** These are three pairs of runs at `a2cc236`, with that longer renewal, on
 [74 machines in four regions](../docs/performance.md#a-machine-for-each-node). Each kept every promise and refused nothing.
 
