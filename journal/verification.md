@@ -44,3 +44,4 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `c23fc24` | Independent: `hostile` seed 64 at 43-of-64, with 40,000 coins, 50 requests a second and 81 faults | **Incomplete**: it was stopped after five minutes, to leave the machine to CI, just after its second rotation (the faults had aborted two attempts). The log and the ledger were then read from the nodes' disks by hand. P1 (45,634 coins), P2, the clauses on a hostile ledger (1,146 payouts, 15 absent members), solvency and alarms held. No request got two different decisions. 10,510 withdrawals were paid in order, and the longest wait was 56 s. Ten clauses did not hold on the cut record: the last round of questions was never asked, and transactions planned in the last seconds were unsent or unsettled. Healing, the lists and the search of the disks were not checked at this size |
 | 2027-01-05 | `a2cc236` | Full chaos, seeds 42, 403 and 407, with liars, once each on machines of their own (AMD EPYC): with 4 vCPUs and IFMA, and with 8 and `CUSTODY_ARITHMETIC=library` | All six passed, in 398, 253 and 324 s, and in 346, 174 and 342 s. Every request was accepted. The longest waits were 51, 72 and 36 s, and 33, 18 and 32 s |
 | 2027-01-05 | `a2cc236` | `bench handover --attach` on 74 machines in four regions, 21 runs: delays only, capped links, a burst of deposits, loss, slow disks, regions cut off, a power loss at all replicas, paused nodes, and 21 flooders | No promise was broken, and nothing was refused. Eight runs missed their target for the wait, two of them at 20 Mbit/s by about 2 s ([figures](../docs/performance.md#a-machine-for-each-node)) |
+| 2027-01-05 | `a2cc236` | `.ci/run`, from a clone, on 32 vCPUs of AMD EPYC with IFMA | Passed, in 1,422 s, with most builds cached |
