@@ -45,3 +45,5 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `a2cc236` | Full chaos, seeds 42, 403 and 407, with liars, once each on machines of their own (AMD EPYC): with 4 vCPUs and IFMA, and with 8 and `CUSTODY_ARITHMETIC=library` | All six passed, in 398, 253 and 324 s, and in 346, 174 and 342 s. Every request was accepted. The longest waits were 51, 72 and 36 s, and 33, 18 and 32 s |
 | 2027-01-05 | `a2cc236` | `bench handover --attach` on 74 machines in four regions, 21 runs: delays only, capped links, a burst of deposits, loss, slow disks, regions cut off, a power loss at all replicas, paused nodes, and 21 flooders | No promise was broken, and nothing was refused. Eight runs missed their target for the wait, two of them at 20 Mbit/s by about 2 s ([figures](../docs/performance.md#a-machine-for-each-node)) |
 | 2027-01-05 | `a2cc236` | `.ci/run`, from a clone, on 32 vCPUs of AMD EPYC with IFMA | Passed, in 1,422 s, with most builds cached |
+| 2027-01-05 | `75b6bd0` | The independent outside check at 43-of-64, to its end this time: `checks/outside/run --profile hostile --seed 64 --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60`, unchanged, beside a run of CI | All 71 clauses held. The longest wait from acceptance to the ledger was 40.7 s |
+| 2027-01-05 | `c23fc24` | `cargo test --workspace` on two vCPUs, built beforehand | All 640 tests passed, in 11.5 minutes |
