@@ -47,3 +47,4 @@ the project's own work: nobody outside has audited this code. *Independent* mean
 | 2027-01-05 | `a2cc236` | `.ci/run`, from a clone, on 32 vCPUs of AMD EPYC with IFMA | Passed, in 1,422 s, with most builds cached |
 | 2027-01-05 | `75b6bd0` | The independent outside check at 43-of-64, to its end this time: `checks/outside/run --profile hostile --seed 64 --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60`, unchanged, beside a run of CI | All 71 clauses held. The longest wait from acceptance to the ledger was 40.7 s |
 | 2027-01-05 | `c23fc24` | `cargo test --workspace` on two vCPUs, built beforehand | All 640 tests passed, in 11.5 minutes |
+| 2027-01-05 | `f0a6483` | `.ci/run` again, after the last fix, on 30 of those vCPUs | Passed, in 1,426 s |
