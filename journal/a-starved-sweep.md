@@ -4,7 +4,7 @@
 
 ## The problem
 
-`.ci/chaos full 407 407` [did not retire its old key in 180 s](the-second-final-check.md) on a slow host with 8 vCPUs. It was the third
+`lab/chaos full 407 407` [did not retire its old key in 180 s](the-second-final-check.md) on a slow host with 8 vCPUs. It was the third
 such failure in three rounds. The test runs 74 debug builds on one host, and a sweep's threads get only what everything else leaves.
 
 We reproduced it by pinning the run to a few of 32 vCPUs (Xeon), and compared versions side by side on disjoint sets of them. Other work

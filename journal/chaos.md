@@ -20,7 +20,7 @@ design counts as one more faulty member. The tests with 21 liars have no other f
 
 ## Campaigns
 
-All measured: `.ci/chaos` on debug builds with liars, on hosts with 8 vCPUs. A host ran one full devnet (43-of-64, 40,000
+All measured: `lab/chaos` on debug builds with liars, on hosts with 8 vCPUs. A host ran one full devnet (43-of-64, 40,000
 coins), two medium ones (11-of-16, 7 replicas) or five small ones (5-of-7) at a time.
 
 | Code | Seeds | Passed | Faults |

@@ -19,7 +19,7 @@ Figures are from a host with 32 vCPUs of AMD EPYC, shared with builds and other 
 | for public values only (`public`) | 1.99, 2.35, 1.84 | 1.51 to 1.98 | 0.26 to 0.28 | 0.07 to 0.09 | 22 to 26 |
 | the libraries, with hints deleted (`1017c5b`) | 3.40, 2.89, 2.78 | 1.49 to 1.85 | 1.19 to 1.43 | 0.10 to 0.12 | 28 to 38 |
 
-Beside `schnorr_fun`, by `cargo run --release --manifest-path crates/threshold/peers/Cargo.toml`, with one run of each. The target was 0.08.
+Beside `schnorr_fun`, by `cargo run --release --manifest-path lab/peers/Cargo.toml`, with one run of each. The target was 0.08.
 
 | `CUSTODY_ARITHMETIC` | Signature | `schnorr_fun`'s | Ratio | Key generation, a member |
 |---|---|---|---|---|

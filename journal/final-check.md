@@ -9,21 +9,21 @@ workload as committed, on hosts with 8 vCPUs (AMD EPYC) that did nothing else.
 
 | Command | Seeds | Result |
 |---|---|---|
-| `checks/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 101, 102, 103 | all 38 clauses hold; 96 faults, 9,617 paid, longest wait 11.1 s |
-| `checks/outside/run` | 11 with `--tamper`; 12 | all hold, and all 38 falsifications are noticed |
+| `lab/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 101, 102, 103 | all 38 clauses hold; 96 faults, 9,617 paid, longest wait 11.1 s |
+| `lab/outside/run` | 11 with `--tamper`; 12 | all hold, and all 38 falsifications are noticed |
 | the same with `--signers 16 --replicas 7 --rotations 3` | 13 | all hold |
 | the same with `--rate 400 --gateways 2` | 14 | all hold; 10,817 paid |
-| `checks/outside/run --interface` | | 115 of 115 |
-| `.ci/chaos small`, five at a time | 2001–2045 | 45 of 45; 1,260 faults, longest wait 25 s |
-| `.ci/chaos medium`, two at a time | 103–106, 301–304 | 8 of 8; 224 faults, 26 s |
-| `.ci/chaos full`, one to a host | 3, 15, 39, 42, 201–208 | **11 of 12**; 166 faults, 43 s |
+| `lab/outside/run --interface` | | 115 of 115 |
+| `lab/chaos small`, five at a time | 2001–2045 | 45 of 45; 1,260 faults, longest wait 25 s |
+| `lab/chaos medium`, two at a time | 103–106, 301–304 | 8 of 8; 224 faults, 26 s |
+| `lab/chaos full`, one to a host | 3, 15, 39, 42, 201–208 | **11 of 12**; 166 faults, 43 s |
 | `cargo simulate --count 5000` | from 0, and from 5000 | none failed (`b9990001bfbfb339`, `d2fdf07be3ede0fc`); 17.9 s with at most n − t faulty |
 | `cargo simulate --siege 64 --count 16` | 0–15 | none failed (`527071f6e2dc8078`); 5.5 s |
 
 The outside check's waits run from acceptance, and those of chaos from the scheduled send. All 298,351 requests of the
 chaos runs were accepted.
 
-## The failure: `.ci/chaos full 42 42`
+## The failure: `lab/chaos full 42 42`
 
 It says `waited 180 s for the phase Retired`, as it did [before](chaos.md). The checker and the audit found nothing, no
 node stopped, all 13,491 requests were accepted, and none that was paid waited more than 34 s. The run was not repeated.

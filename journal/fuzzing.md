@@ -12,7 +12,7 @@ instrument every dependency, curve arithmetic and consensus included, and link t
 
 ## The long run
 
-`checks/fuzz/run 600`: ten minutes of processor time each, on 32 vCPUs (Xeon, 2.3 GHz) at a load average of 100 to 280. Edges are
+`lab/fuzz/run 600`: ten minutes of processor time each, on 32 vCPUs (Xeon, 2.3 GHz) at a load average of 100 to 280. Edges are
 libFuzzer's count in our crates and the generic code that they instantiate.
 
 | Target | Executions | Edges |
@@ -48,4 +48,4 @@ Nothing else in the system failed. The targets themselves were wrong three times
 - `ledger_rpc` hung on a request to mine 66,612 blocks. We first blamed the ledger, but a served one stops when its caller
   hangs up. The target had called it outside a task, where it never yields to a timeout. Its row is from after that fix:
   14 minutes, in three processes that shared a corpus.
-- `log` died silently in about one start of 24, of SIGPIPE from the replicas that make its seeds. `checks/fuzz/run` now ignores it.
+- `log` died silently in about one start of 24, of SIGPIPE from the replicas that make its seeds. `lab/fuzz/run` now ignores it.

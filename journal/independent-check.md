@@ -2,7 +2,7 @@
 
 The project's own checker shares its authors, its types and its parsers with the system. So someone who had written none of
 it listed the promises, wrote a client and checker from the documents, and did not read `lab::check`. It is
-[`checks/outside`](../checks/outside/README.md). The formats in `docs/` were enough to verify the log's certificates and
+[`lab/outside`](../lab/outside/README.md). The formats in `docs/` were enough to verify the log's certificates and
 to derive every key on the first try. The gateway's answering code was read, as its API document did not yet exist.
 
 ## The promises

@@ -8,7 +8,7 @@ share back.
 
 ## Options
 
-CPU time for each member at 43-of-64, from one run of `cargo run --release --manifest-path crates/threshold/peers/Cargo.toml`
+CPU time for each member at 43-of-64, from one run of `cargo run --release --manifest-path lab/peers/Cargo.toml`
 (32 vCPUs, Xeon at 2.3 GHz, load average 19):
 
 | | ms | Ours ÷ theirs | A bad share | Share recoverable from public data and one key |

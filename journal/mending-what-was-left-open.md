@@ -35,7 +35,7 @@ one input too far, all of them, or `usize::MAX`.
 That is part of the lie `unplanned_spends`, and no twentieth lie, because a longer list would give every seed other liars. For the
 like reason the simulator's liars leave it out: one more call changes every later draw. Its seeds 0 to 99 kept their fingerprints.
 
-| `custody chaos --seed 18`, with the options of `.ci/chaos small` | Answers | Result |
+| `custody chaos --seed 18`, with the options of `lab/chaos small` | Answers | Result |
 |---|---|---|
 | as it is | 582 | passes |
 | planted: a signer does not compare the txid | 662 | fails: `signed without a mandate` |

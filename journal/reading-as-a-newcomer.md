@@ -19,7 +19,7 @@ file that also put the parts together. It now has a file of its own, below its u
 | `keys`, `bulletin`, `threshold`, `federation`, `lab` | 2 to 4 each | one type or function each, such as `Coin` |
 
 **Written twice.** Four node commands were one module four times, and `--json` was declared ten times. Two benchmarks lay in
-the command line's crate and two in `lab`; all four are now in `lab/src/bench`. `State::unretired_epochs` replaces a filter that
+the command line's crate and two in `lab`; all four are now in `lab/harness/src/bench`. `State::unretired_epochs` replaces a filter that
 four crates repeated.
 
 **Dead.** The compiler does not report unused `pub` items. Marking each `#[deprecated]` in a copy of the tree, and listing those
@@ -52,7 +52,7 @@ after the changes to `simulator`, `federation` and `signer`. Every `--help` page
   the federation's id, and with it what every seed does.
 - **Several helpers named `eventually`,** and two proxies for lying replicas. Their pauses and limits differ, and are part of
   fault tests.
-- **`lab::check`, `checks/outside` and the tests' own frame parsers repeat the product's logic.** That is their purpose.
+- **`lab::check`, `lab/outside` and the tests' own frame parsers repeat the product's logic.** That is their purpose.
 - **`hex` beside `const-hex`.** The second also takes a leading `0x`, so either change would alter what is accepted.
 - **`keys` writes files durably by itself,** so that it needs nothing from `service`, and `threshold` and `ledger` each have a
   small bounded decoder, since neither depends on the other.

@@ -26,9 +26,9 @@ The line is now for debugging only (`88af1ab`), and a test that failed before ho
 |---|---|---|
 | `misbehave/secrets.rs` | Yes: its control walked a folder whose files were being deleted | Yes. Every search for a secret comes before the kill, and the control must still find the account. It passed our one run |
 | `reader/task.rs` | No, but the code that it called has moved | It makes the same two assertions, and fails if the reader always pauses. The new one fails if it takes only one answer. **A little looser:** both call `end_gulp` directly, and nothing fails if the loop stops calling it |
-| `.ci/gateway`: processes, `too_slow` | Yes: both failures were the fuzzer's own | Yes, with four sets of examples in place of two |
-| `.ci/gateway`: fixed seeds | No | **Looser over time:** every run draws the same inputs, unless `SEED` is set |
-| `.ci/gateway`: `503 catching_up` | Yes: the API owes that answer while the log stands still | **Looser,** by that one answer, which is allowed of any operation and any number of times |
+| `lab/gateway-checks`: processes, `too_slow` | Yes: both failures were the fuzzer's own | Yes, with four sets of examples in place of two |
+| `lab/gateway-checks`: fixed seeds | No | **Looser over time:** every run draws the same inputs, unless `SEED` is set |
+| `lab/gateway-checks`: `503 catching_up` | Yes: the API owes that answer while the log stands still | **Looser,** by that one answer, which is allowed of any operation and any number of times |
 
 Against a stand-in server the new check failed for a 500 (even with the code `catching_up`), for `503 busy`, and for a 503 with no code or
 no JSON. It passed for a server that answered `503 catching_up` to everything, and for a real gateway with two of four replicas paused

@@ -57,7 +57,7 @@ deferred and then refused. Our own payments to the reserve are outsiders' transa
 - Just after a resume, deposits that are only waiting to settle again count as missing, so requests may be deferred until settlement has
   caught up. That errs on the safe side, and takes seconds.
 
-**Money paid in for a loss was spent on fees.** The outside client found this, in `checks/outside/run --profile lean --seed 3`. Once a lost deposit had been
+**Money paid in for a loss was spent on fees.** The outside client found this, in `lab/outside/run --profile lean --seed 3`. Once a lost deposit had been
 paid in, the books' reserve was as large as the loss, and every guard on fees took that for wealth. Two payouts bought children at the maximum rate, the federation was short
 again, and all withdrawals were deferred until a second payment. Dust was moved at its expense too. The guards now go by the reserve less what is missing. While the
 federation is short, payouts, sweeps and their children may still draw on the whole of it, since what was accepted must be paid.

@@ -9,7 +9,7 @@ meanwhile. Whatever one signature costs, summed over all signers, the sweep cost
 
 CPU time for one verified signature at 43-of-64, over all signers and the coordinator, encoding included. 32 vCPUs, Xeon
 at 2.3 GHz, shared with other builds (load average 19). The last three rows are one run of
-`cargo run --release --manifest-path crates/threshold/peers/Cargo.toml`.
+`cargo run --release --manifest-path lab/peers/Cargo.toml`.
 
 | | ms | Ours ÷ theirs | A sweep, in core-seconds |
 |---|---|---|---|

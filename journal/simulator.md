@@ -57,7 +57,7 @@ drifted to another run, which is why the ledger's bug has a direct test too.
 ## The checks can fail
 
 One patch holds twelve bugs, each behind an environment variable, so that one build serves them all.
-`crates/simulator/plant-bugs` demands a report that names the right promise. All twelve were caught at the first attempt.
+`lab/simulator/plant-bugs` demands a report that names the right promise. All twelve were caught at the first attempt.
 
 | Promise | Bug | A seed that shows it |
 |---|---|---|

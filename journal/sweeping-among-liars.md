@@ -2,7 +2,7 @@
 
 ## The problem
 
-`.ci/chaos full 42 42` [did not retire its old key in time](final-check.md) on a host with 8 vCPUs. It broke no promise, but made
+`lab/chaos full 42 42` [did not retire its old key in time](final-check.md) on a host with 8 vCPUs. It broke no promise, but made
 5.3 million partial signatures where the sweep needs 1.7. Every run with liars made 2 million or more. We had two guesses and no
 evidence, because nothing recorded how a session ended.
 

@@ -66,7 +66,7 @@ more than those checked. These 14 are new, each with a falsification:
 of key files, and each node's limit on core dumps. The load, the faults and their seeds are unchanged. Falsifications run four at
 a time, so the run takes no longer.
 
-| `checks/outside/run`, on 32 vCPUs at a load average of 70 to 160 | Seed | Result |
+| `lab/outside/run`, on 32 vCPUs at a load average of 70 to 160 | Seed | Result |
 |---|---|---|
 | `--tamper` | 1 | 52 hold, and 52 falsifications are noticed |
 | and `--signers 16 --replicas 7 --rotations 3` | 21 | the same |

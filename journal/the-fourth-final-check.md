@@ -1,7 +1,7 @@
 # The fourth check after the last fixes
 
 More fixes followed [the third check](the-third-final-check.md), so someone who had written none of the system repeated it. The last
-change to a node is **`88af1ab`**. The programs were built at `bf6e260`, which differs from it only in documents and `.ci/gateway`.
+change to a node is **`88af1ab`**. The programs were built at `bf6e260`, which differs from it only in documents and `lab/gateway-checks`.
 
 Each test ran once, with the same limits, workloads and seeds as before, on virtual hosts with 8 vCPUs (AMD EPYC) that did nothing
 else. Chaos, the outside check and the simulator are unchanged since then. Four seeds are new: 205 for the outside check, and 9241,
@@ -14,20 +14,20 @@ else. Chaos, the outside check and the simulator are unchanged since then. Four 
 
 | Command | Seeds | Result |
 |---|---|---|
-| `checks/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 201–205 | all 52 clauses hold five times; 153 faults, 13,775 paid, longest wait 9.7 s |
-| `checks/outside/run` | 31 with `--tamper`; 32 | all hold, and all 52 falsifications are noticed |
+| `lab/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 201–205 | all 52 clauses hold five times; 153 faults, 13,775 paid, longest wait 9.7 s |
+| `lab/outside/run` | 31 with `--tamper`; 32 | all hold, and all 52 falsifications are noticed |
 | the same with `--signers 16 --replicas 7 --rotations 3` | 33 | all hold |
 | with `--rate 400 --gateways 2` | 34 | all hold; 10,522 paid |
 | with `--signers 4 --replace 1 --rotations 5 --depth 2` | 35 | all hold |
 | with `--signers 10 --replace 10 --coins 30` | 36 | all hold |
-| `checks/outside/run --interface` | | 122 of 122 |
-| `.ci/chaos small`, five at a time | 2, 3, 3001–3043 | 45 of 45; 1,260 faults, longest wait 28 s |
-| `.ci/chaos medium`, two at a time | 103, 501–507 | 8 of 8; 224 faults, 27 s |
-| `.ci/chaos full`, one to a host | below | 24 of 24; 336 faults, 30 s |
+| `lab/outside/run --interface` | | 122 of 122 |
+| `lab/chaos small`, five at a time | 2, 3, 3001–3043 | 45 of 45; 1,260 faults, longest wait 28 s |
+| `lab/chaos medium`, two at a time | 103, 501–507 | 8 of 8; 224 faults, 27 s |
+| `lab/chaos full`, one to a host | below | 24 of 24; 336 faults, 30 s |
 | `cargo simulate --count 2500` | from 0, 2500, 5000, 7500 | none of 10,000 failed; 15.7 s with at most n − t faulty |
 | `cargo simulate --siege 64 --count 16` | 0–15 | none failed; 4.7 s |
 | `--test misbehave`, each test with 64 signers alone on its host | | 6 of 6. With 21 silent or lying dealers the key activated within 20.6 s. With 21 lying signers the old one retired 68 s after activation, and no wait passed 4.0 s |
-| `checks/fuzz/run 600` | | 12 targets, no failure in 83 million inputs, of which 39,296 were whole histories |
+| `lab/fuzz/run 600` | | 12 targets, no failure in 83 million inputs, of which 39,296 were whole histories |
 
 The outside check's waits run from acceptance, and those of chaos from the scheduled send. In chaos, each of the 16 kinds of fault hit
 each of the 7 phases, and all 19 lies were told. Liars got 310,480 answers to requests without a mandate, and all were refusals.
@@ -85,8 +85,8 @@ starved in 51 of 373 readings, and in every run but 8263. So gulps did happen in
 ## The API fuzzer's check
 
 The fuzzer's `not_a_server_error` failed on the `503 catching_up` that a gateway owes while the log stands still. Its first replacement
-[could pass vacuously](review-of-the-fourth-round.md#the-tests-that-changed). Since `bf6e260`, `.ci/gateway/hooks.py` sends the request
-again for up to 60 s. We ran Schemathesis 4.32.5 with that hook and the options of `.ci/gateway/main.py` against a stand-in server.
+[could pass vacuously](review-of-the-fourth-round.md#the-tests-that-changed). Since `bf6e260`, `lab/gateway-checks/hooks.py` sends the request
+again for up to 60 s. We ran Schemathesis 4.32.5 with that hook and the options of `lab/gateway-checks/main.py` against a stand-in server.
 
 | The stand-in answers | The run |
 |---|---|
@@ -106,7 +106,7 @@ again is judged by its status alone.
 ## Promised, but not checked
 
 All that [the last list](the-third-final-check.md#promised-but-not-checked) has. No chaos run drew `busy` this time either. The planted
-bugs, the power cuts, the benchmarks and `.ci/gateway` itself were not repeated here. And no test checks:
+bugs, the power cuts, the benchmarks and `lab/gateway-checks` itself were not repeated here. And no test checks:
 
 - the wait for a real dying process;
 - that a starved signer stays caught up, on real processes;

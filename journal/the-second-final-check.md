@@ -13,20 +13,20 @@ time. After the fixes for those, [the check was repeated](#again-after-the-fixes
 
 | Command | Seeds | Result |
 |---|---|---|
-| `checks/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 201, 202, 203 | all 52 clauses hold; 81 faults, 8,997 paid, longest wait 21.5 s |
-| `checks/outside/run` | 31 with `--tamper`; 32, 37 | all hold, and all 52 falsifications are noticed |
+| `lab/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 201, 202, 203 | all 52 clauses hold; 81 faults, 8,997 paid, longest wait 21.5 s |
+| `lab/outside/run` | 31 with `--tamper`; 32, 37 | all hold, and all 52 falsifications are noticed |
 | the same with `--signers 16 --replicas 7 --rotations 3` | 33 | all hold |
 | with `--rate 400 --gateways 2` | 34 | all hold; 10,306 paid |
 | with `--signers 4 --replace 1 --rotations 5 --depth 2` | 35 | all hold |
 | with `--signers 10 --replace 10 --coins 30` | 36 | all hold |
-| `checks/outside/run --interface` | | 122 of 122 |
-| `.ci/chaos small`, five at a time | 2, 3, 3001–3043 | 45 of 45; 1,260 faults, longest wait 30 s |
-| `.ci/chaos medium`, two at a time | 103, 501–507 | 8 of 8; 224 faults, 30 s |
-| `.ci/chaos full`, one to a host | 39, 42, 206, 401–411 | **13 of 14**; 194 faults, 37 s |
+| `lab/outside/run --interface` | | 122 of 122 |
+| `lab/chaos small`, five at a time | 2, 3, 3001–3043 | 45 of 45; 1,260 faults, longest wait 30 s |
+| `lab/chaos medium`, two at a time | 103, 501–507 | 8 of 8; 224 faults, 30 s |
+| `lab/chaos full`, one to a host | 39, 42, 206, 401–411 | **13 of 14**; 194 faults, 37 s |
 | `cargo simulate --count 2500` | from 0, 2500, 5000, 7500 | **one of 10,000 failed**; 12.3 s with at most n − t faulty |
 | `cargo simulate --siege 64 --count 16` | 0–15 | none failed; 4.8 s |
 | `--test misbehave`, each test with 64 signers alone on its host | | 6 of 6. With 21 silent or lying dealers the key activated in 20.6 s. With 21 lying signers it retired in 157 s, and no wait passed 14.3 s |
-| `checks/fuzz/run 600` | | 12 targets, no failure in 59 million inputs, of which only 27,511 were whole histories |
+| `lab/fuzz/run 600` | | 12 targets, no failure in 59 million inputs, of which only 27,511 were whole histories |
 
 The outside check's waits run from acceptance, and those of chaos from the scheduled send. In chaos, each of the 16 kinds of
 fault hit each of the 7 phases, and all 19 lies were told. A rehearsal on `5ff88c5`, with one to five runs of each kind and 200 simulator
@@ -39,7 +39,7 @@ counts as unplanned is for the proof of the key that is already active. In the t
 the key activates at 63. So s6 is still proving, has a true mandate, and signs the proving message, which can spend nothing. The
 liar judged by its own state, where it had to judge by its victim's.
 
-## `.ci/chaos full 403 403`: a starved sweep
+## `lab/chaos full 403 403`: a starved sweep
 
 It says `waited 180 s for the phase Retired`, as seed 42 did last time. The checker and the audit found nothing, and no payout waited more than 25 s.
 Three runs that passed were nearly as late:
@@ -84,7 +84,7 @@ The same commands and seeds then ran once more, on new hosts of the same kind.
 | chaos, small and medium | 45 of 45 and 8 of 8; 1,484 faults, longest wait 30 s |
 | chaos, full, with 605 and 701–703 too | **17 of 18**; 250 faults, 36 s |
 | 10,000 simulator seeds, and 16 sieges | none failed; 14.6 s with at most n − t faulty |
-| `crates/simulator/plant-bugs`, on 32 vCPUs | all 14 are caught |
+| `lab/simulator/plant-bugs`, on 32 vCPUs | all 14 are caught |
 | `--test misbehave` | 6 of 6. With 21 lying signers the key retired in 107 s, and no wait passed 7.5 s |
 | ten minutes of fuzzing `signing` and `link` | no failure |
 
@@ -93,7 +93,7 @@ The same commands and seeds then ran once more, on new hosts of the same kind.
 | Left of the 180 s | 47 s | 17 s | 93 s | 32 s | 20 s | **none** | 9 s | 64 to 111 s |
 | and on `866a471` | 25 s | 87 s | 71 s | none | 55 s | 85 s | 25 s | 5 to 130 s, for eight of them |
 
-**`.ci/chaos full 407 407`** says `waited 180 s for the phase Retired`, and nothing else; its longest wait was 32 s. It was not repeated.
+**`lab/chaos full 407 407`** says `waited 180 s for the phase Retired`, and nothing else; its longest wait was 32 s. It was not repeated.
 It has 15 liars, wipes 22 signers in mid-sweep, and made 2.7 million partial signatures. Its host was saturated for all of the 180 s, the sweep's
 threads got a fifth of it, and their load ended at about the limit. That host was also the slowest of the 18: just afterwards, eight
 `custody bench signing` at once took 11.1 s there, and 5.0 to 7.5 s on the others.

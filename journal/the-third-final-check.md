@@ -14,20 +14,20 @@ Four seeds are new: 204 for the outside check, and 8117, 8263 and 8549 for full 
 
 | Command | Seeds | Result |
 |---|---|---|
-| `checks/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 201–204 | all 52 clauses hold four times; 124 faults, 12,174 paid, longest wait 16.5 s |
-| `checks/outside/run` | 31 with `--tamper`; 32 | all hold, and all 52 falsifications are noticed |
+| `lab/outside/run --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60` | 201–204 | all 52 clauses hold four times; 124 faults, 12,174 paid, longest wait 16.5 s |
+| `lab/outside/run` | 31 with `--tamper`; 32 | all hold, and all 52 falsifications are noticed |
 | the same with `--signers 16 --replicas 7 --rotations 3` | 33 | all hold |
 | with `--rate 400 --gateways 2` | 34 | all hold; 10,536 paid |
 | with `--signers 4 --replace 1 --rotations 5 --depth 2` | 35 | all hold |
 | with `--signers 10 --replace 10 --coins 30` | 36 | all hold |
-| `checks/outside/run --interface` | | 122 of 122 |
-| `.ci/chaos small`, five at a time | 2, 3, 3001–3043 | 45 of 45; 1,260 faults, longest wait 32 s |
-| `.ci/chaos medium`, two at a time | 103, 501–507 | 8 of 8; 224 faults, 27 s |
-| `.ci/chaos full`, one to a host | below | 21 of 21; 294 faults, 34 s |
+| `lab/outside/run --interface` | | 122 of 122 |
+| `lab/chaos small`, five at a time | 2, 3, 3001–3043 | 45 of 45; 1,260 faults, longest wait 32 s |
+| `lab/chaos medium`, two at a time | 103, 501–507 | 8 of 8; 224 faults, 27 s |
+| `lab/chaos full`, one to a host | below | 21 of 21; 294 faults, 34 s |
 | `cargo simulate --count 2500` | from 0, 2500, 5000, 7500 | none of 10,000 failed; 15.7 s with at most n − t faulty |
 | `cargo simulate --siege 64 --count 16` | 0–15 | none failed; 4.7 s |
 | `--test misbehave`, each test with 64 signers alone on its host | | 6 of 6. With 21 silent or lying dealers the key activated within 20.6 s. With 21 lying signers the old one retired 69 s after activation, and no wait passed 4.3 s |
-| `checks/fuzz/run 600` | | 12 targets, no failure in 93 million inputs, of which 43,285 were whole histories |
+| `lab/fuzz/run 600` | | 12 targets, no failure in 93 million inputs, of which 43,285 were whole histories |
 
 The outside check's waits run from acceptance, and those of chaos from the scheduled send. In chaos, each of the 16 kinds of fault hit
 each of the 7 phases, and all 19 lies were told. Liars got 263,173 answers to requests without a mandate, and all were refusals.

@@ -46,7 +46,7 @@ of a payout only by looking at their mempool once a second. We reverted it. **Th
 
 ## Retries that kept a gateway from catching up
 
-At first only `busy` and `overloaded` had turns. Then `.ci/chaos thin 3 3` failed, on links of 5 Mbit/s. Its faults stopped the log for 50 s, and
+At first only `busy` and `overloaded` had turns. Then `lab/chaos thin 3 3` failed, on links of 5 Mbit/s. Its faults stopped the log for 50 s, and
 5,000 clients gathered, each calling every 2 to 3 s. By our estimate that is 9 Mbit/s at each gateway. Their readers of the log got one connection's share of a full link, so they stayed
 behind, said `catching_up`, and kept the clients calling. The faults ended, and three minutes later nothing had changed.
 

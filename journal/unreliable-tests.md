@@ -56,7 +56,7 @@ the tests wait up to 90 s for block 1 (`037e4c4`), which [the review](review-of-
 undone: the 20 s are back, and the tests flush other programs' writes themselves before they start the replica.
 
 **An oversized request lost its answer.** The gateway said 400 and closed with the rest unread, which resets the
-connection. Of 500 posts of a megabyte, 15 got a broken pipe, and `checks/outside/run --interface` sends one. It now reads
+connection. Of 500 posts of a megabyte, 15 got a broken pipe, and `lab/outside/run --interface` sends one. It now reads
 on and discards, within the 10 s that any body has: 0 of 2,000.
 
 **Port reservations depended on `TMPDIR`.** The lock files lay there, and the demo's tests change it, so their devnets and
@@ -70,7 +70,7 @@ priority. Stopping a signer 40 times, a port was still bound after the lock in 3
 process: 0 of 40.
 
 The fifth was this search itself. `devnet init` reserves ports only while it runs, and another test took those of a signer
-that `checks/outside/run` had killed. `.ci/run` starts nothing beside that check, so we left it.
+that `lab/outside/run` had killed. `.ci/run` starts nothing beside that check, so we left it.
 
 | Suite | Runs | Failed |
 |---|---|---|
@@ -83,8 +83,8 @@ that `checks/outside/run` had killed. `.ci/run` starts nothing beside that check
 | each other test binary of the workspace | 19 to 38 | 0 |
 | `gateway`, `operating`, `ledger`, `follower`, `service` on two cores | 1 or 2 each | 0 |
 | `bulletin` and `cluster` with `syncfs` delayed | 1 each | 0 |
-| `.ci/gateway/run`, `deploy/check` | 7 each | 0 |
-| `checks/outside/run --interface`, `--tamper` | 6, 5 | 1 each |
+| `lab/gateway-checks/run`, `deploy/check` | 7 each | 0 |
+| `lab/outside/run --interface`, `--tamper` | 6, 5 | 1 each |
 
 The scripts ran the test build, not the release build. Not repeated at all: everything with 64 signers, the ignored tests,
 `bench recovery`, chaos and the fuzzers. Twenty runs do not find what fails once in a hundred, as the first test here did.
@@ -106,6 +106,6 @@ written none of the checks then read them for anything else that is left to chan
 | Hypothesis was not pinned, drew new inputs each time, and fails if its own generator is slow (the author's findings) | no failure seen | pinned; seeds 1 to 4 unless `SEED` is set; not timed |
 | An address can spell "null", which the dashboard's check forbids; two races in the tests' own timing | about 1 in 10,000 each, by estimate | left |
 
-With new seeds, 300 runs of the fuzzer found nothing else. None of these failed: `checks/outside/run --tamper` 35 times, `--interface` 20,
+With new seeds, 300 runs of the fuzzer found nothing else. None of these failed: `lab/outside/run --tamper` 35 times, `--interface` 20,
 the dashboard 15, `deploy/check` 21, `bench recovery` 4, and two property tests with 200,000 cases each. Reading cannot bound how often
 chaos finds a real bug, and that is now the likeliest way for CI to fail.

@@ -60,5 +60,5 @@ the same load), and under 0.01 s and 15 MiB for the whole process at 4. At 18, a
 
 ## The documents are the test
 
-Each `sh` block in the operator's guide and the runbook has a name, and `crates/custody/tests/operating` runs it, as written,
+Each `sh` block in the operator's guide and the runbook has a name, and `lab/custody/tests/operating` runs it, as written,
 in one folder for each machine. A block that no test names fails the build, and so does an alert with no runbook entry.

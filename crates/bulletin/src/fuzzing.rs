@@ -1,4 +1,4 @@
-//! The wire's decoders, for `checks/fuzz/`. A normal build has none of this.
+//! The wire's decoders, for `lab/fuzz/`. A normal build has none of this.
 
 use bytes::Bytes;
 

@@ -87,7 +87,7 @@ mod tests {
         assert_eq!(returns(&turns, Fault::Undecided, 1, now)[0], 1);
     }
 
-    /// Found by `.ci/chaos thin 3 3`: after an outage, the retries filled the link over which it had to catch up.
+    /// Found by `lab/chaos thin 3 3`: after an outage, the retries filled the link over which it had to catch up.
     #[test]
     fn a_gateway_that_is_behind_asks_few_enough_back_for_a_thin_link() {
         let crowd = returns(&Turns::default(), Fault::CatchingUp, 5_000, Instant::now());

@@ -1,4 +1,4 @@
-//! A solvent vault pays, and its coins stay few. `lab::bench::vault` has the same under traffic, on slow ledgers.
+//! A solvent vault pays, and its coins stay few. `harness::bench::vault` has the same under traffic, on slow ledgers.
 
 use federation::{Epoch, Event, FeeRate, Params, Purpose, settlement::Memo};
 

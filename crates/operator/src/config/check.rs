@@ -27,7 +27,7 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
             let keys = checker.unlock(&config.key_file, &config.passphrase_file);
             checker.checks.require("key_file", keys.and_then(|keys| whose_signer_keys(&keys, &federation)));
             let ports = [("listen", config.listen), ("metrics", config.metrics)];
-            checker.folder_and_ports(&config.data_dir, Some(&federation), &ports);
+            checker.folder_and_ports(&config.data_dir, &federation, &ports);
             checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
             checker.bulletin(&federation).await;
         }
@@ -41,19 +41,14 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
                 ("client_listen", config.client_listen),
                 ("metrics", config.metrics),
             ];
-            checker.folder_and_ports(&config.data_dir, Some(&federation), &ports);
+            checker.folder_and_ports(&config.data_dir, &federation, &ports);
             checker.bulletin(&federation).await;
         }
         Role::Gateway => {
             let config: gateway::Config = load(file)?;
             let federation = checker.genesis(&config.follower)?;
-            checker.folder_and_ports(&config.data_dir, Some(&federation), &[("listen", config.listen)]);
+            checker.folder_and_ports(&config.data_dir, &federation, &[("listen", config.listen)]);
             checker.bulletin(&federation).await;
-        }
-        Role::Ledger => {
-            let config: ledger::Config = load(file)?;
-            config.check()?;
-            checker.folder_and_ports(&config.data_dir, None, &[("listen", config.listen)]);
         }
     }
     Ok(checker.checks)
@@ -77,16 +72,9 @@ impl Checker<'_> {
         Ok(K::unlock(resolve(self.file, key_file), passphrase_file.as_deref())?)
     }
 
-    fn folder_and_ports(
-        &mut self,
-        folder: &Path,
-        federation: Option<&Federation>,
-        ports: &[(&str, SocketAddr)],
-    ) {
+    fn folder_and_ports(&mut self, folder: &Path, federation: &Federation, ports: &[(&str, SocketAddr)]) {
         let folder = resolve(self.file, folder);
-        let ours = federation
-            .filter(|_| folder.exists())
-            .map_or(Ok(()), |federation| federation.check_folder(&folder));
+        let ours = if folder.exists() { federation.check_folder(&folder) } else { Ok(()) };
         let found = if folder.exists() { "" } else { ", which will be created" };
         self.checks
             .require("data_dir", ours.map(|()| format!("{}{found}", folder.display())).map_err(Into::into));

@@ -26,8 +26,6 @@ pub enum Role {
     Bulletin,
     /// Serves the API.
     Gateway,
-    /// The stand-in for a Bitcoin node.
-    Ledger,
 }
 
 impl Role {
@@ -38,7 +36,6 @@ impl Role {
             Self::Signer => [HEADING, &keys("signer"), include_str!("signer.toml"), follower].concat(),
             Self::Bulletin => [HEADING, &keys("replica"), include_str!("bulletin.toml"), follower].concat(),
             Self::Gateway => [HEADING, include_str!("gateway.toml"), follower].concat(),
-            Self::Ledger => [HEADING, include_str!("ledger.toml")].concat(),
         }
     }
 
@@ -48,7 +45,6 @@ impl Role {
             Self::Signer => toml::from_str::<signer::Config>(text).map(drop),
             Self::Bulletin => toml::from_str::<follower::replica::Config>(text).map(drop),
             Self::Gateway => toml::from_str::<gateway::Config>(text).map(drop),
-            Self::Ledger => toml::from_str::<ledger::Config>(text).map(drop),
         }
     }
 }

@@ -1,0 +1,114 @@
+//! The commands that run and operate a federation: they parse, wire and print. Each has a module of its name, and the
+//! nodes share `node`. `options`, `print` and `runtime` hold what commands have in common.
+//!
+//! The production binary has these commands alone. `lab/custody` adds the lab's to them.
+
+mod account;
+mod audit;
+mod card;
+mod completions;
+mod config;
+mod genesis;
+mod keys;
+mod list;
+mod log;
+mod may_leave;
+mod motion;
+pub mod node;
+pub mod options;
+pub mod print;
+pub mod runtime;
+mod status;
+mod watch;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// A federation that holds a bridge's coins under a threshold key, and changes signers without stopping.
+#[derive(Parser)]
+#[command(name = "custody", version = version())]
+pub struct Program<C: Subcommand> {
+    #[command(subcommand)]
+    command: C,
+}
+
+/// What a production build can do.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run one replica of the bulletin.
+    Bulletin(node::Args),
+    /// Run a gateway: the HTTP API and the dashboard.
+    Gateway(node::Args),
+    /// Run one member's signer.
+    Signer(node::Args),
+    /// Make key files, and show their public keys.
+    Keys(keys::Args),
+    /// Make a member's or a replica's public card.
+    Card(card::Args),
+    /// Assemble or check the file that founds a federation.
+    Genesis(genesis::Args),
+    /// Write or check a node's configuration.
+    Config(config::Args),
+    /// Propose, review and approve a rotation, or another vote.
+    Motion(motion::Args),
+    /// Show the federation's keys, members, books and alarms.
+    Status(status::Args),
+    /// Watch a rotation, live.
+    Watch(watch::Args),
+    /// List held deposits, withdrawals, transactions or motions.
+    List(list::Args),
+    /// May this operator switch off its signer and its replica? Exits with 0 for yes.
+    MayLeave(may_leave::Args),
+    /// For depositors: deposit, see a balance and withdraw.
+    Account(account::Args),
+    /// Work with the bulletin's log.
+    #[command(subcommand)]
+    Log(log::Command),
+    /// Replay the log, with no secrets, and check every key, coin and balance.
+    Audit(audit::Args),
+    /// Print a shell's completion script.
+    Completions(completions::Args),
+}
+
+impl Command {
+    /// Runs this command, as one of the commands `C` that the program has.
+    pub fn run<C: Subcommand>(self) -> anyhow::Result<()> {
+        match self {
+            Self::Bulletin(args) => node::run(args, node::bulletin),
+            Self::Gateway(args) => node::run(args, node::gateway),
+            Self::Signer(args) => node::run(args, node::signer),
+            Self::Keys(args) => keys::run(args),
+            Self::Card(args) => card::run(args),
+            Self::Genesis(args) => genesis::run(args),
+            Self::Config(args) => config::run(args),
+            Self::Motion(args) => motion::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Watch(args) => watch::run(args),
+            Self::List(args) => list::run(args),
+            Self::MayLeave(args) => may_leave::run(args),
+            Self::Account(args) => account::run(args),
+            Self::Log(command) => log::run(command),
+            Self::Audit(args) => audit::run(args),
+            Self::Completions(args) => completions::run(args, Program::<C>::command()),
+        }
+    }
+}
+
+/// Parses the command line, runs the command, and reports a failure in one line.
+pub fn main<C: Subcommand>(run: fn(C) -> anyhow::Result<()>) -> ExitCode {
+    let command = Program::parse().command;
+    match threshold::Arithmetic::from_env().map_err(Into::into).and_then(|_| run(command)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            // It may quote a stranger's file, or a gateway.
+            eprintln!("error: {}", print::harmless(format_args!("{error:#}")));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Which federations a build can serve depends on its rules, and not on its release.
+fn version() -> &'static str {
+    format!("{} (rules {})", env!("CARGO_PKG_VERSION"), federation::RULES).leak()
+}

@@ -1,0 +1,211 @@
+//! `custody devnet`: a whole federation in one folder, for trying and testing.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use bitcoin::{OutPoint, Txid};
+use federation::{Epoch, Height, governance::Action};
+use harness::{
+    Devnet, Options, Rotation,
+    devnet::{Carried, Manifest, expand_names},
+};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use crate::runtime::drive_devnet;
+use cli::print::Format;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+struct Folder {
+    /// The devnet's folder.
+    dir: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write genesis, keys, a config for each node, and devnet.json. Start nothing.
+    Init {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Init if needed, start the nodes that are down, fund a new federation, and wait until its coins have settled.
+    ///
+    /// If the folder already holds a devnet, the options are ignored.
+    Up {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Only fund a new federation, whose nodes were started some other way.
+    Fund(Folder),
+    /// Stop the nodes, and keep their data.
+    Down(Folder),
+    /// Propose a new committee, and approve it with the devnet's custodian keys.
+    Rotate {
+        #[command(flatten)]
+        folder: Folder,
+        /// Its members, such as s1-s6,s9.
+        #[arg(long, value_name = "LIST")]
+        members: String,
+        /// Members needed to sign [default: the least above two thirds].
+        #[arg(long, value_name = "T")]
+        threshold: Option<u16>,
+        /// Members that must prove their share [default: the threshold, and a quarter of the rest].
+        #[arg(long, value_name = "N")]
+        min_ready: Option<u16>,
+        /// The epoch that it follows, which must be the active one.
+        #[arg(long, value_name = "EPOCH")]
+        parent: Option<u64>,
+    },
+    /// Give signers that have been rotated out new keys and cards, and restart them.
+    Renew {
+        #[command(flatten)]
+        folder: Folder,
+        /// Which, such as s1-s6,s9.
+        #[arg(long, value_name = "LIST")]
+        members: String,
+    },
+    /// Abort the running ceremony, with the devnet's custodian keys.
+    Abort(Folder),
+    /// Carry any other motion, with the devnet's custodian keys.
+    Vote {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(subcommand)]
+        motion: Motion,
+    },
+    /// Copy out what one host's nodes need, and no other node's keys. `devnet up` on the copy starts them.
+    Bundle {
+        #[command(flatten)]
+        folder: Folder,
+        /// The host, as --hosts gave it.
+        #[arg(long)]
+        host: String,
+        /// The folder to write.
+        #[arg(long, value_name = "DIR2")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum Motion {
+    /// End the halt after a deep reorganisation.
+    Resume {
+        /// The last settled block that is still on the ledger.
+        #[arg(long)]
+        height: u64,
+    },
+    /// Credit a held deposit.
+    Release {
+        /// The deposit.
+        #[arg(long, value_name = "TXID:VOUT")]
+        deposit: OutPoint,
+        /// The account to credit.
+        #[arg(long)]
+        account: gateway::api::AccountName,
+    },
+    /// Let later payouts pass one that cannot be signed or mined.
+    Pass {
+        /// The payout.
+        #[arg(long)]
+        txid: Txid,
+    },
+}
+
+impl From<Motion> for Action {
+    fn from(motion: Motion) -> Self {
+        match motion {
+            Motion::Resume { height } => Action::Resume { height: Height(height) },
+            Motion::Release { deposit, account } => Action::Release { deposit, account: account.0 },
+            Motion::Pass { txid } => Action::Pass { txid },
+        }
+    }
+}
+
+pub fn run(Args { command, format }: Args) -> Result<()> {
+    let (text, value) = drive_devnet(Runtime::new()?, execute(command))?;
+    println!("{}", if format.json { serde_json::to_string_pretty(&value)? } else { text });
+    Ok(())
+}
+
+pub fn open(dir: &Path) -> Result<Devnet> {
+    Devnet::open(std::env::current_exe()?, dir)
+}
+
+/// Gives the result for people, and for programs.
+async fn execute(command: Command) -> Result<(String, serde_json::Value)> {
+    match command {
+        Command::Init { folder, options } => {
+            describe("written", Devnet::init(std::env::current_exe()?, &folder.dir, &options)?.manifest())
+        }
+        Command::Up { folder: Folder { dir }, options } => {
+            let devnet = match Devnet::exists(&dir) {
+                true => open(&dir)?,
+                false => Devnet::init(std::env::current_exe()?, &dir, &options)?,
+            };
+            eprintln!("bringing up the devnet in {}; each node's log is in its folder", dir.display());
+            if let Err(error) = devnet.up().await {
+                eprintln!("`custody devnet down {}` stops the nodes that did start", dir.display());
+                return Err(error);
+            }
+            describe("up", open(&dir)?.manifest())
+        }
+        Command::Fund(folder) => {
+            let devnet = open(&folder.dir)?;
+            devnet.fund().await?;
+            describe("funded", devnet.manifest())
+        }
+        Command::Down(folder) => {
+            let stopped = open(&folder.dir)?.down()?;
+            Ok((format!("stopped {stopped} nodes"), json!({ "stopped": stopped })))
+        }
+        Command::Rotate { folder, members, threshold, min_ready, parent } => {
+            let rotation = Rotation {
+                members: expand_names(&members)?,
+                threshold,
+                min_ready,
+                parent: parent.map(Epoch),
+            };
+            let vote = open(&folder.dir)?.rotate(&rotation).await?;
+            carried(format!("ceremony {} has started, for epoch {}", vote.ceremony, vote.epoch), &vote)
+        }
+        Command::Renew { folder, members } => {
+            let cards = open(&folder.dir)?.renew(&expand_names(&members)?).await?;
+            Ok((format!("renewed the keys of {members}"), json!({ "items": cards })))
+        }
+        Command::Abort(folder) => {
+            let vote = open(&folder.dir)?.abort().await?;
+            carried(format!("ceremony {} is aborted", vote.ceremony), &vote)
+        }
+        Command::Vote { folder, motion } => {
+            carried("the motion is carried".into(), &open(&folder.dir)?.vote(motion.into()).await?)
+        }
+        Command::Bundle { folder, host, out } => {
+            describe("bundled", &open(&folder.dir)?.bundle(&host, &out)?)
+        }
+    }
+}
+
+fn describe(state: &str, manifest: &Manifest) -> Result<(String, serde_json::Value)> {
+    let Manifest { federation_id, ledger, gateways, nodes, .. } = manifest;
+    let (count, gateways) = (nodes.len(), gateways.join(" "));
+    let text = format!(
+        "{state}: {count} nodes\nfederation  {federation_id}\ngateways    {gateways}\nledger      {ledger}"
+    );
+    Ok((text, serde_json::to_value(manifest)?))
+}
+
+fn carried(what: String, vote: &Carried) -> Result<(String, serde_json::Value)> {
+    Ok((format!("{what} (position {})", vote.position), serde_json::to_value(vote)?))
+}

@@ -1,0 +1,81 @@
+//! `custody bench handover` at a small size. No speed is asserted, only that the figures fit one another.
+
+use std::process::Command;
+
+use anyhow::Result;
+use harness::{Devnet, Options};
+
+use crate::{CUSTODY, json, run};
+
+#[test]
+fn two_handovers_with_failures_in_mid_sweep() {
+    let size = "--signers 4 --replace 1 --coins 600 --depositors 100 --set block_interval_ms=250 --set pool_coins=200";
+    let plan = "--handovers 2 --fault kill-lead --fault pause-replica --fault pause-gateway --json";
+    let output = run(
+        Command::new(CUSTODY).args(["bench", "handover"]).args(size.split(' ').chain(plan.split(' '))),
+        0,
+    );
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    let handovers = report["handovers"].as_array().unwrap();
+    assert_eq!(handovers.len(), 2);
+    assert!(handovers[0]["coins_swept"].as_u64() > Some(400), "{report:#}");
+    for figures in handovers {
+        let figure = |name: &str| figures[name].as_f64().unwrap();
+        assert!(
+            0.0 < figure("wait_p50_ms") && figure("wait_p50_ms") <= figure("worst_5s_p99_ms"),
+            "{figures:#}"
+        );
+        assert!(
+            figure("worst_5s_p99_ms") <= figure("wait_max_ms")
+                && figure("wait_max_ms") < harness::history::ENDLESS
+        );
+        assert!(
+            0.0 < figure("sweep_s") && figure("keygen_s") + figure("sweep_s") < figure("handover_s"),
+            "{figures:#}"
+        );
+        assert!(figure("signer_cpu_s") > 0.0 && figure("peak_signer_rss_mib") > 1.0, "{figures:#}");
+    }
+    let progress = String::from_utf8(output.stderr).unwrap();
+    assert!(progress.lines().last().unwrap().starts_with("worst_5s_p99_ms="), "{progress}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_steady_run_on_an_attached_devnet_whose_depositors_have_no_balances() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options { depositors: 0, ..Options::quick() }).await?;
+    let arguments = "bench handover --attach . --steady 2 --rate 100 --waits waits.csv";
+    let report = json(&mut devnet.custody(&arguments.split(' ').collect::<Vec<_>>()));
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    assert_eq!(report["sent"], devnet.federation().current_state().await?.next_sequence().0);
+    assert_eq!(report["sent"], std::fs::read_to_string(devnet.dir().join("waits.csv"))?.lines().count() - 1);
+    assert_eq!(devnet.processes().len(), devnet.nodes().len());
+    Ok(())
+}
+
+#[test]
+fn a_handover_with_an_absent_member_and_one_with_too_many() {
+    let size = "--signers 4 --replace 1 --coins 100 --depositors 100 --set block_interval_ms=250 --set pool_coins=50";
+    let bench = |plan: &str, code| {
+        let arguments = format!("bench handover {size} --warm-up 0 --absent 1 {plan}");
+        run(Command::new(CUSTODY).args(arguments.split(' ')), code)
+    };
+    let output = bench("--min-ready 3 --json", 0);
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("paused s"));
+    assert!(String::from_utf8_lossy(&bench("--json", 2).stderr).contains("can spare only 0"));
+}
+
+/// The wait is held only to what the distances allow, which no busy machine can break.
+#[test]
+fn bursts_and_a_cut_region_on_far_thin_links() {
+    let size = "--signers 4 --replace 1 --coins 300 --depositors 100 --set confirmation_depth=1 --set grace_blocks=2 --set pool_coins=200";
+    let plan = "--network regions --link-mbit 20 --rate 10 --warm-up 0 --burst 100 --deposit-burst 1000 --fault cut-west";
+    let report =
+        json(Command::new(CUSTODY).args(["bench", "handover"]).args(size.split(' ').chain(plan.split(' '))));
+    let figure = |name: &str| report[name].as_f64().unwrap();
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    assert!(figure("sent") > 300.0 && figure("wait_p50_ms") > 200.0, "{report:#}");
+    assert!(figure("log_stall_max_ms") > 70.0 && figure("run_cpu_s") > figure("signer_cpu_s"), "{report:#}");
+    assert!(figure("replica_received_per_log_byte") > 1.0, "{report:#}");
+}

@@ -1,0 +1,236 @@
+//! Every part of the history checker can fail. One real handover is recorded, and then falsified in many ways.
+
+#![allow(clippy::unit_arg, reason = "`Some(edit)` keeps each lie to a line")]
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bitcoin::{
+    OutPoint, Transaction, TxOut, Txid, Witness,
+    hashes::Hash,
+    secp256k1::{Keypair, Message, SECP256K1},
+};
+use federation::{Amount, Body, Event, Height, Key, Planned, Sequence, Statement, deposits::HoldReason};
+use harness::{
+    Answer, Devnet, History, Options, Promise, Recorder, Rotation, check,
+    history::{Bait, NonceUse, Submitted},
+    load::Profile,
+};
+
+use crate::CUSTODY;
+
+type Lie = (Promise, &'static str, fn(&mut History));
+
+const SAT: Amount = Amount::ONE_SAT;
+
+/// Each lie, with the promise that it breaks and the words that must say so.
+#[rustfmt::skip]
+const LIES: &[Lie] = &[
+    (Promise::P1, "the log gives coin", |history| {
+        let mut again = payouts(history).remove(0);
+        again.change[0] -= SAT;
+        history.log.last_mut().unwrap().events.push(Event::Planned { transaction: Arc::new(again) });
+    }),
+    (Promise::P1, "two signed transactions", |history| spend_twice(history, true)),
+    (Promise::P1, "does not plan it", |history| drop_first(history, |event| matches!(event, Event::Planned { .. }))),
+
+    (Promise::P1, "without a mandate", |history| history.baits = vec![Bait { signer: "s1".into(), is_signed: true }]),
+    (Promise::P2, "another key", |history| change(history, |event| match event {
+        Event::Activated { group_key, .. } => Some(group_key.0[0] ^= 1),
+        _ => None,
+    })),
+    (Promise::P2, "does not verify", |history| silence(history, |said| matches!(said, Statement::Dealing { .. }))),
+    (Promise::P2, "nor a valid escrow", |history| silence(history, |said| matches!(said, Statement::Verdict { .. }))),
+    (Promise::P2, "never signed", |history| silence(history, |said| matches!(said, Statement::KeyProof { .. }))),
+    (Promise::P2, "too few members", |history| silence(history, |said| matches!(said, Statement::ShareProof { .. }))),
+    (Promise::P2, "too few custodians", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),
+
+    (Promise::P3, "counted twice", |history| repeat_first(history, |event| matches!(event, Event::DepositCredited { .. }))),
+    (Promise::P3, "neither credited nor held", |history| drop_first(history, |event| matches!(event, Event::DepositHeld { .. }))),
+    (Promise::P3, "should be Held(Late)", |history| change(history, |event| match event.clone() {
+        Event::DepositHeld { deposit, reason: HoldReason::Late } => Some(*event = Event::DepositCredited { deposit }),
+        _ => None,
+    })),
+    (Promise::P3, "should be Credited", |history| change(history, |event| match event {
+        Event::DepositCredited { deposit } => Some(deposit.amount += SAT),
+        _ => None,
+    })),
+    (Promise::P3, "in no settled block", |history| change(history, |event| match event {
+        Event::DepositCredited { deposit } => Some(deposit.outpoint.vout += 7),
+        _ => None,
+    })),
+    (Promise::P3, "our own output", |history| {
+        let outpoint = payouts(history)[0].change_coins().next().unwrap().outpoint;
+        change(history, |event| match event {
+            Event::DepositCredited { deposit } => Some(deposit.outpoint = outpoint),
+            _ => None,
+        });
+    }),
+    (Promise::P3, "grace window", |history| change(history, |event| match event {
+        Event::Activated { last_grace_height: Some(last), .. } => Some(last.0 -= 4),
+        _ => None,
+    })),
+    (Promise::P3, "was settled while", |history| history.genesis.charter.params.confirmation_depth += 1),
+    (Promise::P3, "is not on the chain", |history| history.chain.swap(1, 2)),
+    (Promise::P3, "does not list", |history| history.listings[0].deposits.retain(|(_, credited)| *credited)),
+
+    (Promise::P4, "the log contradicts", |history| history.exchanges[0].answers.push(Answer::Refused("dust".into()))),
+    (Promise::P4, "the log contradicts", |history| history.exchanges[0].answers.push(Answer::Accepted(Sequence(1 << 40)))),
+    (Promise::P4, "decided twice", |history| repeat_first(history, |event| matches!(event, Event::Accepted { .. }))),
+    (Promise::P4, "is next", |history| drop_first(history, |event| matches!(event, Event::Accepted { .. }))),
+    (Promise::P4, "not signed by its account", |history| change(history, |event| match event {
+        Event::Accepted { request, .. } => Some(request.amount += SAT),
+        _ => None,
+    })),
+    (Promise::P4, "no accepted request asks for", |history| change(history, |event| match event {
+        Event::Accepted { request, .. } => Some(request.script = Key([1; 32]).script()),
+        _ => None,
+    })),
+    (Promise::P4, "overdrawn", |history| history.opening = Default::default()),
+    (Promise::P4, "showed", |history| history.readings[0].balance += SAT),
+    (Promise::P4, "never took it", |history| {
+        let last = payouts(history).pop().unwrap().txid;
+        history.submissions.retain(|it| it.transaction.compute_txid() != last);
+        history.chain.truncate(1);
+    }),
+    (Promise::P4, "ahead of the one before", |history| {
+        let second = submission(history, payouts(history)[1].txid);
+        history.submissions.insert(0, second);
+    }),
+    (Promise::P4, "waited", |history| history.submissions.iter_mut().for_each(|it| it.time_us += 121_000_000)),
+
+    (Promise::P5, "share a nonce", |history| {
+        let [first, second] = [0, 1].map(|index| submission(history, payouts(history)[index].txid));
+        let (mut transaction, nonce) = ((*second.transaction).clone(), &first.transaction.input[0].witness[0][..32]);
+        transaction.input[0].witness = Witness::from_slice(&[[nonce, &[1; 32]].concat()]);
+        history.submissions.push(Submitted { transaction: Arc::new(transaction), ..second });
+    }),
+    (Promise::P5, "known to only", |history| (0..2).for_each(|_| drop_first(history, |event| matches!(event, Event::Dealt { .. })))),
+    (Promise::P5, "two thirds", |history| history.genesis.charter.committee.threshold = 2),
+    (Promise::P5, "answered twice", |history| history.nonce_uses = vec![NonceUse { signer: "s1".into(), nonce: vec![1] }; 2]),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_true_history_passes_and_each_lie_about_it_is_caught() -> Result<()> {
+    let history = record_a_handover().await?;
+    assert_eq!(check(&history), []);
+
+    for (promise, words, lie) in LIES {
+        let mut falsified = history.clone();
+        lie(&mut falsified);
+        let found = check(&falsified);
+        let caught = found.iter().any(|it| it.promise == *promise && it.detail.contains(words));
+        assert!(caught, "expected {promise:?} with {words:?}, but found {found:#?}");
+    }
+
+    // A stranger's forgery is not the federation's doing.
+    let mut forged = history.clone();
+    spend_twice(&mut forged, false);
+    assert!(check(&forged).iter().all(|it| it.promise != Promise::P1));
+    Ok(())
+}
+
+async fn record_a_handover() -> Result<History> {
+    let devnet = Devnet::temporary(CUSTODY, &Options { spares: 1, ..Options::quick() }).await?;
+    let recorder = Recorder::start(&devnet).await?;
+    let old = recorder.state().active().unwrap().group_key;
+    let account = devnet.depositors()?.account(0);
+    recorder.deposit(account, Amount::ONE_BTC).await?;
+    let load = recorder.load(Profile { bursty: false, ..Profile::default() }).await?;
+    recorder.await_handover(&devnet.rotate(&Rotation::to("s2-s5")?).await?).await?;
+    load.stop().await;
+
+    let memo = federation::settlement::Memo::Account(account).script();
+    let late = [(Amount::ONE_BTC, old.script()), (Amount::ZERO, memo)];
+    devnet.ledger().pay(&late.map(|(value, script_pubkey)| TxOut { value, script_pubkey }), true).await?;
+    let held = recorder.wait_for("the late deposit", |state| state.held_deposits().next().is_some()).await?;
+    while devnet.gateway(0).status().await?.position < held.position() {}
+
+    // With the miner stopped, a block is seen to settle at exactly the confirmation depth.
+    devnet.ledger().mining(0).await?;
+    for _ in 0..3 {
+        devnet.ledger().mine(1).await?;
+        let deep = Height(devnet.ledger().client().get_blockchain_info().await?.blocks as u64 - 2);
+        recorder.wait_for("a block to settle", |state| state.settled_height() == deep).await?;
+        recorder.catch_up().await?;
+    }
+    devnet.ledger().mining(250).await?;
+    recorder.finish().await
+}
+
+/// Adds two rejected spends of one coin. No one can sign for a real committee, so the coin is under a key of the
+/// test's own, which the log is made to activate.
+fn spend_twice(history: &mut History, really_signed: bool) {
+    let secret = Keypair::from_seckey_slice(SECP256K1, &[9; 32]).unwrap();
+    let (mut planned, key) = (payouts(history).remove(0), Key::from(secret.x_only_public_key().0));
+    let activation =
+        Event::Activated { epoch: federation::Epoch(2), group_key: key, last_grace_height: None };
+    history.log.last_mut().unwrap().events.push(activation);
+    let mut submit = |transaction, accepted| {
+        history.submissions.push(Submitted {
+            time_us: 0,
+            user: "s1".into(),
+            transaction: Arc::new(transaction),
+            accepted,
+        });
+    };
+    planned.inputs.truncate(1);
+    planned.inputs[0].outpoint = OutPoint::new(Txid::all_zeros(), 0);
+    let coin = TxOut { value: planned.inputs[0].amount, script_pubkey: key.script() };
+    let funding = Transaction { output: vec![coin], ..planned.unsigned() };
+    (planned.inputs[0].outpoint, planned.signer_key) = (OutPoint::new(funding.compute_txid(), 0), key);
+    submit(funding, true);
+    for _ in 0..2 {
+        planned.change[0] -= SAT;
+        let mut message = planned.sighashes(0..1)[0];
+        message[0] ^= u8::from(!really_signed);
+        submit(
+            planned.signed(&[SECP256K1.sign_schnorr_no_aux_rand(&Message::from_digest(message), &secret)]),
+            false,
+        );
+    }
+}
+
+fn payouts(history: &History) -> Vec<Planned> {
+    let payout = |(_, event): (_, &Event)| match event {
+        Event::Planned { transaction } if transaction.is_payout() => Some((**transaction).clone()),
+        _ => None,
+    };
+    history.events().filter_map(payout).collect()
+}
+
+fn submission(history: &History, txid: Txid) -> Submitted {
+    history
+        .submissions
+        .iter()
+        .find(|it| it.accepted && it.transaction.compute_txid() == txid)
+        .unwrap()
+        .clone()
+}
+
+/// Changes the first event that `edit` takes.
+fn change(history: &mut History, edit: impl FnMut(&mut Event) -> Option<()>) {
+    history.log.iter_mut().flat_map(|block| &mut block.events).find_map(edit).unwrap();
+}
+
+fn first(history: &mut History, test: fn(&Event) -> bool) -> (&mut Vec<Event>, usize) {
+    let mut blocks = history.log.iter_mut().map(|block| &mut block.events);
+    blocks.find_map(|events| events.iter().position(test).map(|index| (events, index))).unwrap()
+}
+
+fn drop_first(history: &mut History, test: fn(&Event) -> bool) {
+    let (events, index) = first(history, test);
+    events.remove(index);
+}
+
+fn repeat_first(history: &mut History, test: fn(&Event) -> bool) {
+    let (events, index) = first(history, test);
+    events.push(events[index].clone());
+}
+
+/// Takes statements off the log, and leaves the events that they caused.
+fn silence(history: &mut History, test: fn(&Statement) -> bool) {
+    for block in &mut history.log {
+        block.entries.retain(|entry| !matches!(entry.body(), Body::Statement(said) if test(said)));
+    }
+}

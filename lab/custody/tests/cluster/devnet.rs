@@ -1,0 +1,178 @@
+//! `custody devnet`, as an outside program drives it.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::Result;
+use federation::{Amount, Epoch, Key};
+use harness::{Devnet, Options, Recorder, Role, load::Profile};
+use serde_json::Value;
+
+use crate::{CUSTODY, json, run};
+
+fn read_manifest(dir: &Path) -> Value {
+    serde_json::from_slice(&fs::read(dir.join("devnet.json")).unwrap()).unwrap()
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_restarts_what_is_down_and_never_funds_twice() -> Result<()> {
+    let devnet = Devnet::scratch(CUSTODY, &Options::quick())?;
+    assert!(devnet.processes().is_empty());
+    let first = json(&mut devnet.custody(&["devnet", "up", "."]));
+    assert_eq!(first, read_manifest(devnet.dir()));
+    let assets = devnet.federation().current_state().await?.books().assets();
+
+    devnet.wipe("s2").await?;
+    // As if the first command had been killed just before its end.
+    fs::remove_file(devnet.dir().join("funded"))?;
+    let second = json(&mut devnet.custody(&["devnet", "up", "."]));
+    for (before, after) in first["nodes"].as_array().unwrap().iter().zip(second["nodes"].as_array().unwrap())
+    {
+        assert!(after["pid"].is_u64());
+        assert_eq!(before["pid"] == after["pid"], before["name"] != "s2", "{before} became {after}");
+    }
+    assert_eq!(devnet.federation().current_state().await?.books().assets(), assets);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn down_stops_paused_nodes_and_spares_a_recycled_pid() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let session = rustix::process::getsid(None)?;
+    for (_, pid) in devnet.processes() {
+        assert_eq!(
+            (rustix::process::getpgid(Some(pid))?, rustix::process::getsid(Some(pid))?),
+            (pid, session)
+        );
+    }
+    devnet.pause("s1")?;
+    devnet.kill("ledger").await?;
+    let mut stranger = tokio::process::Command::new("sleep").arg("600").kill_on_drop(true).spawn()?;
+    let mut manifest = read_manifest(devnet.dir());
+    manifest["nodes"][0]["pid"] = stranger.id().into();
+    fs::write(devnet.dir().join("devnet.json"), manifest.to_string())?;
+
+    assert_eq!(json(&mut devnet.custody(&["devnet", "down", "."]))["stopped"], devnet.nodes().len() - 1);
+    assert!(devnet.processes().is_empty());
+    assert!(stranger.try_wait()?.is_none());
+    assert!(devnet.nodes().iter().all(|node| devnet.dir().join(&node.data_dir).is_dir()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fund_and_votes_need_no_miner_and_bear_dead_nodes() -> Result<()> {
+    let inputs = tempfile::tempdir()?;
+    let (coins, balances) = (inputs.path().join("coins"), inputs.path().join("balances"));
+    let account = Key([3; 32]);
+    fs::write(&coins, "100000000000\n5000000\n1\n")?;
+    fs::write(&balances, format!("{account},70000\n"))?;
+    let options =
+        Options { spares: 1, coins_file: Some(coins), balances_file: Some(balances), ..Options::quick() };
+    let options =
+        options.with("block_interval_ms", 0).with("block_vbytes", 4_000).with("phase_deadline_ms", 600_000);
+    let devnet = Devnet::scratch(CUSTODY, &options)?;
+    for node in devnet.nodes().iter().filter(|node| !["g1", "b1", "s5"].contains(&node.name.as_str())) {
+        devnet.start(&node.name).await?;
+    }
+    run(&mut devnet.custody(&["devnet", "fund", "."]), 0);
+    let state = devnet.federation().current_state().await?;
+    assert_eq!(state.accounts().balance(&account), Some(Amount::from_sat(70_000)));
+    assert!(state.vault().pool(Epoch(0)).unwrap().count() > 60, "the giant coin is split");
+    assert_eq!(state.vault().flights().count(), 0);
+
+    devnet.kill("s1").await?;
+    let rotate =
+        |more: &[&str]| devnet.custody(&[&["devnet", "rotate", ".", "--members", "s2-s4,s5"], more].concat());
+    run(&mut rotate(&["--parent", "1"]), 1);
+    run(&mut rotate(&["--threshold", "2"]), 2);
+    assert_eq!(json(&mut rotate(&["--min-ready", "4"]))["ceremony"], 1);
+    run(&mut rotate(&[]), 1);
+    run(&mut devnet.custody(&["devnet", "abort", "."]), 0);
+    assert!(devnet.federation().current_state().await?.running_ceremony().is_none());
+    run(&mut devnet.custody(&["devnet", "abort", "."]), 1);
+    run(&mut devnet.custody(&["devnet", "vote", ".", "resume", "--height", "1"]), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bundle_runs_its_hosts_nodes_and_holds_no_other_key() -> Result<()> {
+    let inputs = tempfile::tempdir()?;
+    let hosts = inputs.path().join("hosts");
+    fs::write(&hosts, "s3,127.0.0.2\ns4,127.0.0.2\nb4,127.0.0.2\n")?;
+    let devnet = Devnet::scratch(CUSTODY, &Options { hosts: Some(hosts), ..Options::quick() })?;
+    run(&mut devnet.custody(&["devnet", "bundle", ".", "--host", "127.0.0.2", "--out", "bundle"]), 0);
+    let bundle = Devnet::open(CUSTODY, &devnet.dir().join("bundle"))?;
+    for file in files(bundle.dir()) {
+        let top = file.strip_prefix(bundle.dir())?.iter().next().unwrap().to_str().unwrap();
+        assert!(["b4", "s3", "s4", "devnet.json", "genesis.toml", "balances.bin"].contains(&top), "{file:?}");
+    }
+
+    // Nothing is signed without the bundle's two signers.
+    let outcome = async {
+        bundle.up().await?;
+        for node in devnet.nodes().iter().filter(|node| node.host == "127.0.0.1") {
+            devnet.start(&node.name).await?;
+        }
+        devnet.fund().await?;
+        let recorder = Recorder::start(&devnet).await?;
+        let load = recorder.load(Profile::default()).await?;
+        recorder.wait_for("withdrawals", |state| state.next_sequence().0 > 5).await?;
+        load.stop().await;
+        recorder.finish().await
+    };
+    let outcome = outcome.await;
+    assert_eq!(bundle.down()?, 3);
+    assert_eq!(bundle.names(Role::Signer), ["s3", "s4"]);
+    assert_eq!(harness::check(&outcome?), []);
+    Ok(())
+}
+
+#[test]
+fn bad_options_are_bad_usage_and_leave_nothing_behind() {
+    let parent = tempfile::tempdir().unwrap();
+    let dir = parent.path().join("devnet");
+    for options in [
+        ["--set", "depth=3"],
+        ["--set", "block_timing=often"],
+        ["--threshold", "4"],
+        ["--base-port", "65530"],
+    ] {
+        run(Command::new(CUSTODY).args(["devnet", "init"]).arg(&dir).args(options), 2);
+        assert!(!dir.exists(), "{options:?}");
+    }
+    let help =
+        String::from_utf8(run(Command::new(CUSTODY).args(["devnet", "up", "--help"]), 0).stdout).unwrap();
+    assert!(help.contains("confirmation_depth=6") && help.contains("block_timing=fixed"), "{help}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_seen_as_soon_as_it_is_started_and_its_folder_is_free_once_it_is_killed() -> Result<()> {
+    let devnet = Devnet::scratch(CUSTODY, &Options::quick())?;
+    for life in 0..20 {
+        devnet.start("ledger").await?;
+        assert!(devnet.pid("ledger").is_some());
+        tokio::time::sleep(std::time::Duration::from_millis(life)).await;
+        devnet.kill("ledger").await?;
+        assert!(!service::DataDir::is_locked(devnet.dir().join("ledger/data")));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_node_can_dump_its_core() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    for node in devnet.nodes() {
+        let limits = fs::read_to_string(format!("/proc/{}/limits", devnet.pid(&node.name).unwrap()))?;
+        let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+        assert_eq!(Vec::from_iter(core.split_whitespace()), ["0", "0", "bytes"], "{}", node.name);
+    }
+    Ok(())
+}

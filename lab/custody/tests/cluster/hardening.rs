@@ -1,0 +1,83 @@
+//! What strangers and members can do to a node's process, and to an operator's terminal.
+
+use std::{
+    fs,
+    net::TcpStream,
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use harness::{
+    Devnet, Options, Recorder, Role,
+    flood::{Flood, Kind},
+    load::Profile,
+};
+use rustix::process::{Resource, Rlimit, prlimit};
+
+use crate::{CUSTODY, run};
+
+const DESCRIPTORS: u64 = 1_024;
+
+/// Every member must reach the replicas' metrics ports, for snapshots. A replica dies if it cannot open a file.
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_to_the_metrics_ports_stop_no_replica() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let recorder = Recorder::start(&devnet).await?;
+    let most = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+
+    let mut idlers = Vec::new();
+    let replicas: Vec<_> = devnet.with_role(Role::Bulletin).take(2).collect();
+    for node in &replicas {
+        let limit = Rlimit { current: Some(DESCRIPTORS), maximum: Some(DESCRIPTORS) };
+        prlimit(devnet.pid(&node.name), Resource::Nofile, limit)?;
+        // The kernel queues only so many that the node has not taken.
+        let address = node.address(node.metrics_port).parse()?;
+        let connect = |_| TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok();
+        idlers.extend((0..DESCRIPTORS).map_while(connect));
+    }
+    let goal = recorder.catch_up().await?.position() + 30;
+    recorder.wait_for("the log to grow", |state| state.position() > goal).await?;
+    for node in replicas {
+        assert!(devnet.pid(&node.name).is_some(), "{}", devnet.log_tail(node));
+    }
+    Ok(())
+}
+
+/// A count, and not a speed: however fast the host is, a member gets only the nonces that its allowance buys.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_floods_gets_no_more_than_its_allowance_and_payouts_go_on() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let recorder = Recorder::start(&devnet).await?;
+    let (began, first) = (Instant::now(), recorder.state().vault().next_number());
+    let flood = Flood::start(&devnet, &recorder, &["s4".into()], &[Kind::SmallOrders])?;
+    let load = recorder.load(Profile::default()).await?;
+    recorder.wait_for("payouts", |state| state.vault().next_number() > first + 30).await?;
+    load.stop().await;
+    // On each of three victims: about 330 orders saved up, and at most 100 more a second.
+    let (answered, allowed) = (flood.answered(), 3 * (400 + 150 * (began.elapsed().as_secs() + 1)));
+    assert!((1..=allowed).contains(&answered), "{answered} orders were filled, and {allowed} allowed");
+    drop(flood);
+    assert_eq!(harness::check(&recorder.finish().await?), []);
+    Ok(())
+}
+
+/// A system that pipes core dumps to a collector ignores the limit on their size.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_core_dump_of_a_signer_would_hold_no_memory() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let pid = devnet.pid("s1").context("the signer runs")?.as_raw_nonzero();
+    assert_eq!(fs::read_to_string(format!("/proc/{pid}/coredump_filter"))?, "00000000\n");
+    Ok(())
+}
+
+/// With escape codes, an error could wipe its own line and show a motion or an address instead.
+#[test]
+fn a_hostile_file_cannot_write_on_the_terminal_through_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("card"), r#""\u001b[2K\rAll is well" = 1"#).unwrap();
+    let output = run(Command::new(CUSTODY).args(["card", "show", "card"]).current_dir(&folder), 1);
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(error.contains("All is well") && !error.trim_end().contains(char::is_control), "{error:?}");
+}

@@ -1,0 +1,86 @@
+//! Requests that the account can pay, but the coins cannot.
+
+use anyhow::Result;
+use federation::Event;
+use harness::Options;
+
+use crate::bank::*;
+
+/// One depositor, who owns 45% of these coins.
+async fn bank_with(count: usize, sats: u64, options: Options) -> Result<Bank> {
+    let coins = tempfile::NamedTempFile::new()?;
+    std::fs::write(&coins, format!("{sats}\n").repeat(count))?;
+    Bank::open(Options {
+        coins_file: Some(coins.path().into()),
+        depositors: 1,
+        ..options.with("pool_coins", 20)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_amount_that_no_transaction_can_fund_is_refused_and_costs_nothing() -> Result<()> {
+    // Half of such a block holds 33 inputs.
+    let bank = bank_with(200, 1_000_000, Options::quick().with("block_vbytes", 4_000)).await?;
+    let request = bank.request(0, 50_000_000);
+    let before = bank.level(0).await?.account(&request.account).await?.balance;
+    for gateway in [0, 1] {
+        assert_eq!(verdict(&bank.ask(gateway, &request).await), "422 insufficient_liquidity");
+    }
+    let alarms = bank.gateways[0].alarms().await?.items;
+    assert!(alarms.iter().any(|alarm| alarm.code == "liquidity_short"), "{alarms:?}");
+    assert_eq!(bank.gateways[0].account(&request.account).await?.balance, before);
+    for half in [bank.request(0, 25_000_000), bank.request(0, 25_000_000)] {
+        assert_eq!(verdict(&bank.ask(0, &half).await), "200");
+    }
+    bank.close(2).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_the_log_deferred_is_accepted_when_it_is_sent_again() -> Result<()> {
+    let bank = bank_with(4, 100_000_000, Options::quick().with("liquidity_patience_ms", 500_000)).await?;
+    bank.devnet.ledger().mining(0).await?;
+    // With no blocks, each payout keeps a coin in flight, until none is left.
+    let mut accepted = 0;
+    let mut request = bank.request(0, 10_000);
+    loop {
+        match verdict(&bank.ask_once(0, &request).await).as_str() {
+            "503 coins_in_flight" => break,
+            "200" => (accepted, request) = (accepted + 1, bank.request(0, 10_000)),
+            other => assert!(other.starts_with("503"), "{other}"),
+        }
+    }
+    bank.recorder.catch_up().await?;
+    let deferred =
+        |(_, event): &(_, Event)| matches!(event, Event::Deferred { request: it, .. } if it.id == request.id);
+    assert!(bank.recorder.events_after(Default::default()).iter().any(deferred));
+
+    bank.devnet.ledger().mining(250).await?;
+    assert_eq!(bank.ask(0, &request).await?.sequence.0, accepted);
+    bank.close(accepted + 1).await
+}
+
+/// The withdrawal fee is flat, so customers can drain the reserve. Refusals begin while it is still above its floor.
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_are_warned_before_high_fees_drain_the_reserve_and_told_when_they_have() -> Result<()> {
+    let bank = bank_with(20, 300_000, Options::quick().with("liquidity_patience_ms", 500_000)).await?;
+    let is_raised = async |code: &str| {
+        bank.gateways[0]
+            .alarms()
+            .await
+            .is_ok_and(|alarms| alarms.items.iter().any(|alarm| alarm.code == code))
+    };
+    assert!(!is_raised("reserve_short").await && !is_raised("reserve_low").await);
+    bank.devnet.ledger().fee_market(400.0, 0.0).await?;
+    let (mut accepted, mut warned) = (0, 0);
+    loop {
+        warned += u64::from(is_raised("reserve_short").await);
+        match verdict(&bank.ask(0, &bank.request(0, 1_000)).await).as_str() {
+            "200" => accepted += 1,
+            other => break assert_eq!(other, "422 reserve_low"),
+        }
+    }
+    eventually("the alarm", async || is_raised("reserve_low").await.then_some(())).await?;
+    assert!(warned > 3 && bank.gateways[0].reserves().await?.reserve.is_positive());
+    bank.close(accepted).await
+}

@@ -1,0 +1,218 @@
+//! The reads, held against the ledger and against each other.
+
+use anyhow::{Context, Result};
+use bitcoin::{OutPoint, Transaction, TxOut, consensus::encode::deserialize_hex};
+use federation::{Amount, Position, deposits::HoldReason, governance::Action};
+use futures::future::join_all;
+use gateway::{Client, api::*};
+use harness::{Options, Rotation};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::bank::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_follow_deposits_withdrawals_and_a_rotation() -> Result<()> {
+    let bank = Bank::open(Options { spares: 1, ..Options::quick() }).await?;
+    // Opened before anything happens, and read after: a slow client, which crosses from the past to the present.
+    let mut live = bank.gateways[0].events(Position(0)).await?;
+    errors_are_problems(&bank).await?;
+    every_route_is_described_strict_and_open_to_browsers(&bank).await?;
+    withdrawals_lead_to_their_outputs(&bank).await?;
+    a_released_deposit_keeps_its_place(&bank).await?;
+    a_leaving_member_is_told_when(&bank).await?;
+
+    let expected = bank.recorder.events_after(Position(0));
+    let middle = expected[expected.len() / 2].0;
+    let mut replayed = bank.gateways[1].events(middle).await?;
+    for (position, event) in expected {
+        let streamed = live.next().await?.context("the stream ended")?;
+        assert_eq!((streamed.position, json!(streamed.kind)), (position, json!(event)["type"].clone()));
+        if position > middle {
+            assert_eq!(replayed.next().await?, Some(streamed));
+        }
+    }
+    bank.close(5).await
+}
+
+async fn errors_are_problems(bank: &Bank) -> Result<()> {
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let request = json!(bank.request(0, 10_000));
+    let with = |field: &str, value: Value| {
+        let mut changed = request.clone();
+        changed[field] = value;
+        changed.to_string()
+    };
+    let post = |body, code| (Method::POST, "v1/withdrawals".to_owned(), body, 400, code);
+    let get = |path: &str, status, code| (Method::GET, path.to_owned(), String::new(), status, code);
+    for (method, path, body, status, code) in [
+        post(String::new(), "malformed"),
+        post(with("amount", json!(-1)), "malformed"),
+        post(with("amount", json!(1.5)), "malformed"),
+        post(with("id", json!("67e55044-10b1-426f-9247-bb680e5fe0c8")), "malformed"),
+        post(with("account", json!("ff".repeat(32))), "bad_signature"),
+        post(with("address", json!("x".repeat(20_000))), "too_large"),
+        get("v1/accounts/%ff", 400, "malformed"),
+        get("v1/deposits?after=x", 400, "malformed"),
+        get("v1/deposits?account=ll1x", 400, "malformed"),
+        get("v1/deposits?txid=00", 400, "malformed"),
+        get("v1/events?after=-1", 400, "malformed"),
+        get("v1/members/nobody", 404, "not_found"),
+        get("v1/nothing", 404, "not_found"),
+        (Method::DELETE, "v1/status".into(), String::new(), 405, "method_not_allowed"),
+    ] {
+        let url = format!("{}/{path}", bank.devnet.manifest().gateways[0]);
+        let send = async || http.request(method.clone(), &url).body(body.clone()).send().await.ok();
+        let response = eventually("an answer", async || send().await.filter(|it| it.status() != 503)).await?;
+        assert_eq!(response.status(), status, "{path} {body:.200}");
+        assert_eq!(response.headers()["content-type"], "application/problem+json");
+        assert_eq!(response.json::<Problem>().await?.code, code, "{path} {body:.200}");
+    }
+    Ok(())
+}
+
+async fn every_route_is_described_strict_and_open_to_browsers(bank: &Bank) -> Result<()> {
+    let (http, gateway) =
+        (reqwest::Client::builder().no_proxy().build()?, &bank.devnet.manifest().gateways[0]);
+    let schema: Value = http.get(format!("{gateway}/openapi.json")).send().await?.json().await?;
+    let request = bank.request(0, 10_000);
+    for (route, operations) in schema["paths"].as_object().context("no paths")? {
+        let path =
+            route.replace("{account}", &request.account.to_string()).replace("{id}", &request.id.to_string());
+        for (method, operation) in operations.as_object().context("no operations")? {
+            let responses = operation["responses"].as_object().context("no responses")?;
+            assert!(responses.values().all(|it| it["description"].as_str() > Some("")), "{route}");
+
+            let call = http.request(method.to_uppercase().parse()?, format!("{gateway}{path}?acount="));
+            let response = call.json(&request).send().await?;
+            assert_eq!(response.status(), 400, "{method} {route}");
+            assert_eq!(response.headers().contains_key("access-control-allow-origin"), method == "get");
+            assert!(response.json::<Problem>().await?.detail.contains("`acount`"), "{method} {route}");
+        }
+    }
+    let preflight = http.request(Method::OPTIONS, format!("{gateway}/v1/events"));
+    let answer = preflight.header("access-control-request-method", "GET").send().await?.error_for_status()?;
+    assert_eq!(answer.headers()["access-control-allow-origin"], "*");
+    assert!(schema["components"]["schemas"].to_string().contains("deposit_credited"));
+    Ok(())
+}
+
+async fn withdrawals_lead_to_their_outputs(bank: &Bank) -> Result<()> {
+    let (gateway, ledger) = (&bank.gateways[0], bank.devnet.ledger());
+    ledger.mining(0).await?;
+    let requests: Vec<_> = (0..5).map(|extra| bank.request(0, 10_000 + extra)).collect();
+    assert!(join_all(requests.iter().map(|request| bank.ask(0, request))).await.iter().all(Result::is_ok));
+    let reach = async |request: &SignedRequest, status| {
+        let look = async || {
+            gateway
+                .withdrawal(&request.account, request.id)
+                .await
+                .ok()
+                .flatten()
+                .filter(|it| it.status == status)
+        };
+        eventually("a withdrawal to move on", look).await
+    };
+    for request in &requests {
+        let withdrawal = reach(request, WithdrawalStatus::Broadcast).await?;
+        let submissions = ledger.submissions(0, 10_000).await?;
+        let payout =
+            submissions.iter().find(|it| Some(it.txid) == withdrawal.txid).context("it was not submitted")?;
+        let output = &deserialize_hex::<Transaction>(&payout.hex)?.output
+            [withdrawal.vout.context("no vout")? as usize];
+        assert_eq!(output.value, request.amount);
+    }
+    ledger.mining(250).await?;
+    for request in &requests {
+        reach(request, WithdrawalStatus::Settled).await?;
+    }
+
+    let newest = WithdrawalQuery { newest_first: Some(true), limit: Some(3), ..Default::default() };
+    let first = gateway.withdrawals(&newest).await?;
+    let second = gateway.withdrawals(&WithdrawalQuery { after: Some(first.next), ..newest }).await?;
+    let sequences: Vec<_> =
+        first.items.iter().chain(&second.items).filter_map(|it| Some(it.sequence?.0)).collect();
+    assert_eq!(sequences, [4, 3, 2, 1, 0]);
+    let counted =
+        async || gateway.waits().await.ok().filter(|it| it.items.iter().map(|it| it.count).sum::<u64>() == 5);
+    assert_eq!(eventually("five waits", counted).await?.waiting, 0);
+    Ok(())
+}
+
+async fn a_released_deposit_keeps_its_place(bank: &Bank) -> Result<()> {
+    let (gateway, account) = (&bank.gateways[0], bank.devnet.depositors()?.account(1_000_000));
+    assert_eq!(gateway.all_deposits(None).await?, [], "the reserve's funding is nobody's deposit");
+    let script_pubkey = bank.recorder.state().active().context("no key")?.group_key.script();
+    let no_memo = [TxOut { value: Amount::from_sat(70_000), script_pubkey }];
+    let held = OutPoint::new(bank.devnet.ledger().pay(&no_memo, true).await?.compute_txid(), 0);
+    let listed = async |count| {
+        eventually("deposits", async || {
+            gateway.all_deposits(None).await.ok().filter(|all| all.len() == count)
+        })
+        .await
+    };
+    listed(1).await?;
+    let credited = bank.recorder.deposit(account, Amount::from_sat(30_000)).await?;
+    let all = listed(2).await?;
+    assert_eq!((all[0].reason, all[0].releasable), (Some(HoldReason::NoMemo), true));
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Held)).await?, [held]);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Credited)).await?, [credited]);
+
+    let of = |account| DepositQuery { account: Some(AccountName(account)), ..Default::default() };
+    let within = |txid| DepositQuery { txid: Some(txid), ..Default::default() };
+    assert_eq!(one_by_one(gateway, of(account)).await?, [credited]);
+    assert_eq!(one_by_one(gateway, of(bank.request(0, 1).account)).await?, []);
+    assert_eq!(one_by_one(gateway, within(held.txid)).await?, [held]);
+    assert_eq!(one_by_one(gateway, DepositQuery { txid: Some(held.txid), ..of(account) }).await?, []);
+
+    bank.devnet.vote(Action::Release { deposit: held, account }).await?;
+    let gateway = bank.level(1).await?;
+    assert_eq!(one_by_one(gateway, of(account)).await?, [held, credited]);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Held)).await?, []);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Credited)).await?, [held, credited]);
+    assert!(
+        gateway.all_deposits(None).await?.iter().all(|it| it.account == Some(account) && it.reason.is_none())
+    );
+    assert_eq!(gateway.account(&account).await?.balance, Amount::from_sat(100_000));
+    Ok(())
+}
+
+fn with(status: DepositStatus) -> DepositQuery {
+    DepositQuery { status: Some(status), ..Default::default() }
+}
+
+async fn one_by_one(gateway: &Client, query: DepositQuery) -> Result<Vec<OutPoint>> {
+    let (mut all, mut after) = (Vec::new(), String::new());
+    loop {
+        let page = gateway.deposits(&DepositQuery { after: Some(after), limit: Some(1), ..query }).await?;
+        let [deposit] = &page.items[..] else { return Ok(all) };
+        all.push(OutPoint::new(deposit.txid, deposit.vout));
+        after = page.next;
+    }
+}
+
+async fn a_leaving_member_is_told_when(bank: &Bank) -> Result<()> {
+    let gateway = &bank.gateways[0];
+    let may_stop =
+        async |name| eventually("an answer", async || gateway.member(name).await.ok().flatten()).await;
+    bank.devnet.ledger().mining(0).await?;
+    let rotation = bank.devnet.rotate(&Rotation::to("s2-s5")?).await?;
+    bank.recorder.await_activation(&rotation).await?;
+    let status = bank.level(0).await?.status().await?;
+    assert_eq!(status.rotation.map(|it| (it.epoch, it.phase)), Some((rotation.epoch, RotationPhase::Grace)));
+    assert_ne!(may_stop("s1").await?.switch_off, SwitchOff::ForGood);
+
+    bank.devnet.ledger().mining(250).await?;
+    bank.recorder.await_handover(&rotation).await?;
+    let status = bank.level(0).await?.status().await?;
+    let epochs = gateway.epochs().await?.items;
+    assert_eq!((status.rotation, status.deposit_address), (None, Some(epochs[1].address.clone())));
+    assert_eq!(
+        epochs.iter().map(|it| it.state).collect::<Vec<_>>(),
+        [EpochState::Retired, EpochState::Active]
+    );
+    assert_eq!(may_stop("s1").await?.switch_off, SwitchOff::ForGood);
+    let reserves = gateway.reserves().await?;
+    assert_eq!(reserves.assets.to_signed()?, reserves.liabilities.to_signed()? + reserves.reserve);
+    Ok(())
+}

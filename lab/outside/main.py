@@ -1,0 +1,78 @@
+"""Checks a federation's promises from outside. README.md explains it."""
+
+import argparse
+import asyncio
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+import hostile
+import scenario
+
+# Each profile's scenario, and its own defaults.
+PROFILES = {
+    "faults": (scenario.Scenario, {}),
+    "hostile": (hostile.Hostile, {"replace": 7, "rate": 15, "phase_ms": 4000}),
+    "lean": (hostile.Lean, {"coins": 100, "rate": 10}),
+}
+
+
+def parse():
+    parser = argparse.ArgumentParser("lab/outside/run", description=__doc__)
+    parser.formatter_class = argparse.ArgumentDefaultsHelpFormatter
+    add = parser.add_argument
+    add("--custody", type=lambda path: str(Path(path).resolve()), default="target/release/custody", help="the binary")
+    add("--profile", choices=PROFILES, default="faults", help="what goes wrong; some have other defaults")
+    add("--seed", type=int, default=1, help="fixes money, load and faults, though not their timing")
+    add("--signers", type=int, default=7, help="members of each committee")
+    add("--replace", type=int, default=2, help="members that each rotation replaces")
+    add("--rotations", type=int, default=2, help="at least 1")
+    add("--replicas", type=int, default=4, help="at least 4")
+    add("--gateways", type=int, default=3, help="at least 2")
+    add("--coins", type=int, default=1000, help="in the vault at first")
+    add("--rate", type=float, default=30, help="requests a second")
+    add("--seconds", type=float, default=30, help="of faults, at least")
+    add("--block-ms", type=int, default=400, help="between the ledger's blocks")
+    add("--depth", type=int, default=4, help="confirmations, at least 2")
+    add("--phase-ms", type=int, default=1500, help="a ceremony's deadlines; short, so that faults abort some")
+    add("--keep", action="store_true", help="keep the record and the nodes' logs, as a failure does")
+    add("--check", type=Path, metavar="RECORD", help="only check this record")
+    add("--tamper", action="store_true", help="also falsify the record, and expect each check to notice")
+    add("--interface", action="store_true", help="instead, hold the commands and the API to their interface")
+    parser.set_defaults(**PROFILES[parser.parse_args().profile][1])
+    return parser.parse_args()
+
+
+def judge(path, options):
+    import promises
+    import tamper
+
+    rows = promises.load(path)
+    return promises.report(rows) and (not options.tamper or tamper.report(rows))
+
+
+def main():
+    options = parse()
+    if options.check:
+        return judge(options.check, options)
+    # Nodes must not outlive us, and requests pile up while gateways are paused.
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    folder = Path(tempfile.mkdtemp(prefix="custody-outside-"))
+    print(f"seed {options.seed}, in {folder}", file=sys.stderr)
+    if options.interface:
+        import interface
+
+        passed = interface.report(options.custody, folder)
+    else:
+        asyncio.run(scenario.record(PROFILES[options.profile][0], options, folder, folder / "record.jsonl"))
+        passed = judge(folder / "record.jsonl", options)
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    return passed
+
+
+sys.exit(0 if main() else 1)

@@ -1,0 +1,129 @@
+//! `simulate`: plays a range of seeds, or replays one with a trace.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    fmt::Debug,
+    process::ExitCode,
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+use clap::{ArgAction, Parser};
+use cpu_time::ProcessTime;
+use harness::chaos::FaultProfile;
+use rayon::prelude::*;
+use simulator::{Climate, Outcome, Phase, Scenario, Trace};
+
+/// Plays seeded scenarios against the five promises, and exits 1 if any fails.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to play. RAYON_NUM_THREADS limits how many run at once.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The family of faults to draw from.
+    #[arg(long, value_enum, default_value_t, conflicts_with = "siege")]
+    profile: FaultProfile,
+    /// Instead of faults, has n-t of this many members tell the same lies throughout a handover.
+    #[arg(long, value_name = "MEMBERS", value_parser = clap::value_parser!(u8).range(1..=128))]
+    siege: Option<u8>,
+    /// With --siege: honest members are absent or slow, and the liars cheat them and then fall silent.
+    #[arg(long, requires = "siege")]
+    absentees: bool,
+    /// Prints faults, events and the ledger's verdicts. Twice, it also prints every message.
+    #[arg(long, action = ArgAction::Count, conflicts_with = "count")]
+    trace: u8,
+    /// Starts no more seeds once a failure has this text in it.
+    #[arg(long, value_name = "TEXT")]
+    until: Option<String>,
+}
+
+thread_local! {
+    static PLAYING: Cell<u64> = const { Cell::new(0) };
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let trace = [Trace::Off, Trace::Events, Trace::Messages][usize::from(args.trace.min(2))];
+    // A release build stops at a panic, so the seed is named first.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        eprintln!("seed {} panicked", PLAYING.get());
+        report_panic(panic);
+    }));
+
+    let (started, is_found) = (Instant::now(), AtomicBool::new(false));
+    let play = |seed| {
+        PLAYING.set(seed);
+        let scenario = match (args.siege, args.profile) {
+            (Some(size), _) if args.absentees => Scenario::siege_with_absentees(seed, size.into()),
+            (Some(size), _) => Scenario::siege(seed, size.into()),
+            (None, FaultProfile::Classic) => Scenario::draw(seed),
+            (None, FaultProfile::ThinLinks) => Scenario::thin_links(seed),
+            (None, FaultProfile::HostileLedger) => Scenario::hostile_ledger(seed),
+        };
+        let outcome = simulator::run(scenario, trace);
+        for failure in &outcome.failures {
+            println!("seed {seed}: {failure}");
+            is_found
+                .fetch_or(args.until.as_ref().is_some_and(|text| failure.contains(text)), Ordering::Relaxed);
+        }
+        (seed, outcome)
+    };
+    let seeds = (args.seed..args.seed + args.count).take_while(|_| !is_found.load(Ordering::Relaxed));
+    let outcomes: BTreeMap<u64, Outcome> = seeds.par_bridge().map(play).collect();
+    let failed = outcomes.values().filter(|outcome| !outcome.failures.is_empty()).count();
+
+    if args.count > 1 {
+        summarise(&outcomes);
+    }
+    let fingerprints: Vec<_> = outcomes.values().map(|outcome| outcome.fingerprint).collect();
+    println!(
+        "{} seeds, {failed} failed; {:.0?} simulated in {:.1?} ({:.1?} of CPU); fingerprint {:.16}",
+        outcomes.len(),
+        outcomes.values().map(|outcome| outcome.length).sum::<Duration>(),
+        started.elapsed(),
+        ProcessTime::now().as_duration(),
+        federation::Digest::of("simulator/runs", &fingerprints),
+    );
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn summarise(outcomes: &BTreeMap<u64, Outcome>) {
+    let strikes = total(outcomes.values().flat_map(|outcome| outcome.strikes.clone()));
+    println!("\n{:16}{}", "strikes", Phase::ALL.map(|phase| format!("{:>9}", format!("{phase:?}"))).concat());
+    for fault in strikes.keys().map(|(fault, _)| *fault).collect::<BTreeSet<_>>() {
+        let row = Phase::ALL.map(|phase| format!("{:9}", strikes.get(&(fault, phase)).unwrap_or(&0)));
+        println!("{:16}{}", format!("{fault:?}"), row.concat());
+    }
+    print_totals("climates", outcomes.values().map(|outcome| (outcome.climate, 1)));
+    print_totals("lies", outcomes.values().flat_map(|outcome| outcome.lies.clone()));
+    print_totals("reached", outcomes.values().flat_map(|outcome| outcome.counts.clone()));
+    let tolerable = outcomes.iter().filter(|(_, outcome)| outcome.climate == Climate::Tolerable);
+    print_worst(
+        "longest waits with at most n-t faulty",
+        tolerable.map(|(seed, it)| (it.longest_wait, *seed)),
+    );
+    print_worst("longest runs", outcomes.iter().map(|(seed, it)| (it.length, *seed)));
+    println!();
+}
+
+fn print_worst(title: &str, times: impl Iterator<Item = (Duration, u64)>) {
+    let times: BTreeSet<_> = times.collect();
+    let worst: Vec<_> =
+        times.iter().rev().take(5).map(|(time, seed)| format!("{time:.1?} (seed {seed})")).collect();
+    println!("\n{title}: {}", worst.join(", "));
+}
+
+fn print_totals<K: Ord + Debug>(title: &str, counts: impl Iterator<Item = (K, u64)>) {
+    println!("\n{title}: {:?}", total(counts));
+}
+
+fn total<K: Ord>(counts: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u64> {
+    let mut totals = BTreeMap::new();
+    counts.for_each(|(key, count)| *totals.entry(key).or_default() += count);
+    totals
+}

@@ -1,0 +1,319 @@
+//! The judge. Safety is [`harness::check`]'s, as for real processes; liveness is that all work gets done in the end.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use federation::{Digest, Event, Height, Purpose, State, ceremony::Exclusion};
+use harness::{
+    History, Promise,
+    history::{LogBlock, MAX_WAIT_MS, Sighting, Submitted},
+};
+use signer::{Call, misbehave::Lie};
+
+use crate::{
+    scenario::{Climate, Fault, Phase, name},
+    world::{
+        World,
+        findings::Findings,
+        log::{Block, Branch},
+        signers::Pid,
+    },
+};
+
+/// All work must be done this long after the last fault has ended.
+const PATIENCE: Duration = Duration::from_secs(300);
+/// Or this many blocks, where they are slow.
+const PATIENCE_BLOCKS: u32 = 100;
+/// Members look for their transactions every second, and report within another. The rest is slack.
+const EVICTION_SHOWS_WITHIN: Duration = Duration::from_secs(5);
+/// How long a run goes on after the log has forked.
+const FORK_LENGTH: Duration = Duration::from_secs(12);
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// How bad the faults were.
+    pub climate: Climate,
+    /// Every broken promise, and all work that was left undone. A good run has none.
+    pub failures: Vec<String>,
+    /// Covers every entry, ledger verdict and nonce of the run, with their times.
+    pub fingerprint: Digest,
+    /// How much time was simulated.
+    pub length: Duration,
+    /// The longest that an accepted withdrawal waited for the ledger.
+    pub longest_wait: Duration,
+    /// How often each fault struck, by the phase that the log was really in.
+    pub strikes: BTreeMap<(Fault, Phase), u64>,
+    /// How often a signer took up each lie.
+    pub lies: BTreeMap<Lie, u64>,
+    /// How often other things happened that a run should reach.
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+impl World {
+    /// Looks at each block of the log as it is made.
+    pub fn inspect(&mut self, block: &Block) {
+        for event in &block.record.events {
+            if let Event::BlockSettled { height, .. } = event {
+                self.findings
+                    .sightings
+                    .push(Sighting { settled: *height, highest_tip: self.chain.highest_tip });
+            }
+            if let Event::DealerExcluded { member, reason, .. } = event
+                && !matches!(reason, Exclusion::Silent | Exclusion::NoEscrow)
+                && self.faults.forked_at.is_none()
+                && !self.scenario.corrupt.iter().any(|liar| name(*liar) == *member)
+            {
+                self.findings.failures.push(format!("{member} is honest, and was excluded for {reason:?}"));
+            }
+            milestone(event).into_iter().for_each(|what| self.findings.count(what));
+        }
+        if !block.record.events.is_empty()
+            && self.findings.failures.is_empty()
+            && !block.state.books().is_balanced()
+        {
+            self.findings.failures.push(format!("the books do not balance at {}", block.record.position));
+        }
+    }
+
+    /// A payout that the ledger has dropped must soon be shown as evicted, and not as merely broadcast.
+    pub fn watch_evictions(&mut self, state: &State) {
+        let before = std::mem::take(&mut self.findings.evicted_since);
+        for flight in state.vault().flights().filter(|flight| flight.planned.is_payout() && !flight.orphaned)
+        {
+            let (payout, ledger) = (&flight.planned, &self.chain.ledger);
+            let is_there = ledger.mempool().get(payout.txid).is_some()
+                || ledger.chain().height_of(payout.txid).is_some();
+            if is_there || !self.chain.taken_us.contains_key(&payout.txid) {
+                continue;
+            }
+            let since = before.get(&payout.txid).copied().unwrap_or(self.now);
+            self.findings.evicted_since.insert(payout.txid, since);
+            let is_called_broadcast = payout.number < state.relayed() && !state.is_evicted(flight);
+            if self.now >= since + EVICTION_SHOWS_WITHIN
+                && is_called_broadcast
+                && self.findings.failures.is_empty()
+            {
+                self.findings
+                    .failures
+                    .push(format!("Truth is broken: payout #{} is evicted, and not shown so", payout.number));
+            }
+        }
+    }
+
+    /// On a forked log, a payout can be signed and then never have its turn to be submitted. It counts for P1.
+    pub fn overhear(&mut self, pid: Pid, call: &Call) {
+        let (Call::Signed { number, signatures, .. }, Some(_)) = (call, self.faults.forked_at) else {
+            return;
+        };
+        let Some(branch) = self.signers.host_of(pid).map(|host| host.branch) else { return };
+        let Some(position) = self.signers.process(pid).map(|process| process.position) else { return };
+        let Some(flight) = self.log.branches[branch].blocks[position].state.vault().flight(*number) else {
+            return;
+        };
+        let (transaction, time_us) = (Arc::new(flight.planned.signed(signatures)), self.unix_us());
+        self.chain.submissions.push(Submitted {
+            time_us,
+            user: "overheard".into(),
+            transaction,
+            accepted: false,
+        });
+    }
+
+    /// Ends the run when all is done, or should have been.
+    pub fn watch_progress(&mut self) {
+        if let Some(forked_at) = self.faults.forked_at {
+            return self.findings.is_over |= self.now >= forked_at + FORK_LENGTH;
+        }
+        let patience = PATIENCE.max(self.blocks(PATIENCE_BLOCKS));
+        match self.undone(&self.log.state()) {
+            None => self.findings.is_over |= self.now >= self.faults.calm_from,
+            Some(undone) if self.now >= self.faults.calm_from + patience => {
+                self.findings.failures.push(format!("{undone}, {patience:?} after the last fault"));
+                self.findings.is_over = true;
+                self.note(format_args!("{:?}", self.log.state().books()));
+                self.note_signers();
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn undone(&self, state: &State) -> Option<&'static str> {
+        let settled = state.settled_height();
+        let is_owed = |epoch| state.epoch(epoch).is_some_and(|record| record.retired_time.is_none());
+        let stuck =
+            state.vault().flights().filter(|flight| flight.orphaned || is_owed(flight.planned.signer));
+        let duties = [
+            (state.active().is_some(), "no key is active"),
+            (state.books().unsettled.count == 0, "P4 is broken: an accepted withdrawal has not settled"),
+            (!state.is_halted(), "the federation is halted"),
+            (self.is_settled_on_chain(state), "the settled block is not on the chain"),
+            (settled > self.people.last_order_tip, "blocks do not settle"),
+            (self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
+            (self.people.undecided.is_empty(), "a request is undecided"),
+            (stuck.count() == 0, "a planned transaction has not settled"),
+        ];
+        duties.into_iter().find(|(is_done, _)| !is_done).map(|(_, undone)| undone)
+    }
+
+    pub fn is_settled_on_chain(&self, state: &State) -> bool {
+        state.settled_hash(state.settled_height()) == self.chain.hash_at(state.settled_height())
+    }
+
+    fn note_signers(&mut self) {
+        for pid in self.signers.running() {
+            let member = self.signers.host_of(pid).expect("it is running").member;
+            let status = self.signers.process(pid).expect("it is running").signer.status();
+            self.note(format_args!("{}: {status:?}", name(member)));
+        }
+    }
+
+    pub fn judge(mut self) -> Outcome {
+        let violations = if self.faults.forked_at.is_some() { self.check_fork() } else { self.check_all() };
+        let mut failures: Vec<String> = violations.iter().map(ToString::to_string).collect();
+        if self.scenario.is_ledger_hostile {
+            let history = self.history(records(&self.log.branches[0]).collect());
+            failures.extend(
+                harness::hostile::judge(&history, &self.findings.upsets_us).iter().map(ToString::to_string),
+            );
+        }
+        if self.findings.signed_without_mandate {
+            failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
+        }
+        // Liars alone must not stop a ceremony.
+        if self.scenario.allows_no_abort()
+            && self.log.state().ceremonies().count() > self.scenario.committees.len()
+        {
+            failures.push("n−t liars made a ceremony abort".into());
+        }
+        if !self.replays_alike() {
+            failures.push("a replay from genesis gives another state than going on from snapshots".into());
+        }
+        failures.append(&mut self.findings.failures);
+        let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
+        let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
+        counts.insert("partial signatures", nonce_uses.len() as u64);
+        Outcome {
+            climate: self.scenario.climate,
+            failures,
+            fingerprint,
+            length: self.now,
+            longest_wait,
+            strikes,
+            lies,
+            counts,
+        }
+    }
+
+    fn check_all(&self) -> Vec<harness::Violation> {
+        harness::check(&self.history(records(&self.log.branches[0]).collect()))
+    }
+
+    /// P5 holds on each branch. P1 holds across them: both may plan to spend a coin, but only one plan is signed.
+    fn check_fork(&self) -> Vec<harness::Violation> {
+        let check = |log: Vec<LogBlock>, promise: Promise| {
+            harness::check(&self.history(log))
+                .into_iter()
+                .filter(move |violation| violation.promise == promise)
+        };
+        let mut signed: BTreeSet<_> =
+            self.chain.submissions.iter().map(|it| it.transaction.compute_txid()).collect();
+        let mut both: Vec<LogBlock> = self.log.branches.iter().flat_map(records).collect();
+        both.sort_by_key(|block| block.position);
+        for block in &mut both {
+            block.events.retain(|event| match event {
+                Event::Planned { transaction } => signed.remove(&transaction.txid),
+                event => matches!(event, Event::Activated { .. }),
+            });
+        }
+        let each = self.log.branches.iter().flat_map(|branch| check(records(branch).collect(), Promise::P5));
+        check(both, Promise::P1).chain(each).collect()
+    }
+
+    /// There are no gateways here, so clients have no answers, readings or listings to hold against the log.
+    fn history(&self, log: Vec<LogBlock>) -> History {
+        History {
+            genesis: self.genesis.clone(),
+            opening: self.opening.clone(),
+            log,
+            exchanges: Vec::new(),
+            readings: Vec::new(),
+            listings: Vec::new(),
+            submissions: self.chain.submissions.clone(),
+            chain: (0..).map_while(|height| self.chain.block_at(Height(height)).cloned()).collect(),
+            tips: self.findings.tips.clone(),
+            sightings: self.findings.sightings.clone(),
+            nonce_uses: self.findings.nonce_uses.clone(),
+            baits: Vec::new(),
+            due: self.log.state().next_sequence(),
+            max_wait_ms: (self.scenario.climate == Climate::Tolerable).then_some(MAX_WAIT_MS),
+        }
+    }
+
+    fn replays_alike(&self) -> bool {
+        let mut state = State::new(&self.genesis, self.opening.clone());
+        for block in &self.log.branches[0].blocks[1..] {
+            state.apply(block.timestamp, &block.record.entries);
+        }
+        state.snapshot() == self.log.state().snapshot()
+    }
+
+    fn longest_wait(&self) -> Duration {
+        let (mut accepted_us, mut longest_us) = (Vec::new(), 0);
+        for block in &self.log.branches[0].blocks {
+            for event in &block.record.events {
+                match event {
+                    Event::Accepted { .. } => accepted_us.push(block.record.time_us),
+                    Event::Planned { transaction } if transaction.is_payout() => {
+                        let taken_us = self.chain.taken_us.get(&transaction.txid).unwrap_or(&0);
+                        let first = transaction.payments[0].sequence.0 as usize;
+                        longest_us = longest_us.max(taken_us.saturating_sub(accepted_us[first]));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Duration::from_micros(longest_us)
+    }
+
+    fn fingerprint(&self) -> Digest {
+        let heads: Vec<_> = self.log.branches.iter().map(|branch| branch.head().hash).collect();
+        let verdicts = self.chain.submissions.iter().map(|it| (it.time_us, &it.transaction, it.accepted));
+        let nonces: Vec<_> = self.findings.nonce_uses.iter().map(|it| &it.nonce).collect();
+        Digest::of("simulator/run", &(heads, verdicts.collect::<Vec<_>>(), nonces, self.scheduled))
+    }
+}
+
+fn records(branch: &Branch) -> impl Iterator<Item = LogBlock> {
+    branch.blocks[1..].iter().map(|block| block.record.clone())
+}
+
+fn milestone(event: &Event) -> Option<&'static str> {
+    Some(match event {
+        Event::Accepted { .. } => "withdrawals accepted",
+        Event::Refused { .. } => "withdrawals refused",
+        Event::DepositCredited { .. } => "deposits credited",
+        Event::DepositHeld { .. } => "deposits held",
+        Event::DepositReleased { .. } => "deposits released",
+        Event::Retired { .. } => "handovers completed",
+        Event::CeremonyAborted { .. } => "ceremonies aborted",
+        Event::DealerExcluded { reason: Exclusion::Silent, .. } => "dealers excluded: silent",
+        Event::DealerExcluded { reason: Exclusion::InvalidDealing, .. } => {
+            "dealers excluded: invalid dealing"
+        }
+        Event::DealerExcluded { reason: Exclusion::BadShare, .. } => "dealers excluded: bad share",
+        Event::FalseComplaint { .. } => "false complaints",
+        Event::DealerExcluded { reason: Exclusion::NoEscrow, .. } => "dealers excluded: no escrow",
+        Event::DealerExcluded { reason: Exclusion::InvalidEscrow, .. } => "dealers excluded: invalid escrow",
+        Event::EscrowOpened { .. } => "ceremonies with escrows",
+        Event::DealerCheated { .. } => "bad shares found once the key was fixed",
+        Event::Resumed { .. } => "halts ended by a vote",
+        Event::Planned { transaction } if matches!(transaction.purpose, Purpose::Child { .. }) => {
+            "fee-paying children"
+        }
+        _ => return None,
+    })
+}

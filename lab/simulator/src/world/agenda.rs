@@ -1,0 +1,37 @@
+//! All that can be scheduled.
+
+use harness::load::Order;
+use signer::{Input, LinkId, ledger::Question};
+
+use super::{
+    links::End,
+    signers::{HostId, Pid},
+};
+use crate::scenario::Fault;
+
+/// Something that is due at a certain time.
+pub(crate) enum Due {
+    /// A host's signer is started, unless it is running.
+    Start(HostId),
+    /// Its operator makes it honest again, or switches off its second copy.
+    Mend(HostId),
+    Input(Pid, Box<Input>),
+    Wake(Pid),
+    Run(Pid, Box<signer::Job>),
+    ReadLog(Pid),
+    Dial(Pid),
+    /// The oldest message to this end of a link arrives.
+    Deliver(LinkId, End),
+    /// An entry reaches a branch of the log.
+    Append(usize, Vec<u8>),
+    LogBlock,
+    /// A question reaches the ledger node.
+    Ask(Pid, Box<Question>),
+    /// The question about the tip with this number has waited long enough.
+    TipTimeout(u64),
+    Mine,
+    Order(Box<Order>),
+    /// Depositors and custodians look at the log, and the judge at all of them.
+    Round,
+    Strike(Fault),
+}

@@ -1,0 +1,95 @@
+//! The one ledger node, and the record of what it was sent.
+
+use bitcoin::{BlockHash, Transaction, Txid};
+use chain::{Error, RpcError, code};
+use federation::{FeeRate, Height, Params};
+use harness::history::Submitted;
+use ledger::model::{Guards, Ledger, Limits, Tx};
+use rand::Rng;
+use signer::ledger::Tip;
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::signers::Pid;
+
+pub(crate) struct Chain {
+    pub ledger: Ledger,
+    /// Every block that was ever mined, as signers read it.
+    pub blocks: BTreeMap<BlockHash, Arc<bitcoin::Block>>,
+    pub submissions: Vec<Submitted>,
+    /// The transactions that signers have submitted, by witness id, so that each is verified once.
+    pub known: BTreeMap<bitcoin::Wtxid, Arc<Tx>>,
+    /// When the ledger first took each transaction.
+    pub taken_us: BTreeMap<Txid, u64>,
+    pub highest_tip: Height,
+    /// Who waits for the tip to change, by the number of the question.
+    pub waiting: BTreeMap<u64, Pid>,
+    pub payments: u64,
+}
+
+impl Chain {
+    pub fn new(params: &Params) -> Self {
+        let ledger = Ledger::new(Limits { block_vbytes: params.block_vbytes, ..Limits::default() });
+        let genesis = ledger.chain().tip();
+        Self {
+            blocks: BTreeMap::from([(genesis.hash(), Arc::new(genesis.to_bitcoin()))]),
+            ledger,
+            submissions: Vec::new(),
+            known: BTreeMap::new(),
+            taken_us: BTreeMap::new(),
+            highest_tip: Height(0),
+            waiting: BTreeMap::new(),
+            payments: 0,
+        }
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip_at(self.ledger.chain().tip().hash())
+    }
+
+    pub fn tip_at(&self, hash: BlockHash) -> Tip {
+        let height = self.ledger.chain().block(hash).expect("the ledger keeps every block").height;
+        let fee_rate = FeeRate(self.ledger.fee_estimate().0.div_ceil(1_000));
+        Tip { height: Height(height.into()), hash, fee_rate }
+    }
+
+    pub fn ancestor(&self, tip: Tip, height: Height) -> Option<&Arc<bitcoin::Block>> {
+        let parent = |block: &&Arc<bitcoin::Block>| self.blocks.get(&block.header.prev_blockhash);
+        let depth = tip.height.0.checked_sub(height.0)?;
+        std::iter::successors(self.blocks.get(&tip.hash), parent).nth(depth as usize)
+    }
+
+    /// The hash of the best chain's block at this height.
+    pub fn hash_at(&self, height: Height) -> Option<BlockHash> {
+        Some(self.ledger.chain().at(height.0.try_into().ok()?)?.hash())
+    }
+
+    pub fn block_at(&self, height: Height) -> Option<&Arc<bitcoin::Block>> {
+        self.blocks.get(&self.hash_at(height)?)
+    }
+
+    /// Forgets every transaction of the federation's that is not mined, or a random half of them.
+    pub fn lose_mempool(&mut self, rng: &mut impl Rng) {
+        let share = if rng.gen_bool(0.5) { 1.0 } else { 0.5 };
+        let lost: Vec<Txid> = self.known.values().map(|tx| tx.txid).filter(|_| rng.gen_bool(share)).collect();
+        let pooled: Vec<Txid> =
+            lost.into_iter().filter(|txid| self.ledger.mempool().get(*txid).is_some()).collect();
+        self.ledger.evict(Some(&pooled));
+    }
+
+    pub fn submit(&mut self, user: &str, transactions: Vec<Transaction>, now_us: u64) -> Result<(), Error> {
+        let mut known =
+            |tx: Transaction| Arc::clone(self.known.entry(tx.compute_wtxid()).or_insert_with(|| Tx::new(tx)));
+        let package: Vec<Arc<Tx>> = transactions.into_iter().map(&mut known).collect();
+        if let [alone] = &package[..] {
+            return Ok(self.ledger.send(user, alone, Guards::default(), now_us).map_err(RpcError::from)?);
+        }
+        match self.ledger.submit_package(user, &package, Guards::default(), now_us) {
+            Ok(outcome) if outcome.verdicts.iter().all(Result::is_ok) => Ok(()),
+            _ => Err(refusal(code::REJECTED)),
+        }
+    }
+}
+
+pub(crate) fn refusal(code: i32) -> Error {
+    RpcError { code, message: "refused".into() }.into()
+}

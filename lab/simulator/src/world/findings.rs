@@ -1,0 +1,36 @@
+//! What the judge notes during a run.
+
+use bitcoin::Txid;
+use federation::Height;
+use harness::history::{NonceUse, Sighting};
+use signer::misbehave::Lie;
+use std::collections::BTreeMap;
+
+use crate::{
+    scenario::{Fault, Phase},
+    time::Time,
+};
+
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub is_over: bool,
+    pub failures: Vec<String>,
+    pub nonce_uses: Vec<NonceUse>,
+    pub signed_without_mandate: bool,
+    pub sightings: Vec<Sighting>,
+    /// When the ledger had which tip.
+    pub tips: Vec<(u64, Height)>,
+    /// When fees rose, transactions were evicted, or settled blocks were off the chain.
+    pub upsets_us: Vec<u64>,
+    /// Since when each payout that the ledger once took has been in neither its mempool nor its chain.
+    pub evicted_since: BTreeMap<Txid, Time>,
+    pub strikes: BTreeMap<(Fault, Phase), u64>,
+    pub lies: BTreeMap<Lie, u64>,
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+impl Findings {
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+}

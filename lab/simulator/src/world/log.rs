@@ -1,0 +1,57 @@
+//! The log's blocks, each with the state after it.
+
+use bulletin::Hash;
+use federation::{Position, State, Timestamp};
+use harness::history::LogBlock;
+use std::sync::Arc;
+
+use crate::time::Time;
+
+pub(crate) struct Log {
+    /// One, until the bulletin forks. Clients and the judge go by the first.
+    pub branches: Vec<Branch>,
+    /// Every entry so far, for a corrupt leader to repeat.
+    pub seen: Vec<Vec<u8>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Branch {
+    /// By position. The first holds the state at genesis.
+    pub blocks: Vec<Arc<Block>>,
+    pub waiting: Vec<Vec<u8>>,
+    pub is_hurried: bool,
+}
+
+pub(crate) struct Block {
+    pub hash: Hash,
+    pub made_at: Time,
+    /// Its size for a reader.
+    pub bytes: usize,
+    pub timestamp: Timestamp,
+    pub state: Arc<State>,
+    pub record: LogBlock,
+}
+
+impl Log {
+    pub fn new(state: State) -> Self {
+        let record = LogBlock { position: Position(0), time_us: 0, entries: Vec::new(), events: Vec::new() };
+        let (hash, state) = (state.id().0, Arc::new(state));
+        let genesis =
+            Arc::new(Block { hash, made_at: Time::ZERO, bytes: 0, timestamp: Timestamp(0), state, record });
+        Self {
+            branches: vec![Branch { blocks: vec![genesis], waiting: Vec::new(), is_hurried: false }],
+            seen: Vec::new(),
+        }
+    }
+
+    /// The newest state.
+    pub fn state(&self) -> Arc<State> {
+        Arc::clone(&self.branches[0].head().state)
+    }
+}
+
+impl Branch {
+    pub fn head(&self) -> &Block {
+        self.blocks.last().expect("there is genesis")
+    }
+}
