@@ -1,7 +1,7 @@
 //! A client for Bitcoin Core's JSON-RPC.
 //!
 //! [`Client`] has only methods that Core has, under Core's names, so a federation node cannot tell the stand-in
-//! ledger from a real one. The stand-in's test methods are in [`sim`], which no federation node uses.
+//! ledger from a real one.
 //!
 //! ```no_run
 //! # async fn run() -> Result<(), chain::Error> {
@@ -16,8 +16,8 @@ mod answers;
 mod client;
 mod error;
 mod methods;
-pub mod sim;
 
 pub use answers::*;
 pub use client::Client;
 pub use error::{Error, RpcError, code};
+pub use methods::decode;

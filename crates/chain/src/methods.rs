@@ -153,6 +153,7 @@ fn encode_all(transactions: &[Transaction]) -> Value {
     transactions.iter().map(encode).collect()
 }
 
-pub(crate) fn decode<T: Decodable>(hex: &str) -> Result<T, Error> {
+/// Reads a block or a transaction from the hex in which Core gives it.
+pub fn decode<T: Decodable>(hex: &str) -> Result<T, Error> {
     deserialize(&const_hex::decode(hex).map_err(Error::malformed)?).map_err(Error::malformed)
 }

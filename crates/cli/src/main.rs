@@ -1,4 +1,4 @@
-//! The production binary, which holds no lab code. Operators install it under the name `custody`.
+//! The production binary, which holds no lab code and no test hook. `cargo production` builds it.
 
 use cli::Command;
 

@@ -138,7 +138,7 @@ impl Entry {
 
     /// An entry that nobody signed, for models whose millions of entries all come from ideal authors. No node may
     /// use this, and `clippy.toml` sees to that.
-    #[doc(hidden)]
+    #[cfg(feature = "unsigned-entries")]
     pub fn presumed_signed(author: Key, body: Body) -> Self {
         Self { author, signature: Signature::from_slice(&[1; 64]).expect("a signature has 64 bytes"), body }
     }

@@ -27,15 +27,17 @@ mod predecessor;
 mod probes;
 mod process;
 mod seats;
+#[cfg(feature = "wrong-clock")]
+mod wrong_clock;
 
 pub use backoff::{Backoff, Budget, Retry};
 pub use disk::{DataDir, folder_of, sync_folder, write_atomically};
 pub use ports::{Ports, bind, free_ports};
 pub use probes::Probes;
-pub use process::{
-    CLOCK_ERROR_FILE, harden, lower_thread_priority, now_ms, now_us, set_thread_niceness, shutdown,
-};
+pub use process::{harden, lower_thread_priority, now_ms, now_us, set_thread_niceness, shutdown};
 pub use seats::{Seat, Seats};
+#[cfg(feature = "wrong-clock")]
+pub use wrong_clock::CLOCK_ERROR_FILE;
 
 /// Puts what was being done in front of the system's own words, and keeps the error's kind.
 fn explain(doing: impl std::fmt::Display, error: std::io::Error) -> std::io::Error {

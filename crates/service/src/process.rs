@@ -1,11 +1,6 @@
 //! The process itself: its limits, its threads' priority, its clock and its end.
 
-use std::{
-    fs::File,
-    os::unix::fs::FileExt,
-    sync::LazyLock,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -73,20 +68,9 @@ pub fn now_ms() -> u64 {
 /// Microseconds since the Unix epoch.
 pub fn now_us() -> u64 {
     let now_us = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_micros() as u64);
-    now_us.saturating_add_signed(clock_error_ms().saturating_mul(1_000))
-}
-
-/// For fault tests: this environment variable names a file whose first 8 bytes (little-endian, signed) say by
-/// how many milliseconds the process's clock is wrong. It is read at each look, so the clock can jump.
-pub const CLOCK_ERROR_FILE: &str = "CUSTODY_TEST_CLOCK_ERROR_FILE";
-
-fn clock_error_ms() -> i64 {
-    static FILE: LazyLock<Option<File>> =
-        LazyLock::new(|| File::open(std::env::var_os(CLOCK_ERROR_FILE)?).ok());
-    let mut bytes = [0; 8];
-    FILE.as_ref()
-        .and_then(|file| file.read_exact_at(&mut bytes, 0).ok())
-        .map_or(0, |()| i64::from_le_bytes(bytes))
+    #[cfg(feature = "wrong-clock")]
+    let now_us = now_us.saturating_add_signed(crate::wrong_clock::error_ms().saturating_mul(1_000));
+    now_us
 }
 
 #[cfg(all(test, target_os = "linux"))]

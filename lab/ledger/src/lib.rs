@@ -4,10 +4,12 @@
 //! - [`model`] is the ledger itself. It does no I/O and reads no clock, so a simulator can drive it directly.
 //! - `store` keeps the chain and the record of submissions on disk.
 //! - [`Server`] puts the two behind JSON-RPC, and keeps everything slow outside the ledger's lock.
+//! - [`sim`] is the client for the test methods that Core lacks.
 
 mod config;
 pub mod model;
 mod server;
+pub mod sim;
 mod store;
 
 pub use config::{BlockTiming, Config};

@@ -5,10 +5,10 @@ use std::io::Write;
 use std::time::Duration;
 
 use bitcoin::{Block, BlockHash, OutPoint, Transaction, Txid};
-use chain::sim::Sim;
 use chain::{Client, Error};
 use futures::future::join_all;
 use ledger::Wallet;
+use ledger::sim::Sim;
 
 use crate::process::{PATIENCE, Process};
 

@@ -63,7 +63,7 @@ async fn malformed_and_oversized_requests_are_told_what_is_wrong() {
         (call("getblock", json!(["é".repeat(100_000)])), "blockhash must be of length 64"),
         (call("sendrawtransaction", json!(["02000000ffffffffffffffffff"])), "TX decode failed"),
         (call("submitpackage", json!([vec!["00"; 26]])), "between 1 and 25"),
-        (call("generatetoaddress", json!([u32::MAX, chain::sim::nobody()])), "At most"),
+        (call("generatetoaddress", json!([u32::MAX, ledger::sim::nobody()])), "At most"),
         (
             call("sim_pay", json!([vec![json!({ "script": "51", "amount": u64::MAX }); 2]])),
             "bad-txns-vout-negative",

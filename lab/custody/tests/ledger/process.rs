@@ -5,8 +5,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use chain::Client;
-use chain::sim::Sim;
 use ledger::Config;
+use ledger::sim::Sim;
 use tokio::process::{Child, Command};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);

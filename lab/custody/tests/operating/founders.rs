@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use bitcoin::{Address, Amount, OutPoint, ScriptBuf, TxOut};
-use chain::sim::Sim;
+use ledger::sim::Sim;
 use serde_json::Value;
 use service::Ports;
 use tempfile::TempDir;
@@ -118,7 +118,7 @@ impl Founders {
         let (root, ports) =
             (tempfile::tempdir().unwrap(), service::free_ports(2 + NAMES.len() * PORTS_EACH).unwrap());
         let (ledger_address, gateway) = (ports.address(0), ports.address(1));
-        let mut ledger = Machine::new(root.path().join("ledger"));
+        let mut ledger = Machine::in_the_lab(root.path().join("ledger"));
         let example = include_str!("../../../ledger/ledger.toml");
         let config = example.replace("block_interval_ms = 1000", "block_interval_ms = 200");
         std::fs::write(ledger.file("ledger.toml"), config).unwrap();

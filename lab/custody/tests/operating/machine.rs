@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::documents;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_custody");
+const LAB_BINARY: &str = env!("CARGO_BIN_EXE_custody");
 const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Polls until `attempt` gives something.
@@ -43,10 +43,21 @@ pub struct Machine {
 }
 
 impl Machine {
+    /// It has the binary that `$CUSTODY_PRODUCTION` names, as in CI, or else the lab's.
     pub fn new(folder: PathBuf) -> Self {
+        let production = std::env::var_os("CUSTODY_PRODUCTION");
+        Self::with(folder, Path::new(&production.unwrap_or(LAB_BINARY.into())))
+    }
+
+    /// The stand-in ledger's machine, which needs the lab's binary.
+    pub fn in_the_lab(folder: PathBuf) -> Self {
+        Self::with(folder, Path::new(LAB_BINARY))
+    }
+
+    fn with(folder: PathBuf, binary: &Path) -> Self {
+        assert!(binary.is_absolute() && binary.is_file(), "{} is no binary", binary.display());
         fs::create_dir_all(&folder).unwrap();
-        let path =
-            format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let path = format!("{}:{}", binary.parent().unwrap().display(), std::env::var("PATH").unwrap());
         let mut machine = Self { folder, variables: BTreeMap::new(), nodes: BTreeMap::new() };
         machine.set("PATH", path).set("CUSTODY_WORK_FACTOR", 4);
         machine

@@ -74,7 +74,7 @@ impl Devnet {
         let faucet_coin = transaction.input.first().context("the faucet spent nothing")?.previous_output;
         if transaction.output.iter().any(|output| output.script_pubkey.is_p2tr() && output.value < DUST) {
             if ledger.get_tx_out(faucet_coin, true).await?.is_some() {
-                ledger.generate_block(&chain::sim::nobody(), std::slice::from_ref(transaction)).await?;
+                ledger.generate_block(&ledger::sim::nobody(), std::slice::from_ref(transaction)).await?;
             }
             return Ok(());
         }

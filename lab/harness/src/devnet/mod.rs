@@ -27,9 +27,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use chain::sim::Sim;
 use federation::Card;
 use follower::{Federation, Recovery};
+use ledger::sim::Sim;
 pub use manifest::{Manifest, Node, Role};
 pub use options::{Options, Usage, expand_names};
 pub use probes::Metrics;

@@ -4,9 +4,9 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use bitcoin::{OutPoint, TxOut};
-use chain::sim::Sim;
 use federation::{Amount, Key, Request, State, settlement::Memo};
 use gateway::api::SignedRequest;
+use ledger::sim::Sim;
 use tokio::sync::watch;
 
 use crate::{

@@ -8,9 +8,10 @@ use std::{
 
 use anyhow::Result;
 use bitcoin::{Block, Transaction, TxOut};
-use chain::{Client, sim::Sim};
+use chain::Client;
 use federation::{Amount, Height, State};
 use futures::{StreamExt, TryStreamExt, stream};
+use ledger::sim::Sim;
 use tokio::sync::watch;
 
 use crate::{
@@ -70,7 +71,7 @@ pub(super) async fn submissions(ledger: &Sim) -> Result<Vec<Submitted>> {
     let mut probes = HashMap::new();
     for _ in 0..CLOCK_PROBES {
         let output =
-            TxOut { value: Amount::from_sat(1_000), script_pubkey: chain::sim::nobody().script_pubkey() };
+            TxOut { value: Amount::from_sat(1_000), script_pubkey: ledger::sim::nobody().script_pubkey() };
         let before = service::now_us() as i64;
         probes.insert(ledger.pay(&[output], true).await?.compute_txid(), (before, service::now_us() as i64));
     }

@@ -121,7 +121,7 @@ impl Ledger {
 
     /// Mines a block from the mempool, with a reward that no one can spend.
     pub fn mine(&mut self, now_us: u64) -> Arc<Block> {
-        self.mine_to(chain::sim::nobody().script_pubkey(), now_us)
+        self.mine_to(crate::sim::nobody().script_pubkey(), now_us)
     }
 
     /// Mines a block from the mempool.

@@ -145,7 +145,7 @@ impl Node {
     pub fn submissions(
         &self,
         from: u64,
-    ) -> impl Iterator<Item = anyhow::Result<chain::sim::Submission>> + use<> {
+    ) -> impl Iterator<Item = anyhow::Result<crate::sim::Submission>> + use<> {
         self.record.lock().rows(from)
     }
 

@@ -12,7 +12,7 @@ const RECORD_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Mines at the present interval, and starts afresh whenever that is set.
 pub async fn mine(node: Arc<Node>, timing: BlockTiming) {
-    let reward = chain::sim::nobody().script_pubkey();
+    let reward = crate::sim::nobody().script_pubkey();
     let mut interval_ms = node.block_interval_ms.subscribe();
     let mut last = Instant::now();
     loop {

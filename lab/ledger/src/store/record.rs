@@ -68,7 +68,7 @@ impl Record {
     }
 
     /// The rows from index `from` to the present end. Reading them holds up no writer.
-    pub fn rows(&self, from: u64) -> impl Iterator<Item = anyhow::Result<chain::sim::Submission>> + use<> {
+    pub fn rows(&self, from: u64) -> impl Iterator<Item = anyhow::Result<crate::sim::Submission>> + use<> {
         let reader = self.frames.reader();
         let mark = usize::try_from(from / ROWS_PER_MARK).ok().and_then(|mark| self.marks.get(mark));
         let mut offset = mark.copied().unwrap_or_default();
@@ -86,11 +86,11 @@ impl Record {
     }
 }
 
-fn describe(index: u64, payload: &[u8], reader: &Reader) -> anyhow::Result<chain::sim::Submission> {
+fn describe(index: u64, payload: &[u8], reader: &Reader) -> anyhow::Result<crate::sim::Submission> {
     let (Row { unix_us, user, txid, reason, repeats }, bytes) = postcard::take_from_bytes(payload)?;
     let hex = match repeats {
         None => const_hex::encode(bytes),
         Some(offset) => const_hex::encode(postcard::take_from_bytes::<Row>(&reader.frame(offset)?.0)?.1),
     };
-    Ok(chain::sim::Submission { index, unix_us, user, txid, hex, accepted: reason.is_none(), reason })
+    Ok(crate::sim::Submission { index, unix_us, user, txid, hex, accepted: reason.is_none(), reason })
 }

@@ -1,7 +1,7 @@
 //! A ledger that listens, in this process.
 
 use chain::Client;
-use chain::sim::Sim;
+use ledger::sim::Sim;
 use ledger::{Config, Server};
 
 pub struct Served {

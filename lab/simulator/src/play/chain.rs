@@ -56,7 +56,7 @@ impl World {
         let (now_us, market, chain) = (self.unix_us(), self.market(), &mut self.chain);
         chain.ledger.set_fee_market(market);
         let draft = chain.ledger.draft(now_us);
-        let block = if is_empty { draft } else { draft.fill() }.seal(chain::sim::nobody().script_pubkey());
+        let block = if is_empty { draft } else { draft.fill() }.seal(ledger::sim::nobody().script_pubkey());
         chain.ledger.apply(&ledger::model::Change::Extend(Arc::clone(&block)), now_us);
         chain.blocks.insert(block.hash(), Arc::new(block.to_bitcoin()));
         chain.highest_tip = chain.highest_tip.max(chain.tip().height);

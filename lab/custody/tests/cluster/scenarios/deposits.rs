@@ -4,11 +4,11 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result};
 use bitcoin::{Amount, OutPoint, TxOut};
-use chain::sim::nobody;
 use federation::{Epoch, deposits::HoldReason, settlement::Memo};
 use gateway::api::{DepositStatus, WithdrawalStatus};
 use harness::{Answer, Options};
 use ledger::Wallet;
+use ledger::sim::nobody;
 
 use super::{BLOCK_INTERVAL_MS, DEPOSIT, Scenario, new_account, with_spares};
 

@@ -4,11 +4,11 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result};
 use bitcoin::{Block, OutPoint, Transaction, Txid, transaction::Version};
-use chain::sim::nobody;
 use federation::{Height, settlement::Memo};
 use gateway::api::WithdrawalStatus::{Broadcast, Settled};
 use harness::Options;
 use ledger::Wallet;
+use ledger::sim::nobody;
 
 use super::{BLOCK_INTERVAL_MS, DEPOSIT, Scenario, eventually, new_account, with_spares};
 

@@ -117,7 +117,7 @@ async fn a_gateway_and_a_replica_that_alter_replay_and_withhold_requests_move_no
     scenario.open_for_business().await?;
 
     // Only the liar has this one. Its owner is told, for good, that it has expired.
-    let withheld = scenario.request(&chain::sim::nobody());
+    let withheld = scenario.request(&ledger::sim::nobody());
     let is_enough = async || Ok((liar.hoard.lock().unwrap().len() >= 10 * Lie::ALL.len()).then_some(()));
     eventually("every lie to be told", is_enough).await?;
     scenario.hand_over("s3-s6").await?;

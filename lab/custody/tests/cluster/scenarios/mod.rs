@@ -9,9 +9,9 @@ mod lying_gateway;
 mod lying_replica;
 mod vaults;
 
+use ::ledger::sim::{self, Sim};
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut};
-use chain::sim::Sim;
 use federation::{Epoch, Height, Key, epochs::EpochState, settlement::Memo};
 use follower::EpochView;
 use gateway::api::{Ceremony, CeremonyPhase, Deposit, SignedRequest, Status, Withdrawal, WithdrawalStatus};
@@ -211,7 +211,7 @@ impl Scenario {
 
     /// A new withdrawal is accepted, signed, mined and settled.
     async fn pays(&self) -> Result<Withdrawal> {
-        self.withdraw(&chain::sim::nobody(), WithdrawalStatus::Settled).await
+        self.withdraw(&sim::nobody(), WithdrawalStatus::Settled).await
     }
 
     /// Every promise was kept, and the audit agrees with the gateway.

@@ -2,8 +2,8 @@
 
 use bitcoin::{OutPoint, Transaction};
 use chain::Client;
-use chain::sim::Sim;
 use ledger::Wallet;
+use ledger::sim::Sim;
 use rayon::prelude::*;
 
 const SATOSHIS: u64 = 10_000_000;

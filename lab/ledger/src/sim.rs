@@ -1,11 +1,9 @@
 //! The stand-in ledger's methods for tests. Core has none of them, and no federation node may call them.
 
 use bitcoin::{Address, BlockHash, Network, ScriptBuf, Transaction, TxOut, Txid};
+use chain::{Client, Error, decode};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-
-use crate::methods::decode;
-use crate::{Client, Error};
 
 /// One verdict of the ledger on one transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
