@@ -282,5 +282,6 @@ pub(crate) async fn connect(address: &str, namespace: Hash) -> io::Result<Connec
 /// The next response. Cancel-safe.
 pub(crate) async fn receive(frames: &mut Frames<impl AsyncRead + Unpin>) -> io::Result<Response> {
     let frame = frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+    metrics::counter!("process_received_bytes_total", "from" => "log").increment(frame.len() as u64);
     Ok(Response::parse(frame.freeze())?)
 }

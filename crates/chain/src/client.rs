@@ -117,6 +117,7 @@ impl Client {
             }
             body.extend_from_slice(&chunk);
         }
+        metrics::counter!("process_received_bytes_total", "from" => "ledger").increment(body.len() as u64);
         match status {
             StatusCode::OK => Ok(body),
             StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(Error::Unauthorized),

@@ -32,6 +32,10 @@ static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     Collector::default().describe();
     metrics::describe_gauge!(CPU_TIME, "CPU time so far, with the fractions that the usual counter drops.");
     metrics::describe_gauge!(PEAK_MEMORY, "The most memory that has been resident at once.");
+    metrics::describe_counter!(
+        "process_received_bytes_total",
+        "From the log, the ledger node or other signers."
+    );
     // Histograms keep every sample until they are drained, even if nobody ever scrapes them.
     let upkeep = handle.clone();
     std::thread::spawn(move || {

@@ -107,6 +107,9 @@ fn print(report: &Report, json: bool) -> Result<()> {
     for (name, value) in top_level.filter(|(_, value)| !value.starts_with(['[', '{'])) {
         println!("{name:<32}{}", in_words(value.trim_end_matches(',')));
     }
+    for (kind, bytes) in &report.log_rate.log_bytes_per_s_of {
+        println!("{:<31} {bytes}", format!("log_bytes_per_s_of.{kind}"));
+    }
     for (name, traffic) in &report.replicas {
         println!("{:<32}{}", format!("{name}.received_bytes"), traffic.received_bytes);
         println!("{:<32}{}", format!("{name}.sent_bytes"), traffic.sent_bytes);

@@ -49,6 +49,11 @@ async fn a_steady_run_on_an_attached_devnet_whose_depositors_have_no_balances() 
     assert_eq!(report["sent"], devnet.federation().current_state().await?.next_sequence().0);
     assert_eq!(report["sent"], std::fs::read_to_string(devnet.dir().join("waits.csv"))?.lines().count() - 1);
     assert_eq!(devnet.processes().len(), devnet.nodes().len());
+    for source in ["peer", "ledger", "log"] {
+        assert!(report[format!("signer_received_{source}_bytes")].as_u64() > Some(0), "{report:#}");
+    }
+    let headers = report["log_bytes_per_s_of"]["headers_and_certificates"].as_u64();
+    assert!(Some(0) < headers && headers <= report["log_bytes_per_s"].as_u64(), "{report:#}");
     Ok(())
 }
 
@@ -78,4 +83,13 @@ fn bursts_and_a_cut_region_on_far_thin_links() {
     assert!(figure("sent") > 300.0 && figure("wait_p50_ms") > 200.0, "{report:#}");
     assert!(figure("log_stall_max_ms") > 70.0 && figure("run_cpu_s") > figure("signer_cpu_s"), "{report:#}");
     assert!(figure("replica_received_per_log_byte") > 1.0, "{report:#}");
+}
+
+#[test]
+fn a_network_whose_relays_would_run_out_of_file_descriptors_is_refused() {
+    let bench =
+        "ulimit -n 1000 && exec $0 bench handover --network near --signers 32 --coins 10 --depositors 10";
+    let complaint =
+        String::from_utf8(run(Command::new("sh").args(["-c", bench, CUSTODY]), 1).stderr).unwrap();
+    assert!(complaint.contains("file descriptors") && !complaint.contains("starting"), "{complaint}");
 }

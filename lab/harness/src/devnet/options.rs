@@ -58,7 +58,7 @@ pub struct Options {
     /// The first of the consecutive ports that nodes listen on [default: free ones].
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
-    /// Give the bulletin and the batches their timing for replicas in several regions.
+    /// Give the bulletin and the batches their timing for nodes in several regions, with the replicas far apart or near.
     #[arg(long)]
     pub regions: bool,
     /// Set a genesis or ledger parameter. They are listed below.

@@ -18,7 +18,8 @@ use std::{
     sync::Mutex,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
@@ -37,6 +38,10 @@ use crate::{Devnet, Role, lock};
 
 /// Enough for 15,000 connections of clients, and for those that they abandon during the longest cut.
 const PROCESSES: usize = 8;
+/// A route between two signers carries a connection for each lane, and other routes carry about as many.
+const CONNECTIONS_PER_ROUTE: usize = 2;
+/// What a relay process needs besides, mostly for its part of the clients' connections.
+const SPARE_DESCRIPTORS: usize = 500;
 const STOPPED: &str = "a relay has stopped";
 
 /// The first line of a relay process's input: where the links are, and whose they are.
@@ -58,6 +63,7 @@ pub struct Network {
     pub(crate) gateways: Vec<String>,
     processes: Mutex<Vec<Child>>,
     links: Links,
+    shape: Shape,
     _port: service::Ports,
 }
 
@@ -76,14 +82,20 @@ impl Network {
         }
         let port = service::free_ports(1)?;
         let (routes, gateways) = wiring::wire(devnet, shape, port.base(), exposed)?;
+        check_descriptors(routes.len())?;
         let start =
             |_| Command::new(binary).arg("relay").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let processes = (0..PROCESSES).map(start).collect::<io::Result<_>>()?;
-        let network = Self { gateways, processes: Mutex::new(processes), links, _port: port };
+        let network = Self { gateways, processes: Mutex::new(processes), links, shape, _port: port };
         let greeting: Greeting = (file.path().into(), names(devnet));
         network.tell(&greeting)?;
         routes.into_iter().try_for_each(|route| network.tell(&Order::Open(route)))?;
         network.confirm().map(|()| network)
+    }
+
+    /// Where the nodes are, and how thin their links.
+    pub(crate) fn shape(&self) -> Shape {
+        self.shape
     }
 
     /// What a node has received and sent so far.
@@ -124,6 +136,18 @@ impl Network {
     fn tell(&self, order: &impl Serialize) -> Result<()> {
         tell(&mut lock(&self.processes), order)
     }
+}
+
+/// Each relay process listens on every route, carries its part of the connections, and raises its limit as far as it may.
+fn check_descriptors(routes: usize) -> Result<()> {
+    let needed = routes + 2 * CONNECTIONS_PER_ROUTE * routes / PROCESSES + SPARE_DESCRIPTORS;
+    let allowed = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    ensure!(
+        needed as u64 <= allowed,
+        "the relays for this devnet's {routes} routes need about {needed} file descriptors each, and the hard limit \
+         is {allowed}: raise `ulimit -Hn`, take fewer signers, or give the nodes machines of their own"
+    );
+    Ok(())
 }
 
 fn tell(processes: &mut [Child], order: &impl Serialize) -> Result<()> {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use crate::Devnet;
+use crate::{Devnet, Role};
 
 /// Between the regions, in their order. These are the delays of `journal/real-machines.md`.
 const ROUND_TRIPS_MS: [[u64; 4]; 4] =
     [[0, 70, 90, 170], [70, 0, 150, 110], [90, 150, 0, 210], [170, 110, 210, 0]];
+/// Between two sites that are near each other.
+const NEAR_ROUND_TRIP_MS: u64 = 20;
 
 /// What a network is like while no fault strikes it. The default neither delays nor caps anything.
 #[derive(clap::Args, Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,20 +30,30 @@ pub enum Places {
     OneSite,
     /// Dealt in turn to east, west, Europe and Asia, with the ledger and the clients in the east. Implies --regions.
     Regions,
+    /// The same, but each replica has a site of its own, 20 ms from the other replicas and from the east.
+    Near,
 }
 
 impl Shape {
     /// Whether the nodes are far apart, and so need the devnet's settings for regions.
     pub fn has_regions(&self) -> bool {
-        self.places == Some(Places::Regions)
+        matches!(self.places, Some(Places::Regions | Places::Near))
     }
 
     pub(super) fn one_way_delay(&self, devnet: &Devnet, from: &str, to: &str) -> Duration {
-        if !self.has_regions() {
+        if !self.has_regions() || from == to {
             return Duration::ZERO;
         }
-        let [from, to] = [from, to].map(|name| Region::of(devnet, name) as usize);
-        Duration::from_millis(ROUND_TRIPS_MS[from][to]) / 2
+        let [from, to] = [from, to].map(|name| self.region(devnet, name));
+        let [there, back] = [from, to].map(|region| region.unwrap_or(Region::East) as usize);
+        let least_ms = if from.is_none() || to.is_none() { NEAR_ROUND_TRIP_MS } else { 0 };
+        Duration::from_millis(ROUND_TRIPS_MS[there][back].max(least_ms)) / 2
+    }
+
+    /// `None` for a replica at a site of its own, which is as far from the other regions as the east is.
+    pub(crate) fn region(&self, devnet: &Devnet, name: &str) -> Option<Region> {
+        let is_replica = devnet.node(name).is_ok_and(|node| node.role == Role::Bulletin);
+        (self.places != Some(Places::Near) || !is_replica).then(|| Region::of(devnet, name))
     }
 }
 
@@ -55,9 +67,28 @@ pub(crate) enum Region {
 
 impl Region {
     /// Each role is dealt out from the east on. The clients are no node, and sit in the east too.
-    pub(crate) fn of(devnet: &Devnet, name: &str) -> Self {
+    fn of(devnet: &Devnet, name: &str) -> Self {
         let place = |role| devnet.with_role(role).position(|node| node.name == name);
         let index = devnet.node(name).ok().and_then(|node| place(node.role)).unwrap_or(0);
         [Self::East, Self::West, Self::Europe, Self::Asia][index % 4]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+
+    #[test]
+    fn near_replicas_leave_the_signers_in_their_regions() {
+        let dir = tempfile::tempdir().unwrap();
+        let devnet = Devnet::init("custody", dir.path(), &Options::quick()).unwrap();
+        let round_trips_ms = |places| {
+            let shape = Shape { places: Some(places), link_mbit: None };
+            [("b3", "b4"), ("b4", "g1"), ("b4", "b4"), ("b4", "s4"), ("s3", "s4")]
+                .map(|(from, to)| 2 * shape.one_way_delay(&devnet, from, to).as_millis())
+        };
+        assert_eq!(round_trips_ms(Places::Regions), [210, 170, 0, 0, 210]);
+        assert_eq!(round_trips_ms(Places::Near), [20, 20, 0, 170, 210]);
     }
 }

@@ -1,10 +1,13 @@
 //! Follows the log from genesis, and keeps every entry and event.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
 use anyhow::{Context, Result};
 use bulletin::{Block, Reader};
-use federation::{Entry, State, Timestamp};
+use federation::{Body, Entry, Position, State, Statement, Timestamp};
 use follower::Federation;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -24,8 +27,32 @@ pub struct LogGrowth {
     pub log_stall_max_ms: u64,
 }
 
+/// What the log has carried from its start up to one block.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tally {
+    pub(crate) position: Position,
+    pub(crate) time: Timestamp,
+    /// By the kind of entry.
+    pub(crate) bytes: BTreeMap<&'static str, u64>,
+}
+
+/// `None` is an entry that does not open.
+fn kind_of(entry: Option<&Entry>) -> &'static str {
+    match entry.map(Entry::body) {
+        None => "junk",
+        Some(Body::Request(_)) => "requests",
+        Some(Body::Statement(Statement::Report(_))) => "reports",
+        Some(Body::Statement(Statement::Chunk(_))) => "chunks",
+        Some(Body::Statement(Statement::Checkpoint(_))) => "checkpoints",
+        Some(Body::Statement(Statement::Signed { .. })) => "signatures",
+        Some(Body::Statement(Statement::Propose(_) | Statement::Approve(_))) => "votes",
+        Some(Body::Statement(_)) => "ceremonies",
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Kept {
+    pub(super) tally: Tally,
     pub(super) growth: LogGrowth,
     pub(super) blocks: Vec<LogBlock>,
     /// The least by which our clock was ahead of a block's when it arrived: the offset between the two clocks,
@@ -63,11 +90,17 @@ fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
     let (id, time_us) = (*state.id(), block.timestamp_ms * 1_000);
     let offset_us = service::now_us() as i64 - time_us as i64;
     let entries = block.entries.par_iter().with_min_len(ENTRIES_PER_THREAD);
-    let entries: Vec<Entry> = entries.filter_map(|bytes| Entry::open(bytes, &id).ok()).collect();
+    let opened: Vec<Option<Entry>> = entries.map(|bytes| Entry::open(bytes, &id).ok()).collect();
+    let kinds: Vec<_> = opened.iter().map(|entry| kind_of(entry.as_ref())).collect();
+    let entries: Vec<Entry> = opened.into_iter().flatten().collect();
     let gap_ms = state.active().map_or(0, |_| block.timestamp_ms.saturating_sub(state.now().0));
     let events = state.apply(Timestamp(block.timestamp_ms), &entries);
     let mut kept = lock(kept);
-    kept.growth.log_bytes += block.entries.iter().map(|entry| entry.len() as u64).sum::<u64>();
+    (kept.tally.position, kept.tally.time) = (state.position(), state.now());
+    for (kind, entry) in kinds.into_iter().zip(&block.entries) {
+        *kept.tally.bytes.entry(kind).or_default() += entry.len() as u64;
+        kept.growth.log_bytes += entry.len() as u64;
+    }
     kept.growth.log_stall_max_ms = kept.growth.log_stall_max_ms.max(gap_ms);
     kept.clock_offset_us = Some(kept.clock_offset_us.map_or(offset_us, |least| least.min(offset_us)));
     if !entries.is_empty() || !events.is_empty() {

@@ -23,6 +23,7 @@ use tokio::task::{JoinSet, block_in_place};
 
 use self::depositor::Depositor;
 pub use self::log::LogGrowth;
+pub(crate) use self::log::Tally;
 use crate::{
     Answer, Depositors, Devnet, History,
     devnet::Carried,
@@ -189,6 +190,11 @@ impl Recorder {
     /// How the log has grown, up to the newest block that has reached us.
     pub fn log_growth(&self) -> LogGrowth {
         lock(&self.log).growth
+    }
+
+    /// What the log has carried, up to the same block.
+    pub(crate) fn log_tally(&self) -> Tally {
+        lock(&self.log).tally.clone()
     }
 
     /// Starts a load. It counts on its accounts' balances as they are now, so run one at a time.

@@ -225,6 +225,7 @@ async fn read_length(socket: &mut BufReader<OwnedReadHalf>, limit: usize) -> io:
 async fn read_frame(socket: &mut BufReader<OwnedReadHalf>, length: usize) -> io::Result<Vec<u8>> {
     let mut frame = vec![0; length];
     socket.read_exact(&mut frame).await?;
+    metrics::counter!("process_received_bytes_total", "from" => "peers").increment(length as u64);
     Ok(frame)
 }
 

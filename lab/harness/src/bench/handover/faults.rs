@@ -200,11 +200,11 @@ impl<'a> Damage<'a> {
     }
 
     fn cut_off(&mut self, region: Option<Region>) -> Result<String> {
-        let is_inside = |name: &String| Some(Region::of(self.devnet, name)) == region;
+        let network = self.network.context("there is no network to cut")?;
+        let is_inside = |name: &String| network.shape().region(self.devnet, name) == region;
         let (inside, outside): (Vec<_>, Vec<_>) =
             network::names(self.devnet).into_iter().partition(is_inside);
-        self.cuts
-            .extend(self.network.context("there is no network to cut")?.partition(&inside, &outside, false)?);
+        self.cuts.extend(network.partition(&inside, &outside, false)?);
         Ok(format!("cut off {}", inside.join(", ")))
     }
 

@@ -43,6 +43,10 @@ pub struct Figures {
     pub handover_fees: u64,
     pub signer_cpu_s: f64,
     pub peak_signer_rss_mib: f64,
+    pub signer_received_bytes: u64,
+    pub signer_received_peer_bytes: u64,
+    pub signer_received_ledger_bytes: u64,
+    pub signer_received_log_bytes: u64,
     pub signers_unmeasured: usize,
     /// When the span began, in seconds after the first request.
     pub started_s: f64,
@@ -68,6 +72,10 @@ impl Figures {
             handover_fees,
             signer_cpu_s,
             peak_signer_rss_mib,
+            signer_received_bytes,
+            signer_received_peer_bytes,
+            signer_received_ledger_bytes,
+            signer_received_log_bytes,
             signers_unmeasured
         )
     }
@@ -118,6 +126,7 @@ impl<'a> Run<'a> {
         let times = span.map_or(first_us..=last_us, |span| span.approved_us..=span.retired_us);
         let waits = during(&self.waits, &times);
         let wait_ms = || waits.iter().map(|wait| wait.wait_ms);
+        let [from_peers, from_ledger, from_log] = used.received_bytes.map(|bytes| bytes as u64);
         let figures = Figures {
             wait_p50_ms: percentile(wait_ms(), 50),
             wait_p99_ms: percentile(wait_ms(), 99),
@@ -127,6 +136,10 @@ impl<'a> Run<'a> {
             overhead_vbytes_per_withdrawal: self.overhead(&times),
             signer_cpu_s: rounded(used.cpu_s),
             peak_signer_rss_mib: rounded(used.peak_rss_bytes / f64::from(1 << 20)),
+            signer_received_bytes: from_peers + from_ledger + from_log,
+            signer_received_peer_bytes: from_peers,
+            signer_received_ledger_bytes: from_ledger,
+            signer_received_log_bytes: from_log,
             signers_unmeasured: used.unmeasured,
             started_s: seconds(first_us, *times.start()),
             ..Figures::default()

@@ -2,6 +2,7 @@
 
 mod faults;
 mod figures;
+mod log_rate;
 mod surge;
 mod usage;
 
@@ -11,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 pub use faults::Fault;
 use federation::State;
 pub use figures::Figures;
+pub use log_rate::LogRate;
 use serde::Serialize;
 pub use surge::Surge;
 use tokio::time::sleep;
@@ -96,7 +98,7 @@ impl Plan {
         if let Some(name) = self.victim.iter().find(|name| !may_be_named.contains(name)) {
             Err(devnet::Usage(format!("--victim {name}: the devnet has no such replica or gateway")))
         } else if self.fault.iter().any(|fault| fault.region().is_some()) && !self.shape.has_regions() {
-            Err(devnet::Usage("a region can be cut off only with --network regions".into()))
+            Err(devnet::Usage("a region can be cut off only with --network regions or near".into()))
         } else {
             Ok(())
         }
@@ -125,6 +127,9 @@ pub struct Report {
     /// The log's size and its longest stall.
     #[serde(flatten)]
     pub log: LogGrowth,
+    /// How fast it grew while the load ran.
+    #[serde(flatten)]
+    pub log_rate: LogRate,
     /// The processor time of all nodes, from their starts.
     pub run_cpu_s: f64,
     /// What each replica has received and sent since its start, if the links run through relays.
@@ -135,6 +140,8 @@ pub struct Report {
     pub replica_received_per_log_byte: Option<f64>,
     /// How late the load generator was with its sends. It is part of the waits.
     pub send_lag_p99_ms: f64,
+    /// The latest that it was.
+    pub send_lag_max_ms: f64,
     /// How often a request was left undecided, by the code of the 503, or `no_answer`.
     pub retries: BTreeMap<String, usize>,
     /// What clients did with a 503.
@@ -170,6 +177,7 @@ pub async fn run(
     let on_503 = plan.on_503.unwrap_or(if plan.surge.is_some() { On503::GiveUp } else { On503::Retry });
     let flood = (plan.flood > 0).then(|| start_flood(devnet, &recorder, plan)).transpose()?;
     let load = recorder.load_with(profile, Habits { choice: plan.gateway_choice, on_503 }).await?;
+    let log_at_start = recorder.log_tally();
     let (mut spans, mut middle_us) = (Vec::new(), 0..0);
     if let Some(seconds) = plan.steady {
         middle_us = hold_steady(&load, plan, Duration::from_secs(seconds.into())).await;
@@ -181,6 +189,7 @@ pub async fn run(
             spans.push((Some(rotation), usage.take().await));
         }
     }
+    let log_at_end = recorder.log_tally();
     ensure!(!load.has_run_dry(), "the depositors ran out of money: give the devnet more coins");
     if let Some(flood) = flood {
         say(format!("the flooders got {} calls through", flood.answered()));
@@ -195,6 +204,7 @@ pub async fn run(
     let (log, replicas) = (recorder.log_growth(), replicas_traffic(devnet, network));
     let most_received = replicas.values().map(|traffic| traffic.received_bytes).max();
     usage.take().await;
+    let log_rate = LogRate::between(devnet, &log_at_start, &log_at_end).await?;
 
     say("checking the promises".into());
     let violations = crate::check(&history);
@@ -210,11 +220,13 @@ pub async fn run(
         refused: run.waits.iter().filter(|wait| wait.sequence.is_none()).count(),
         figures: each.iter().copied().reduce(Figures::worse).context("nothing was measured")?,
         log,
+        log_rate,
         run_cpu_s: figures::rounded(usage.run_cpu_s),
         replicas,
         replica_received_per_log_byte: most_received
             .map(|bytes| figures::rounded(bytes as f64 / log.log_bytes as f64)),
         send_lag_p99_ms: super::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
+        send_lag_max_ms: super::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 100),
         retries: count_retries(&history),
         on_503,
         surge: plan.surge.map(|_| Surge::of(&run.waits, middle_us)),

@@ -11,6 +11,8 @@ use crate::{
 
 /// A node on a saturated host may be slow to answer.
 const ATTEMPTS: usize = 4;
+/// Whom a signer receives bytes from, as its metrics name them.
+const SOURCES: [&str; 3] = ["peers", "ledger", "log"];
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Used {
@@ -18,13 +20,16 @@ pub(super) struct Used {
     pub(super) cpu_s: f64,
     /// The largest that any signer has been since it started.
     pub(super) peak_rss_bytes: f64,
-    /// Signers that did not answer, and so are missing from the other two.
+    /// From each of [`SOURCES`], by the average signer.
+    pub(super) received_bytes: [f64; 3],
+    /// Signers that did not answer, and so are missing from the other figures.
     pub(super) unmeasured: usize,
 }
 
 pub(super) struct Usage<'a> {
     devnet: &'a Devnet,
-    last_cpu_s: HashMap<&'a str, f64>,
+    /// Each node's counters at its last reading.
+    last: HashMap<(&'a str, String), f64>,
     used: Used,
     /// All nodes, from their starts up to the last reading.
     pub(super) run_cpu_s: f64,
@@ -32,7 +37,7 @@ pub(super) struct Usage<'a> {
 
 impl<'a> Usage<'a> {
     pub(super) async fn new(devnet: &'a Devnet) -> Self {
-        let mut usage = Self { devnet, last_cpu_s: HashMap::new(), used: Used::default(), run_cpu_s: 0.0 };
+        let mut usage = Self { devnet, last: HashMap::new(), used: Used::default(), run_cpu_s: 0.0 };
         usage.take().await;
         usage
     }
@@ -50,6 +55,8 @@ impl<'a> Usage<'a> {
             }
         }
         self.used.unmeasured = silent.iter().filter(|node| node.role == Role::Signer).count();
+        let measured = self.devnet.with_role(Role::Signer).count() - self.used.unmeasured;
+        self.used.received_bytes = self.used.received_bytes.map(|sum| sum / measured.max(1) as f64);
         std::mem::take(&mut self.used)
     }
 
@@ -58,18 +65,31 @@ impl<'a> Usage<'a> {
         if let Ok(metrics) = Metrics::of(node).await {
             self.note(node, &metrics);
         }
-        self.last_cpu_s.remove(node.name.as_str());
+        self.last.retain(|(name, _), _| *name != node.name);
+    }
+
+    /// By how much a counter has grown since its last reading, or since its node started again.
+    fn growth(&mut self, node: &'a Node, metrics: &Metrics, series: &str) -> f64 {
+        let value = metrics.value(series).unwrap_or(0.0);
+        value
+            - self
+                .last
+                .insert((&node.name, series.into()), value)
+                .filter(|last| *last <= value)
+                .unwrap_or(0.0)
     }
 
     fn note(&mut self, node: &'a Node, metrics: &Metrics) {
-        let cpu_s = metrics.value("process_cpu_time_seconds").unwrap_or(0.0);
-        let last = self.last_cpu_s.insert(&node.name, cpu_s).filter(|last| *last <= cpu_s);
-        let since_s = cpu_s - last.unwrap_or(0.0);
+        let since_s = self.growth(node, metrics, "process_cpu_time_seconds");
         self.run_cpu_s += since_s;
         if node.role != Role::Signer {
             return;
         }
         self.used.cpu_s += since_s;
+        for (index, source) in SOURCES.iter().enumerate() {
+            let series = format!("process_received_bytes_total{{from=\"{source}\"}}");
+            self.used.received_bytes[index] += self.growth(node, metrics, &series);
+        }
         let peak = metrics.value("process_peak_resident_memory_bytes");
         self.used.peak_rss_bytes = self.used.peak_rss_bytes.max(peak.unwrap_or(0.0));
     }
