@@ -3,36 +3,41 @@
 One entry for each key decision: the problem, the options with their numbers, what failed, and what we guessed wrong. An
 entry says what was true when it was written; [docs/](../docs) says what is true now.
 
+## Numbered decisions
+
+- [Key generation: Pedersen's on the log, with public complaints and escrows for the absent](03-key-generation.md)
+- [The planner: a pool of pieces, a float by value, and batches at the ledger's pace](07-planner.md)
+- [Raising a fee without replacing anything](08-raising-a-fee.md)
+- [A deposit's coin is seasoned before it is spent](10-seasoning.md)
+- [Dust: hold what cannot pay its way, and let small coins wait for the reserve](11-dust.md)
+- [The log's writers, readers and returning replicas believe no single replica](13-log-clients.md)
+- [Flow control on the log: when things are slow, nobody sends more](14-log-flow-control.md)
+- [Who leads the log: the `f + 1` nearest replicas, in rotation](15-leading-the-log.md)
+- [Trusting a snapshot: a wiped node learns who was in charge from the certified log](17-trusting-a-snapshot.md)
+- [What a peer may ask of a signer is earned from the log](18-what-a-peer-may-ask.md)
+- [Coordinating payouts: a lead in each region, and stand-bys in waves](19-coordinating-payouts.md)
+- [Scheduling sweeps: every member coordinates, and takes over only after a standstill](20-scheduling-sweeps.md)
+- [One client, and a gateway that tells it when to come back](23-client-and-overload.md)
+- [Real machines and regions: measure on a machine for each node, and imitate that on one host](27-real-machines.md)
+
 ## Cryptography
 
 - [Signing: our own FROST3, on library arithmetic](signing-scheme.md)
 - [Signers check nonce points in batches](checking-nonce-points-in-batches.md)
 - [Curve arithmetic, eight at a time](eight-at-a-time.md)
-- [Key generation: Pedersen's, with proofs of possession, on the log](key-generation.md)
-- [Complaints: open one share, and let everyone judge](complaints.md)
-- [Escrow: every member gets a good share, present or not](escrow.md)
 - [Key files expire, and their passphrase leaves the disk](key-files-expire.md)
 
 ## The state machine
 
 - [One pure state machine, cloned after every block](state-machine.md)
-- [The planner: cut by share of the vault, and sweep without state](planner.md)
-- [Raising a fee without replacing anything](raising-a-fee.md)
-- [A solvent vault pays: a float by value, and batches by the ledger's pace](a-solvent-vault-pays.md)
-- [A batch is timed from its first request](timing-a-batch.md)
 - [The grace window is a height, and a deep reorganisation takes nothing back](grace-window.md)
 - [What is missing after a deep reorganisation](what-is-missing.md)
 - [The rules have a version, and members attest their state](rules-and-attestations.md)
-- [A deposit's coin is seasoned before it is spent](seasoning.md)
-- [Dust: hold what cannot pay its way, and let small coins wait for the reserve](dust.md)
 
 ## The log and the ledger
 
 - [The bulletin's engine: `commonware` simplex](bulletin-engine.md)
 - [The bulletin's log is a flat file beside the engine](bulletin-log-on-disk.md)
-- [Readers and writers that one replica cannot fool or stall](bulletin-clients.md)
-- [When things are slow, nobody sends more](a-log-that-cannot-be-drowned.md)
-- [Who leads the log: the `f + 1` nearest replicas, in turn](leading-the-log.md)
 - [The bulletin's latency](bulletin-latency.md)
 - [The stand-in ledger: never laxer than Core, except for one faucet](stand-in-ledger.md)
 - [At the ledger, sweeps queue before the locks and yield the processor](sweeps-and-payouts-at-the-ledger.md)
@@ -40,15 +45,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 ## The nodes
 
 - [Nonces belong to a link](signer-links.md)
-- [What a peer may ask is earned from the log](metering-peers.md)
-- [One lead for all payouts, and timeouts that nobody sets](coordinating-payouts.md)
-- [Each key's own committee coordinates its transactions](who-coordinates-a-key.md)
-- [Who submits a late payout](who-submits-a-late-payout.md)
-- [When to take over another member's sweep](taking-over-sweeps.md)
-- [Sweeping among liars: small stakes, one team, and heirs that do not stampede](sweeping-among-liars.md)
-- [A starved sweep: what a small host spends its time on](a-starved-sweep.md)
 - [The anchor is one sync, made by the follower before a signer hears of the block](anchor.md)
-- [A wiped node learns who was in charge from the certified log, not from signatures](trusting-a-snapshot.md)
 - [What a restart costs, and why a decided request takes 16 bytes](restart-time.md)
 - [A node waits for its dying predecessor](a-dying-predecessor.md)
 - [The gateway's index never syncs, and never starts late](gateway-index.md)
@@ -64,15 +61,7 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Ten times the coins](a-larger-vault.md)
 - [A quieter sweep: nonces made ahead, and threads that give way at once](a-quieter-sweep.md)
 - [Five thousand withdrawals a second, and more than that](headroom.md)
-- [A second session after a timeout, or always two](hedging-or-two-sessions.md)
-- [One machine for each node, on one site and in four regions](real-machines.md)
-- [Distances and thin links on one host](a-network-on-one-host.md)
-- [One client, which hedges when a gateway is silent](one-client.md)
-- [Overload: a gateway tells each client when to come back](turns.md)
-- [One standing lead, or a new one for each payout](standing-or-rotating-lead.md)
-- [Each region has a lead, and they race](choosing-the-lead.md)
 - [Members take turns, and a payout hedges early](taking-turns.md) (since removed)
-- [Deleting what served only a crowded host](deleting-the-thicket.md)
 
 ## Trying to break it
 
@@ -90,7 +79,6 @@ entry says what was true when it was written; [docs/](../docs) says what is true
 - [Closing the reviews' open findings](the-reviews-open-findings.md)
 - [A hostile review of the edges: bulletin, gateway, operator's commands and ledger](review-of-the-edges.md)
 - [Lying replicas and gateways, and tests that were shown to fail](lying-replicas-and-gateways.md)
-- [What a lying leader can put on the log](a-lying-leader.md)
 - [A hostile review of the final code](review-of-the-final-code.md)
 - [Tests that changed, and the promises listed again](tests-that-changed.md)
 - [The second check after the last fixes](the-second-final-check.md)

@@ -9,7 +9,7 @@ in making nonces, and 14% in checking the coordinators' nonce points.
 
 - **The stockpile follows the vault** (`a038223`), up to 524,288 nonces where it was 131,072. A member now makes t for every n coins
   and an eighth more, not one for each coin. That is a quarter less to make. It is enough because [teams are now
-  fixed](sweeping-among-liars.md) and share the work evenly; with n − t members away, the last quarter is made on demand.
+  fixed](20-scheduling-sweeps.md#among-liars) and share the work evenly; with n − t members away, the last quarter is made on demand.
 - **The window of unsettled sweeps** (`90a1704`) was six ledger blocks. At a depth of six, nearly all of that is mined and waiting
   for confirmations, so by arithmetic a long sweep could fill only about three quarters of each block. It is now six more than the depth.
   We did not measure this by itself.

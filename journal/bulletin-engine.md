@@ -47,7 +47,7 @@ replica voted after 4.5 s while the others' log was growing. It now asks them be
 deliberate breaks (no certificate check, no timestamp check, a writer that believes one replica) each failed a test.
 
 **Bounded memory, and a mempool.** See [the log on disk](bulletin-log-on-disk.md) and
-[readers and writers](bulletin-clients.md).
+[readers and writers](13-log-clients.md).
 
 ## Testing liars without lying code
 

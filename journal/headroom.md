@@ -93,7 +93,7 @@ which has other tenants. The figures of `8cb87b4` above were taken earlier, and 
 load lasted. The surges show why: turning requests away costs processor time too, in the gateways and in a generator that
 shares the host, so the federation accepts only about 3,000 a second while it sheds. Clients that retry then keep it there.
 
-[A later entry](turns.md) has clients that do retry.
+[A later entry](23-client-and-overload.md#when-to-come-back) has clients that do retry.
 
 Still open then ([a later entry](a-cheaper-request.md) gives the steady target its margin):
 

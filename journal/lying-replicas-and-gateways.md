@@ -36,7 +36,7 @@ We removed one protection at a time, by hand, and ran the test once. The nodes h
 | the anchor comes before the work is handed on | the same two | **the first passed,** as the process ends before it can answer. The second failed, which is why there are two |
 | a30a256, back to 250 ms between calls | `dialling.rs` | over 20 failed calls between two replicas and no link, 5 runs of 5. With the fix, pairs needed 3 to 6 in the run that we counted |
 
-The last row is also the first direct sight of [that bug](real-machines.md#replicas-that-turned-each-other-away), whose cause we had only read
+The last row is also the first direct sight of [that bug](27-real-machines.md), whose cause we had only read
 from the engine's source. The older relay hid it by opening connections at once.
 
 To make a write fail in a file that is already open, and with no privileges, the anchor is a link to a `memfd` that the test then seals.

@@ -34,4 +34,4 @@ with no hand-off. A pool's idle threads spin, and up to 130 followers share a ho
 **What still grows with the log:** a wiped node under `trust = "founders"` reads all of it, and a wiped gateway replays all of it.
 In the last run the wiped signer's 5.7 s were 2.1 s to read 1.6 GiB of log, 1.1 s to fetch and decode the snapshot, and 2.0 s to
 replay what followed. But that is loopback, and at 50 withdrawals a
-second such a log is a day's. [Why we left it so](trusting-a-snapshot.md#could-the-price-be-fixed).
+second such a log is a day's. [Why we left it so](17-trusting-a-snapshot.md).

@@ -60,7 +60,7 @@ the answers that the interface gives.
 
 ## Left open
 
-These come from reading, but for the last. [A later round](a-lying-leader.md) reproduced and fixed the log's stopped clock, "final"
+These come from reading, but for the last. [A later round](14-log-flow-control.md) reproduced and fixed the log's stopped clock, "final"
 and the index's rot, and bounded the entries that the log can carry.
 
 - **The log can carry more than followers can check.** A lying replica can fill each of its turns with 1 MiB of junk, or of its own

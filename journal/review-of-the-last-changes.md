@@ -24,7 +24,7 @@ Left open, all found by reading:
 | `motion check` passes `abandon` for a deposit that is only waiting to settle again, and right after a `resume` every deposit is one | The log cannot tell. It takes t custodians, `motion show` tells each what to look up, and the runbook now warns |
 | `abandon` passes payouts, but its check does not ask whether the active key can sign, as that of `pass` does. Nor does `motion show` give the value of the good coins that are stranded | It is advice only, and the test would need real processes and a race with `presence_ms` |
 | If an abandoned deposit returns after its epoch has retired, an orphaned sweep of that epoch again holds up the next one's retirement | Anyone can send it from the lost block, or the old operators sign it again |
-| With more than 7 replicas a gulping reader may take head answers more slowly than they come, and then not count as caught up. The third reader suspects this, having found `b3a3561` sound | Not tried. The design has 4 or 7. (Later [found true of those too](a-starved-sweep.md#another-round-the-floor-is-arithmetic), and mended) |
+| With more than 7 replicas a gulping reader may take head answers more slowly than they come, and then not count as caught up. The third reader suspects this, having found `b3a3561` sound | Not tried. The design has 4 or 7. (Later [found true of those too](20-scheduling-sweeps.md#on-a-starved-host), and mended) |
 | `export::write` is now called only by tests and the fuzzer | It is one line |
 | The signer's folder lock (`536d923`) has no test, and the port reservations (`d810e38`) got no new one | Their evidence is in [their entry](unreliable-tests.md). Both read sound |
 

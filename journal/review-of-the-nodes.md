@@ -71,7 +71,7 @@ Paths start at `crates/`. A star marks what the first review covered, and this o
 | A payout spends one key's coins | `federation/src/planner/payout.rs`: `find_funding`* |
 | A request names what is to be signed | `signer/src/message.rs`, `mandate.rs` |
 | A nonce is random, and used once | `threshold/src/signing/nonce.rs`; `signer/src/signing.rs`: `take_nonces`; `stockpile.rs`; `shell/workers.rs` |
-| No snapshot on a retired committee's word | `follower/src/snapshots/fetch.rs`; `federation/src/succession.rs`. [Changed](trusting-a-snapshot.md): by default the operator names nothing |
+| No snapshot on a retired committee's word | `follower/src/snapshots/fetch.rs`; `federation/src/succession.rs`. [Changed](17-trusting-a-snapshot.md): by default the operator names nothing |
 
 ## Left open
 

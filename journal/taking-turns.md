@@ -1,8 +1,8 @@
 # Members take turns, and a payout hedges early
 
-*Taking turns and the early hedge were [deleted later](deleting-the-thicket.md).*
+*Taking turns and the early hedge were [deleted later](20-scheduling-sweeps.md).*
 
-**Problem.** Once [the batch is exact](timing-a-batch.md), a wait is 86 ms and a payout's way from its block to the ledger. That way
+**Problem.** Once [the batch is exact](07-planner.md#when-a-batch-closes), a wait is 86 ms and a payout's way from its block to the ledger. That way
 takes 16 to 24 ms at rest. In a ceremony it took up to 213, and the p99 of 5 seconds is made of two or three such payouts.
 
 ## Where it goes

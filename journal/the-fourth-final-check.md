@@ -8,7 +8,7 @@ else. Chaos, the outside check and the simulator are unchanged since then. Four 
 9377 and 9613 for full chaos.
 
 **No run failed, and none broke P1 to P5. But again no host was slow, and on 4 vCPUs a full run
-[still fails now and then](a-starved-sweep.md#another-round-the-floor-is-arithmetic).**
+[still fails now and then](20-scheduling-sweeps.md#on-a-starved-host).**
 
 ## Results
 

@@ -74,7 +74,7 @@ host the sweep lives on what they leave, and a slower host costs it twice.
 
 ## Again, after the fixes
 
-`f8096a3` mends the simulator's verdict, and `97ab310` and `99a2f19` [make a sweep a little cheaper](sweeping-among-liars.md#a-second-failure-with-no-waste-in-it).
+`f8096a3` mends the simulator's verdict, and `97ab310` and `99a2f19` [make a sweep a little cheaper](20-scheduling-sweeps.md).
 The same commands and seeds then ran once more, on new hosts of the same kind.
 
 | Test | Result on `99a2f19` |
@@ -125,7 +125,7 @@ All that [the last list](tests-that-changed.md#still-not-checked-from-outside) h
 | Promise | What checks it |
 |---|---|
 | a signer refuses a request without a mandate | the simulator and the signer's own tests. On real processes a liar that gets an answer only logged it, and no test read that. [Now the checker does](mending-what-was-left-open.md) |
-| a final block, and the anchor, survive a power cut | nothing that ran here; [runs on real machines](real-machines.md#power-loss) |
+| a final block, and the anchor, survive a power cut | nothing that ran here; [runs on real machines](27-real-machines.md) |
 | a restart within 5 s after 5 million withdrawals; every figure for speed | benchmarks, not repeated here |
 | `busy` under faults | no chaos run here drew one |
 | a handover in a release build under liars | nothing: liars run only in debug builds, and in the simulator |

@@ -86,5 +86,5 @@ wrong custodians and s1 came back instead, 198 requests were refused as `insuffi
 - `pass` takes a vote for each payout.
 - `stranded`, `orphaned` and the wording of `status`, the audit and the dashboard were checked by hand only.
 
-Since then, [seasoning](seasoning.md) keeps a rewind from stranding anything, and one decision does read `missing`: new requests are
+Since then, [seasoning](10-seasoning.md) keeps a rewind from stranding anything, and one decision does read `missing`: new requests are
 deferred while the federation is short.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::{Devnet, Role};
 
-/// Between the regions, in their order. These are the delays of `journal/real-machines.md`.
+/// Between the regions, in their order. These are the delays of `journal/27-real-machines.md`.
 const ROUND_TRIPS_MS: [[u64; 4]; 4] =
     [[0, 70, 90, 170], [70, 0, 150, 110], [90, 150, 0, 210], [170, 110, 210, 0]];
 /// Between two sites that are near each other.

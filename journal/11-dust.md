@@ -1,0 +1,80 @@
+# Dust: hold what cannot pay its way, and let small coins wait for the reserve
+
+## The problem
+
+`min_deposit` was 1,000 sat, while spending a coin costs 58 vB at up to 500 sat/vB. Anyone could pay in thousands of such coins at 1 sat/vB,
+withdraw the credit again, and leave the reserve to sweep them. In `federation/tests/federation/dust.rs`, 2,000 of them at a lasting 16
+sat/vB overdrew a reserve that would have paid for three handovers, and every withdrawal was then refused. Coins without a memo did the same
+through their moves, which cost 111 vB each. One of them, of 5,000 sat, held up a retirement for good when fees rose by 2 sat/vB.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Charge each deposit its sweeping | The only way to make the sender pay, but a bridge must mint what was paid in: deposits are credited in full |
+| A least deposit that follows the market | A depositor could not know it when paying, and dust is paid in while fees are low. P3's fates would depend on more than the chain |
+| **Built:** `min_deposit` is at least 58 vB at `max_fee_rate`, and 330 sat; 30,000 by default | No credited coin is ever worth less than its input. Smaller ones are held, and enter no pool |
+| That alone | Our first guess. It bounds what one coin costs and not how many there are: 2,000 coins of 30,000 sat overdrew the same reserve |
+| Hold dust under the reserve memo too | Opening coins come under that memo, and some are small. Such dust is a gift, and costs the reserve no more than it brought |
+| No sweep ever overdraws the reserve | Simple, but small coins could then use up the reserve before the float is swept, and leave half the vault under a key that may be compromised |
+| **Built:** small coins and held ones get only the *spare* reserve | See below |
+
+## The choice
+
+A coin is small if sweeping it at `max_fee_rate` takes more than a quarter of it. The *spare reserve* is what exceeds the floor and twice
+the cost of the other coins' inputs: once for this handover, and as much again so that payouts go on after it. Sweeps of small coins, and
+all moves, wait for that. Writing off coins that are not worth their fee waits until the reserve can bear it. No epoch waits for a held coin
+below `min_deposit`. `sweep_cost`, and so the alarm `reserve_short` and the check before a rotation, ask for all of this. The rule came with
+`996cbcf`.
+
+**What it costs.** Enough small coins can make a retirement wait until fees fall or the reserve is topped up. The large coins are handed
+over meanwhile, and withdrawals go on. We prefer that to spending depositors' money, since operators can end it at any time.
+
+## A spike in fees decides nothing for good
+
+An earlier review had found four ways in which a short rise in fees lost money. The tests are in `federation/tests/federation/fees.rs`, and
+the fix is `96f916f`.
+
+| Case | Before | After |
+|---|---|---|
+| Fees go from 1 to 400 sat/vB for four blocks of the final pass | 50 coins, a million satoshis, written off for good | none |
+| The same, with a held coin | its epoch retired and left it behind | it is moved first |
+| A late deposit is not worth its fee when it settles | not looked at again until the next rotation | it moves once fees have fallen |
+| A handover starts in a four-block spike, with a thin reserve | the reserve ended below zero | it does not |
+
+The cause was the same each time: a decision for good, taken at the fee rate of one moment. The state now remembers the rates of the last
+`grace_blocks` blocks, and more than twice the lowest is a **spike**. In a spike nothing is written off, a retirement waits for held coins,
+and a sweep goes only if the reserve can pay. Fees that stay high stop being a spike, so a handover still ends. `grace_blocks` was chosen
+because it already says how long the old operators can be asked to stay.
+
+We weighed writing off only what is not worth its fee at `min_fee_rate`. But on a ledger whose fees never fall that far, one small deposit
+would hold up a retirement for ever.
+
+## What failed
+
+Our review of `db7eec5` found the first three of these, and `37a8ecf` mends them. Each has a test in
+`federation/tests/federation/reserve.rs`.
+
+- **Dust was moved with the money that the sweep needed.** A sweep is planned over several blocks of the log, and its small coins come last,
+  while all moves were planned in the first. So 4,000 held coins of 2,000 sat stalled a retirement that the reserve could have paid for.
+  Moves now leave as much for each unswept small coin as is kept for a large one.
+- **Dust crowded the reports.** A report lists 1,000 stuck transactions, oldest first, and moves from a retired key may never be signed. A
+  thousand of them hid every later sweep, which then got no child. What may stay in flight for ever is now listed last.
+- **Dust lowered a payout's bid.** The reserve had to last for a like child of every transaction that was due one, moves of dust included.
+  With 100 of those stuck, a payout spent its last output on a fifth of the maximum. Only what an epoch waits for now counts.
+- **A sweep of small coins asked more of the reserve than `sweep_cost` said,** so it waited with no alarm. Seed 13 of the simulator's
+  hostile ledger found that, and both now count alike (`7d9b13b`).
+- **Anyone could pay an old address and have the reserve pay for the moves,** below zero. Such moves now wait until the reserve can afford
+  them (`b39197c`).
+- **The alarm `reserve_low` stayed silent while every withdrawal was refused.** A request is refused when its payout *would* take the
+  reserve below the floor, so the reserve stops just above it, and the alarm asked whether it was below. It now asks what acceptance asks
+  (`96f916f`).
+
+## Does it still stand?
+
+Yes, but it does not cover everything. Larger coins are still swept with an empty reserve once high fees have lasted, since a handover must
+end. Someone who sends tens of thousands of coins of more than 116,000 sat raises the cost of the next handover as honest depositors would,
+and `reserve_short` says so beforehand.
+
+The withdrawal fee is flat and ledger fees are not, so paying customers can also drain the reserve. Off regtest, founders must therefore
+choose `withdrawal_fee` and `min_deposit` themselves.
