@@ -25,6 +25,7 @@ Examples:
   custody account new --out account.key
   custody account deposit ACCOUNT
   custody account balance ACCOUNT
+  custody account quote --to bcrt1... --amount 150000
   custody account withdraw --to bcrt1... --amount 150000 --request rent.request
   custody account follow rent.request")]
 pub struct Args {
@@ -54,16 +55,17 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         genesis: Option<PathBuf>,
     },
-    /// Print an account's balance, in satoshis.
+    /// Print an account's balance, in satoshis, and say so if some of it is not available yet.
     Balance { account: AccountName },
+    /// Print what a withdrawal would cost now.
+    Quote(Payment),
     /// Withdraw. Running the same command again never pays twice.
     Withdraw {
-        /// The recipient.
-        #[arg(long, value_name = "ADDRESS")]
-        to: Address<NetworkUnchecked>,
-        /// What the recipient gets, in satoshis. The account also pays the withdrawal fee.
-        #[arg(long, value_name = "SAT", value_parser = clap::value_parser!(u64).range(..=Amount::MAX_MONEY.to_sat()))]
-        amount: u64,
+        #[command(flatten)]
+        payment: Payment,
+        /// The highest price to pay, in satoshis. By default it is the bound that the gateway quotes.
+        #[arg(long, value_name = "SAT")]
+        max_fee: Option<u64>,
         /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
         #[arg(long, value_name = "FILE")]
         request: PathBuf,
@@ -82,6 +84,16 @@ enum Command {
         #[command(flatten)]
         patience: Patience,
     },
+}
+
+#[derive(clap::Args)]
+struct Payment {
+    /// The recipient.
+    #[arg(long, value_name = "ADDRESS")]
+    to: Address<NetworkUnchecked>,
+    /// What the recipient gets, in satoshis. The account also pays the price.
+    #[arg(long, value_name = "SAT", value_parser = clap::value_parser!(u64).range(..=Amount::MAX_MONEY.to_sat()))]
+    amount: u64,
 }
 
 #[derive(clap::Args)]
@@ -120,11 +132,24 @@ pub fn run(Args { command, gateways, passphrase, format }: Args) -> Result<()> {
             }
             Command::Balance { account } => {
                 let answer = gateway.account(&account.0).await?;
+                if answer.available < answer.balance {
+                    eprintln!(
+                        "{} sat are available now, and the rest once it has seasoned",
+                        answer.available.to_sat()
+                    );
+                }
                 format.print_as(&answer, answer.balance.to_sat())
             }
-            Command::Withdraw { to, amount, request, key, patience } => {
-                let order = Order { to, amount: Amount::from_sat(amount) };
-                let request = order.request(&gateway, &passphrase.unlock(&key)?, &request).await?;
+            Command::Quote(Payment { to, amount }) => {
+                // The gateway checks the network.
+                let quote = gateway.quote(to.assume_checked_ref(), Amount::from_sat(amount)).await?;
+                format.print_as(&quote, depositor::describe_price(&quote))
+            }
+            Command::Withdraw { payment: Payment { to, amount }, max_fee, request, key, patience } => {
+                let order =
+                    Order { to, amount: Amount::from_sat(amount), max_fee: max_fee.map(Amount::from_sat) };
+                let tell = |quote: &_| eprintln!("{}", depositor::describe_price(quote));
+                let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
                 send(&gateway, &request, patience, Until::Accepted, format).await
             }
             Command::Follow { request, until, patience } => {
@@ -145,8 +170,10 @@ async fn send(
     let goal = match until {
         Until::Accepted => {
             let text = format!(
-                "Withdrawal {} is accepted as number {}, and will be paid",
-                accepted.id, accepted.sequence
+                "Withdrawal {} is accepted as number {}, and will be paid. Its price was {} sat",
+                accepted.id,
+                accepted.sequence,
+                accepted.fee.to_sat()
             );
             return format.print_as(&accepted, text);
         }

@@ -25,6 +25,9 @@ pub struct Deposit {
     /// Its value.
     #[schema(value_type = u64)]
     pub amount: Amount,
+    /// What the reserve took of that when it was credited to an account. It is 0 until then.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
     /// The account in its memo.
     pub account: Option<Key>,
     /// The epoch of the address that it paid.
@@ -150,7 +153,7 @@ impl State {
             Some(Memo::Reserve) | None => None,
         };
         let Output { outpoint, amount, key, .. } = *output;
-        let deposit = Deposit { outpoint, amount, account, epoch: watched.epoch, height };
+        let deposit = Deposit { outpoint, amount, fee: Amount::ZERO, account, epoch: watched.epoch, height };
         let coin = Coin { amount, outpoint };
         if let Some(reason) = self.reason_to_hold(output, height) {
             let usable_from = self.usable_from(output);
@@ -161,13 +164,22 @@ impl State {
         }
         self.season(watched.epoch, coin);
         if let Some(account) = account {
-            self.accounts.credit(account, amount);
+            let deposit = self.credit(account, deposit);
+            self.season_credit(account, amount - deposit.fee);
             self.planner.note_activity(self.uptime);
             self.emit(Event::DepositCredited { deposit });
         } else {
             self.reserve += signed(amount);
             self.emit(Event::ReserveFunded { deposit });
         }
+    }
+
+    /// Credits a deposit, less its fee.
+    fn credit(&mut self, account: Key, deposit: Deposit) -> Deposit {
+        let fee = self.deposit_fee(deposit.amount);
+        self.accounts.credit(account, deposit.amount - fee);
+        self.reserve += signed(fee);
+        Deposit { fee, ..deposit }
     }
 
     /// An output of the block that is being settled was classified before a rewind. If it is held, it waits afresh.
@@ -207,7 +219,7 @@ impl State {
         };
         self.held.to_move.remove(&(deposit.amount, deposit.outpoint));
         self.vault.add(self.active_epoch(), coin);
-        self.accounts.credit(account, deposit.amount);
+        let deposit = self.credit(account, deposit);
         self.emit(Event::DepositReleased { deposit, account });
     }
 }

@@ -10,6 +10,7 @@ use crate::{
     Params, State,
     books::signed,
     coin::Coin,
+    params::MAX_FEE_COVER_PERCENT,
     transaction::{DUST, Size},
     vault::Flight,
 };
@@ -22,7 +23,7 @@ const SWEEPS_KEPT: u64 = 2;
 impl Params {
     /// The lowest `min_deposit` that is allowed: a coin that pays for its own input at any fee rate, and leaves an output.
     pub fn least_min_deposit(&self) -> Amount {
-        self.dearest_input() + DUST
+        self.dearest_input() * self.fee_cover_percent.clamp(100, MAX_FEE_COVER_PERCENT) / 100 + DUST
     }
 
     /// Whether this coin is handled only with the [spare reserve](State::spare_reserve).

@@ -20,6 +20,8 @@ pub const MAX_ENTRY_LEN: usize = 128 * 1024;
 /// Where the signature starts, and where the body does.
 const SIGNATURE_AT: usize = 1 + 32;
 const BODY_AT: usize = SIGNATURE_AT + 64;
+/// The first byte of a request that has a `max_fee`. In all else it is a [`Kind::Request`].
+const REQUEST_WITH_MAX_FEE: u8 = 2;
 
 /// The first byte of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +73,7 @@ impl Statement {
     /// Signs the statement, and gives the bytes to append to the log.
     pub fn seal(&self, federation: &Digest, author: &Secret) -> Vec<u8> {
         let (key, body) = (Key::from(author.public()), crate::encode(self));
-        frame(Kind::Statement, &key, &author.sign(&statement_message(federation, &key, &body).0), &body)
+        frame(Kind::Statement as u8, &key, &author.sign(&statement_message(federation, &key, &body).0), &body)
     }
 }
 
@@ -79,7 +81,8 @@ impl Request {
     /// The bytes to append to the log, given the account's signature on [`Request::message`].
     pub fn seal(&self, signature: &Signature) -> Vec<u8> {
         let hints = Hints::of(&self.account.0, signature);
-        frame(Kind::Request, &self.account, signature, &[hints.0.as_flattened(), &self.body()].concat())
+        let kind = if self.max_fee.is_some() { REQUEST_WITH_MAX_FEE } else { Kind::Request as u8 };
+        frame(kind, &self.account, signature, &[hints.0.as_flattened(), &self.body()].concat())
     }
 }
 
@@ -91,8 +94,8 @@ pub(crate) fn concerns_succession(bytes: &[u8]) -> bool {
         && !matches!(bytes.get(BODY_AT), None | Some(&(REPORT | CHUNK)))
 }
 
-fn frame(kind: Kind, author: &Key, signature: &Signature, body: &[u8]) -> Vec<u8> {
-    [&[kind as u8][..], &author.0, &signature.serialize(), body].concat()
+fn frame(kind: u8, author: &Key, signature: &Signature, body: &[u8]) -> Vec<u8> {
+    [&[kind][..], &author.0, &signature.serialize(), body].concat()
 }
 
 fn statement_message(federation: &Digest, author: &Key, body: &[u8]) -> Digest {
@@ -121,7 +124,7 @@ impl Entry {
     /// The kind and author that some bytes claim, unchecked: enough to turn a stranger away cheaply.
     pub fn claim(bytes: &[u8]) -> Result<(Kind, Key), BadEntry> {
         let kind = match bytes.first() {
-            Some(0) => Kind::Request,
+            Some(&(0 | REQUEST_WITH_MAX_FEE)) => Kind::Request,
             Some(1) => Kind::Statement,
             _ => return Err(BadEntry::Malformed),
         };
@@ -169,7 +172,8 @@ impl Entry {
                 if !hints.fit(&author.0, &signature) {
                     return Err(BadEntry::Signature);
                 }
-                let request = Request::from_body(author, body).ok_or(BadEntry::Malformed)?;
+                let request = Request::from_body(author, bytes[0] == REQUEST_WITH_MAX_FEE, body)
+                    .ok_or(BadEntry::Malformed)?;
                 (request.message(federation), hints, Body::Request(request))
             }
             Kind::Statement => {

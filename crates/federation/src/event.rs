@@ -83,10 +83,20 @@ pub enum Event {
     /// The custodians rewound settlement to this height.
     Resumed { height: Height },
 
-    /// A request is accepted, for good.
-    Accepted { request: Request, sequence: Sequence },
-    /// A request is refused, for good.
-    Refused { request: Request, reason: Refusal },
+    /// A request is accepted, for good, and its account has paid `fee` on top of the amount.
+    Accepted {
+        request: Request,
+        sequence: Sequence,
+        #[schema(value_type = u64)]
+        fee: Amount,
+    },
+    /// A request is refused, for good. It has a `price` if that was above its `max_fee`.
+    Refused {
+        request: Request,
+        reason: Refusal,
+        #[schema(value_type = Option<u64>)]
+        price: Option<Amount>,
+    },
     /// A request is left undecided, and may be sent again.
     Deferred { request: Request, reason: Deferral },
 

@@ -33,6 +33,7 @@ pub mod governance;
 mod key_age;
 pub mod params;
 pub mod planner;
+pub mod prices;
 pub mod published;
 pub mod request;
 pub mod rules;

@@ -14,6 +14,10 @@ const MAX_PACED_INTERVAL_MS: u64 = 10_000;
 const PIECES_PER_PAYOUT: u64 = 5;
 /// Beyond this, a handover would spend more on new coins than a quarter of what it spends on the old.
 const MAX_PACED_POOL_COINS: u64 = 12_000;
+/// What `genesis assemble` chooses. The margin pays for handovers, and for rises after a charge is final.
+const FEE_COVER_PERCENT: u64 = 125;
+/// With more, the reserve would live off its users.
+pub(crate) const MAX_FEE_COVER_PERCENT: u64 = 150;
 
 /// Every node must use the same values, so they are part of the federation's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +40,10 @@ pub struct Params {
     pub block_vbytes: u64,
     /// Smaller deposits are held as dust. It must cover its own sweeping at `max_fee_rate`.
     pub min_deposit: Amount,
-    /// What an account pays the reserve for each withdrawal.
+    /// What an account pays the reserve for each withdrawal, whatever the market.
     pub withdrawal_fee: Amount,
+    /// Withdrawals and deposits also pay this share of the ledger fees that they cause. With 0 the reserve pays them all.
+    pub fee_cover_percent: u64,
     /// Withdrawals are refused rather than take the reserve below this.
     pub reserve_floor: Amount,
     /// The lowest fee rate that we pay.
@@ -80,6 +86,7 @@ impl Default for Params {
             block_vbytes: 1_000_000,
             min_deposit: Amount::from_sat(30_000),
             withdrawal_fee: Amount::from_sat(1_000),
+            fee_cover_percent: 0,
             reserve_floor: Amount::ZERO,
             min_fee_rate: FeeRate(1),
             max_fee_rate: FeeRate(500),
@@ -121,9 +128,10 @@ pub enum BadSetting {
 impl Params {
     /// What `genesis assemble` chooses: these settings, and for the rest what suits the ledger that they describe.
     pub fn recommended(settings: &[(String, String)]) -> Result<Self, BadSetting> {
-        let chosen = Self::default().with(settings)?;
+        let chosen = Self { fee_cover_percent: FEE_COVER_PERCENT, ..Self::default() }.with(settings)?;
+        let min_deposit = chosen.min_deposit.max(chosen.least_min_deposit());
         // Every rewind that custodians can vote for then loses its deposits and no more.
-        Self { seasoning_blocks: chosen.reorg_memory_blocks, ..chosen.paced() }.with(settings)
+        Self { seasoning_blocks: chosen.reorg_memory_blocks, min_deposit, ..chosen.paced() }.with(settings)
     }
 
     /// Stretches the settings that depend on the ledger's pace. Those for a block a second or faster stay as they are.
@@ -172,6 +180,7 @@ impl Params {
             ("block_interval_ms", self.block_interval_ms, 0, DAY_MS),
             ("block_vbytes", self.block_vbytes, 2_000, 8_000_000),
             ("withdrawal_fee", self.withdrawal_fee.to_sat(), 0, coin),
+            ("fee_cover_percent", self.fee_cover_percent, 0, MAX_FEE_COVER_PERCENT),
             ("reserve_floor", self.reserve_floor.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
             ("min_fee_rate", self.min_fee_rate.0, 1, 100_000),
             ("max_fee_rate", self.max_fee_rate.0, self.min_fee_rate.0, 100_000),

@@ -81,6 +81,9 @@ pub struct Request {
     /// Exactly what the recipient gets.
     #[schema(value_type = u64)]
     pub amount: Amount,
+    /// The most that the account will pay on top. Without it, that is `withdrawal_fee`.
+    #[schema(value_type = Option<u64>)]
+    pub max_fee: Option<Amount>,
     /// The recipient's output script.
     #[schema(value_type = String)]
     pub script: ScriptBuf,
@@ -89,22 +92,31 @@ pub struct Request {
 impl Request {
     /// What the account signs. It covers the whole request, so it also tells two uses of one id apart.
     pub fn message(&self, federation: &Digest) -> Digest {
-        let amount = self.amount.to_sat().to_be_bytes();
-        let parts: [&[u8]; 5] =
-            [&federation.0, &self.account.0, self.id.as_bytes(), &amount, self.script.as_bytes()];
-        Digest(threshold::tagged_hash("ledgerline/withdrawal/v1", &parts))
+        let tag =
+            if self.max_fee.is_some() { "ledgerline/withdrawal/v2" } else { "ledgerline/withdrawal/v1" };
+        Digest(threshold::tagged_hash(tag, &[&federation.0, &self.account.0, &self.body()]))
     }
 
-    /// The request as it stands in a log entry, after the hints: id, amount and script, as they are signed.
+    /// The request as it is signed, and as it stands in a log entry after the hints.
     pub(crate) fn body(&self) -> Vec<u8> {
-        [self.id.as_bytes(), &self.amount.to_sat().to_be_bytes()[..], self.script.as_bytes()].concat()
+        let amounts = [self.amount].into_iter().chain(self.max_fee).flat_map(|it| it.to_sat().to_be_bytes());
+        self.id.as_bytes().iter().copied().chain(amounts).chain(self.script.bytes()).collect()
     }
 
-    pub(crate) fn from_body(account: Key, body: &[u8]) -> Option<Self> {
-        let (id, rest) = body.split_first_chunk()?;
-        let (amount, script) = rest.split_first_chunk()?;
+    pub(crate) fn from_body(account: Key, has_max_fee: bool, body: &[u8]) -> Option<Self> {
+        let (id, mut rest) = body.split_first_chunk()?;
         let id = Uuid::from_bytes(*id).try_into().ok()?;
-        let amount = Amount::from_sat(u64::from_be_bytes(*amount));
-        (script.len() <= MAX_SCRIPT_LEN).then(|| Self { account, id, amount, script: script.to_vec().into() })
+        let mut take_amount = || {
+            let bytes = rest.split_off(..8)?.try_into().ok()?;
+            Some(Amount::from_sat(u64::from_be_bytes(bytes)))
+        };
+        let (amount, max_fee) = (take_amount()?, if has_max_fee { Some(take_amount()?) } else { None });
+        (rest.len() <= MAX_SCRIPT_LEN).then(|| Self {
+            account,
+            id,
+            amount,
+            max_fee,
+            script: rest.to_vec().into(),
+        })
     }
 }

@@ -3,6 +3,9 @@
 //! Nothing spends, moves or releases a young coin. So a rewind of up to that many blocks removes no outsider's
 //! transaction that one of ours depends on, and ours can always be sent again: the loss is the deposit alone.
 //!
+//! Nor can its account withdraw that credit. If it could, it would be paid with old coins and could pay them back in,
+//! until the whole vault was young. As it is, the coins that are not young cover all that is **available**.
+//!
 //! Credited coins wait here, outside the pools. A held coin waits in its own record, until `Held::usable_from`.
 
 use std::collections::BTreeMap;
@@ -11,7 +14,7 @@ use bitcoin::{Amount, OutPoint};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Height, State, books::Tally, coin::Coin};
+use crate::{Epoch, Height, Key, State, books::Tally, coin::Coin};
 
 /// The credited coins that are young.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -21,6 +24,12 @@ pub(crate) struct YoungCoins {
     coins: OrdMap<(Height, OutPoint), (Epoch, Coin)>,
     /// No tally here is empty.
     tallies: BTreeMap<Epoch, Tally>,
+    /// What accounts were credited for them, by the height of its block. A rewind makes none of it available sooner.
+    #[serde(deserialize_with = "crate::decode_map")]
+    credits: OrdMap<(Height, Key), Amount>,
+    /// The sum of each account's, if it has any.
+    #[serde(deserialize_with = "crate::decode_map")]
+    credit_of: OrdMap<Key, Amount>,
 }
 
 impl YoungCoins {
@@ -65,8 +74,29 @@ impl State {
         self.young.tallies.entry(epoch).or_default().add(coin.amount);
     }
 
-    /// Hands the coins that have waited long enough to their pools.
+    /// What an account may withdraw now, fees included: its balance, less the credit for coins that are young.
+    pub fn available(&self, account: &Key) -> Amount {
+        let young = self.young.credit_of.get(account).copied().unwrap_or_default();
+        self.accounts.balance(account).unwrap_or_default() - young
+    }
+
+    /// Starts the wait of what an account is credited in the block that is being settled.
+    pub(crate) fn season_credit(&mut self, account: Key, credit: Amount) {
+        *self.young.credits.entry((self.settled_height(), account)).or_default() += credit;
+        *self.young.credit_of.entry(account).or_default() += credit;
+    }
+
+    /// Hands the coins that have waited long enough to their pools, and makes their credit available.
     pub(crate) fn pool_seasoned_coins(&mut self) {
+        while let Some(&((height, account), credit)) = self.young.credits.get_min()
+            && height + self.params.seasoning_blocks <= self.settled_height()
+        {
+            self.young.credits.remove(&(height, account));
+            let left = self.young.credit_of.remove(&account).unwrap_or_default() - credit;
+            if left > Amount::ZERO {
+                self.young.credit_of.insert(account, left);
+            }
+        }
         while let Some(&(place, _)) = self.young.coins.get_min()
             && place.0 + self.params.seasoning_blocks <= self.settled_height()
         {

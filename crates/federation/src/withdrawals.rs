@@ -32,12 +32,16 @@ pub enum Refusal {
     BadDestination,
     #[error("the amount is below the dust limit of its address type")]
     Dust,
-    #[error("the account does not hold the amount and the withdrawal fee")]
+    #[error("the account does not hold the amount and its price")]
     InsufficientBalance,
     #[error("one transaction cannot fund the amount from the settled coins that are free")]
     InsufficientLiquidity,
     #[error("the reserve, which pays ledger fees, is too low for this payout")]
     ReserveLow,
+    #[error("the price is more than the request's `max_fee`, or than `withdrawal_fee` if it has none")]
+    FeeTooLow,
+    #[error("the account's balance is not all available yet, since its latest deposits are still young")]
+    NotAvailable,
 }
 
 /// Why a request is left undecided.
@@ -60,13 +64,14 @@ pub enum Deferral {
 }
 
 enum Rejection {
-    Refused(Refusal),
+    /// With the price, if that is the reason.
+    Refused(Refusal, Option<Amount>),
     Deferred(Deferral),
 }
 
 impl From<Refusal> for Rejection {
     fn from(reason: Refusal) -> Self {
-        Self::Refused(reason)
+        Self::Refused(reason, None)
     }
 }
 
@@ -121,21 +126,22 @@ impl State {
         if matches!(
             verdict,
             Err(Rejection::Deferred(Deferral::CoinsInFlight)
-                | Rejection::Refused(Refusal::InsufficientLiquidity))
+                | Rejection::Refused(Refusal::InsufficientLiquidity, _))
         ) {
             self.note_unfunded();
         }
         match verdict {
-            Ok(funding) => self.accept(request, funding),
+            Ok((funding, fee)) => self.accept(request, funding, fee),
             Err(Rejection::Deferred(reason)) => self.emit(Event::Deferred { request, reason }),
-            Err(Rejection::Refused(reason)) => {
+            Err(Rejection::Refused(reason, price)) => {
                 self.withdrawals.decided.insert(&request);
-                self.emit(Event::Refused { request, reason });
+                self.emit(Event::Refused { request, reason, price });
             }
         }
     }
 
-    fn examine(&self, request: &Request) -> Result<Funding, Rejection> {
+    /// The coins that would pay a request, and its price.
+    fn examine(&self, request: &Request) -> Result<(Funding, Amount), Rejection> {
         if request.id.time() > self.now + MAX_CLOCK_LEAD_MS {
             return Err(Rejection::Deferred(Deferral::FutureId));
         }
@@ -148,10 +154,8 @@ impl State {
         if request.amount < request.script.minimal_non_dust() {
             return Err(Refusal::Dust.into());
         }
-        let cost = request.amount.checked_add(self.params.withdrawal_fee);
-        if cost.is_none_or(|cost| self.accounts.balance(&request.account).unwrap_or_default() < cost) {
-            return Err(Refusal::InsufficientBalance.into());
-        }
+        // The price depends on the coins, and nobody may keep us looking for coins that they cannot pay for.
+        self.check_funds(request, self.params.withdrawal_fee)?;
         // Until the opening balances are covered, the reserve is far below zero.
         if !self.can_afford(Amount::ZERO) {
             return Err(Refusal::ReserveLow.into());
@@ -161,20 +165,37 @@ impl State {
             Unfunded::ForNow if patient => Rejection::Deferred(Deferral::CoinsInFlight),
             _ => Refusal::InsufficientLiquidity.into(),
         })?;
-        if !self.can_pay_out_at(funding.fees) {
+        let fee = self.price(request, &funding);
+        if fee > request.max_fee.unwrap_or(self.params.withdrawal_fee) {
+            return Err(Rejection::Refused(Refusal::FeeTooLow, Some(fee)));
+        }
+        self.check_funds(request, fee)?;
+        if !self.can_pay_out_at(funding.fees, fee) {
             return Err(Refusal::ReserveLow.into());
         }
-        Ok(funding)
+        Ok((funding, fee))
     }
 
-    /// Whether the reserve, with one more withdrawal fee, can pay these ledger fees.
-    fn can_pay_out_at(&self, fees: Amount) -> bool {
-        self.can_afford(fees.checked_sub(self.params.withdrawal_fee).unwrap_or_default())
+    fn check_funds(&self, Request { account, amount, .. }: &Request, fee: Amount) -> Result<(), Refusal> {
+        let cost = amount.checked_add(fee).unwrap_or(Amount::MAX);
+        if cost <= self.available(account) {
+            Ok(())
+        } else if cost <= self.accounts.balance(account).unwrap_or_default() {
+            Err(Refusal::NotAvailable)
+        } else {
+            Err(Refusal::InsufficientBalance)
+        }
+    }
+
+    /// Whether the reserve, with one more withdrawal's `price`, can pay these ledger fees.
+    fn can_pay_out_at(&self, fees: Amount, price: Amount) -> bool {
+        self.can_afford(fees.checked_sub(price).unwrap_or_default())
     }
 
     /// Whether the reserve allows a payout of one coin to one recipient. Refusals begin above its floor.
     pub fn can_afford_a_payout(&self) -> bool {
-        self.can_pay_out_at(self.payout_fee_rate().of(Size::of(1, 2).vbytes()))
+        let fees = self.payout_fee_rate().of(Size::of(1, 2).vbytes());
+        self.can_pay_out_at(fees, self.params.withdrawal_fee + self.params.cover(fees))
     }
 
     fn is_payable(&self, script: &Script) -> bool {
@@ -184,17 +205,17 @@ impl State {
         }
     }
 
-    fn accept(&mut self, request: Request, funding: Funding) {
+    fn accept(&mut self, request: Request, funding: Funding, fee: Amount) {
         let withdrawals = &mut self.withdrawals;
         let sequence = withdrawals.next_sequence;
         withdrawals.next_sequence = sequence + 1;
         withdrawals.decided.insert(&request);
         withdrawals.unsettled += request.amount;
         withdrawals.unsettled_count += 1;
-        self.accounts.debit(request.account, request.amount + self.params.withdrawal_fee);
-        self.reserve += signed(self.params.withdrawal_fee);
+        self.accounts.debit(request.account, request.amount + fee);
+        self.reserve += signed(fee);
         self.join_batch(&request, sequence, funding);
-        self.emit(Event::Accepted { request, sequence });
+        self.emit(Event::Accepted { request, sequence, fee });
     }
 
     pub(crate) fn forget_expired_requests(&mut self) {

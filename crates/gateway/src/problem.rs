@@ -75,6 +75,7 @@ impl Fault {
             detail: self.to_string(),
             position,
             retry_after_s: None,
+            price: None,
         }
     }
 }

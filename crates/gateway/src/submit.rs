@@ -68,7 +68,8 @@ impl Gateway {
     fn read(&self, signed: &SignedRequest) -> Result<Request, Fault> {
         let network = self.view().state.network();
         let script = script_of(&signed.address, network).ok_or(Fault::BadAddress(network))?;
-        Ok(Request { account: signed.account, id: signed.id, amount: signed.amount, script })
+        let &SignedRequest { account, id, amount, max_fee, .. } = signed;
+        Ok(Request { account, id, amount, max_fee, script })
     }
 
     /// Sheds load before the signature check, which is most of a request's cost here. Every signer would repeat that
@@ -149,9 +150,9 @@ fn answer(request: &Request, decision: &Decision) -> Answer {
     let (&Request { account, id, .. }, position) = (request, decision.position);
     match decision.outcome {
         _ if decision.request != *request => Err(Fault::Conflict.at(position)),
-        Outcome::Refused(reason) => Err(Fault::Refused(reason).at(position)),
-        Outcome::Accepted(sequence) => {
-            Ok(Accepted { status: WithdrawalStatus::Accepted, sequence, account, id, position })
+        Outcome::Refused(reason, price) => Err(Problem { price, ..Fault::Refused(reason).at(position) }),
+        Outcome::Accepted(sequence, fee) => {
+            Ok(Accepted { status: WithdrawalStatus::Accepted, sequence, fee, account, id, position })
         }
     }
 }
@@ -160,6 +161,6 @@ fn knows(view: &View, request: &Request) -> bool {
     view.state.accounts().balance(&request.account).is_some()
 }
 
-fn script_of(address: &str, network: Network) -> Option<ScriptBuf> {
+pub(crate) fn script_of(address: &str, network: Network) -> Option<ScriptBuf> {
     Some(address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script_pubkey())
 }

@@ -89,7 +89,13 @@ mod tests {
     #[test]
     fn a_resent_request_does_not_hear_the_old_deferral_and_waiters_leave_nothing_behind() {
         let id = RequestId::new(Timestamp(1), [0; 10]);
-        let request = Request { account: Key([1; 32]), id, amount: Amount::ZERO, script: Default::default() };
+        let request = Request {
+            account: Key([1; 32]),
+            id,
+            amount: Amount::ZERO,
+            max_fee: None,
+            script: Default::default(),
+        };
         let waiters = Waiters::new(2);
         let mut first = waiters.join(&request).unwrap();
         waiters.tell(&request, News::Deferred(Deferral::Overloaded));

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Address, ScriptBuf, address::NetworkUnchecked};
 use federation::settlement::Memo;
-use federation::{Amount, Epoch, Key};
+use federation::{Amount, Epoch, Key, Params};
 use gateway::Client;
-use gateway::api::{Accepted, SignedRequest, Withdrawal, WithdrawalStatus};
+use gateway::api::{Accepted, Quote, SignedRequest, Withdrawal, WithdrawalStatus};
 use keys::AccountKey;
 use serde::Serialize;
 
@@ -29,7 +29,10 @@ pub struct Instructions {
     memo: Vec<u8>,
     memo_script: ScriptBuf,
     min_deposit: Amount,
+    /// What would be taken off a deposit of `min_deposit` now.
+    fee: Amount,
     confirmation_depth: u64,
+    seasoning_blocks: u64,
 }
 
 impl Instructions {
@@ -42,8 +45,9 @@ impl Instructions {
         let (memo_script, params) = (memo.script(), status.params);
         // After `OP_RETURN` and the length.
         let memo = memo_script.as_bytes()[2..].to_vec();
-        let (min_deposit, confirmation_depth) = (params.min_deposit, params.confirmation_depth);
-        Ok(Self { address, epoch, memo, memo_script, min_deposit, confirmation_depth })
+        let (Params { min_deposit, confirmation_depth, seasoning_blocks, .. }, fee) =
+            (params, status.deposit_fee);
+        Ok(Self { address, epoch, memo, memo_script, min_deposit, fee, confirmation_depth, seasoning_blocks })
     }
 }
 
@@ -53,6 +57,12 @@ impl fmt::Display for Instructions {
         writeln!(f, "  1. {}\tat least {}", self.address, sat(self.min_deposit.to_sat()))?;
         writeln!(f, "  2. OP_RETURN {}", hex::encode(&self.memo))?;
         writeln!(f, "It is credited after {} confirmations.", self.confirmation_depth)?;
+        if self.fee > Amount::ZERO {
+            writeln!(f, "An account pays a fee out of it, which is from {} now.", sat(self.fee.to_sat()))?;
+        }
+        if self.seasoning_blocks > 0 {
+            writeln!(f, "It can be withdrawn {} blocks after that.", self.seasoning_blocks)?;
+        }
         writeln!(f, "The address changes with the committee: ask again before every deposit.")
     }
 }
@@ -63,13 +73,22 @@ pub struct Order {
     pub to: Address<NetworkUnchecked>,
     /// What the recipient gets.
     pub amount: Amount,
+    /// The highest price to pay, if not the bound that the gateway quotes.
+    pub max_fee: Option<Amount>,
 }
 
 impl Order {
     /// The one signed request for this order. It is on disk before it is ever sent, and is read from there ever
     /// after: the federation pays a request at most once, so the same file can never pay twice.
-    pub async fn request(self, gateway: &Client, key: &AccountKey, file: &Path) -> Result<SignedRequest> {
-        let Self { to, amount } = self;
+    /// `tell` hears the price of a new request, and the bound that is signed.
+    pub async fn request(
+        self,
+        gateway: &Client,
+        key: &AccountKey,
+        file: &Path,
+        tell: impl Fn(&Quote),
+    ) -> Result<SignedRequest> {
+        let Self { to, amount, max_fee } = self;
         if file.try_exists()? {
             let request = read_request(file)?;
             let same = (request.account, request.amount) == (Key::from(key.0.public()), amount)
@@ -81,7 +100,11 @@ impl Order {
         let network = status.network;
         let to =
             to.require_network(network).ok().with_context(|| format!("that is no address on {network}"))?;
-        let request = SignedRequest::new(&status.federation_id, &key.0, &to, amount);
+        let quote = gateway.quote(&to, amount).await?;
+        let (fee, max_fee) = (quote.fee, max_fee.unwrap_or(quote.max_fee));
+        ensure!(fee <= max_fee, "the price is {} now, which is more than `--max-fee`", sat(fee.to_sat()));
+        tell(&Quote { max_fee, ..quote });
+        let request = SignedRequest::new(&status.federation_id, &key.0, &to, amount, Some(max_fee));
         files::write(
             file,
             "A signed withdrawal. However often it is sent, it is paid at most once.",
@@ -106,7 +129,9 @@ pub async fn send(gateway: &Client, request: &SignedRequest, patience: Duration)
             )
         }
         Err(error) if error.problem().is_some_and(|problem| problem.status == 422) => {
-            bail!("refused for good, and nothing was paid: {error}")
+            let price = error.problem().and_then(|problem| problem.price);
+            let price = price.map(|price| format!(". The price was {}", sat(price.to_sat())));
+            bail!("refused for good, and nothing was paid: {error}{}", price.unwrap_or_default())
         }
         Err(error) => bail!("this gateway did not pass the request on: {error}"),
     }
@@ -135,6 +160,11 @@ pub async fn follow(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// A quote in one line.
+pub fn describe_price(quote: &Quote) -> String {
+    format!("The price is {} now, and at most {}", sat(quote.fee.to_sat()), sat(quote.max_fee.to_sat()))
 }
 
 /// A withdrawal in one line.

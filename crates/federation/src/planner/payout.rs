@@ -7,7 +7,7 @@ use crate::{
     Epoch, FeeRate, Request, Sequence, State, Timestamp, Uptime,
     books::Tally,
     coin::{Coin, value_of},
-    transaction::{DUST, Payment, Size},
+    transaction::{DUST, MAX_PAYOUT_VBYTES, Payment, Size},
     vault::Pool,
 };
 
@@ -66,7 +66,11 @@ impl Batch {
 pub(crate) struct Funding {
     epoch: Epoch,
     /// Whether the request joins the open batch, rather than starting the next.
-    joins: bool,
+    pub(crate) joins: bool,
+    /// How many inputs the request adds.
+    pub(crate) inputs: u64,
+    /// Whether the payout is too large for version 3, and so pays `max_fee_rate`.
+    pub(crate) oversized: bool,
     coins: Vec<Coin>,
     /// Whether they take the place of the batch's last coin.
     replaces: bool,
@@ -137,9 +141,20 @@ impl State {
         };
         let (joins, replaces) = (!batch.payments.is_empty(), fitting.is_some() && last.is_some());
         let closing = self.planner.batch.as_ref().filter(|_| !joins).map_or(Amount::ZERO, Batch::fee);
-        let fees = fee_with(coins.len() - usize::from(replaces)) + closing;
+        let added = coins.len() - usize::from(replaces);
+        let fees = fee_with(added) + closing;
+        let (inputs, oversized) = (added as u64, size.with_inputs(added).vbytes() > MAX_PAYOUT_VBYTES);
         let pays_for_children = fitting.is_some() || batch.surplus + value_of(&coins) >= wanted;
-        Some(Funding { epoch: batch.epoch, joins, coins, replaces, pays_for_children, fees })
+        Some(Funding {
+            epoch: batch.epoch,
+            joins,
+            inputs,
+            oversized,
+            coins,
+            replaces,
+            pays_for_children,
+            fees,
+        })
     }
 
     pub(crate) fn note_unfunded(&mut self) {

@@ -21,7 +21,7 @@ const MIN_WORTH: u64 = 20;
 const RESCUE_OUTPUTS: u64 = 2;
 
 impl State {
-    pub(super) fn piece(&self) -> Amount {
+    pub(crate) fn piece(&self) -> Amount {
         (self.planner.vault_value / self.params.pool_coins).max(MIN_PIECE)
     }
 

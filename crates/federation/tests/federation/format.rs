@@ -66,7 +66,7 @@ fn statements_are_encoded_as_documented() {
 fn a_request_is_encoded_as_documented() {
     let (federation, author) = (Digest([0; 32]), threshold::Secret::from_bytes(&[1; 32]).unwrap());
     let (account, id) = (author.public().into(), RequestId::new(Timestamp(2), [0xff; 10]));
-    let request = Request { account, id, amount: sats(258), script: vec![0x51].into() };
+    let request = Request { account, id, amount: sats(258), max_fee: None, script: vec![0x51].into() };
     let signature = author.sign(&request.message(&federation).0);
     let y = |x: &[u8]| {
         PublicKey::from_slice(&[&[2], x].concat()).unwrap().serialize_uncompressed()[33..].to_vec()
@@ -75,4 +75,16 @@ fn a_request_is_encoded_as_documented() {
     let expected =
         format!("00 {account} {signature} {hints} 0000000000027fffbfffffffffffffff 0000000000000102 51");
     assert_eq!(hex::encode(request.seal(&signature)), expected.replace(' ', ""));
+
+    let bounded = Request { max_fee: Some(sats(3)), ..request };
+    let body = "0000000000027fffbfffffffffffffff 0000000000000102 0000000000000003 51".replace(' ', "");
+    let signed: [&[u8]; 3] = [&federation.0, &account.0, &hex::decode(&body).unwrap()];
+    let mut entry = bounded.seal(&author.sign(&threshold::tagged_hash("ledgerline/withdrawal/v2", &signed)));
+    assert_eq!((entry[0], hex::encode(&entry[161..])), (2, body));
+    assert_eq!(
+        federation::Entry::open(&entry, &federation).unwrap().body(),
+        &federation::Body::Request(bounded)
+    );
+    entry[0] = 0;
+    assert!(federation::Entry::open(&entry, &federation).is_err(), "the bound cannot be taken off");
 }

@@ -1,16 +1,17 @@
 //! A deposit's coin is not used until no rewind can take it away, so a deep reorganisation loses the deposit alone.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{Amount, Transaction, Txid};
 use federation::{
     Epoch, Event, Height, Params,
     governance::{Action, Objection},
     settlement::Memo,
-    withdrawals::Deferral,
+    withdrawals::{Deferral, Refusal},
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use threshold::Secret;
 
 use crate::world::{BTC, World, recipient, sats};
 
@@ -117,6 +118,9 @@ fn the_deepest_rewind_loses_its_deposits_and_no_more_but_one_block_less_of_seaso
 #[test]
 fn a_young_coin_is_credited_and_in_the_books_but_funds_nothing() {
     let mut world = seasoned(MEMORY, &[150_000; 4]);
+    // Its change is in flight for good, so the account is owed more than the free coins hold.
+    world.unsigned.insert(Epoch(0));
+    world.withdraw(1_000);
     let balance = world.balance(world.account());
     world.pay(&world.address(0), &[BTC], Some(Memo::Account(world.account())));
     world.settle();
@@ -124,9 +128,37 @@ fn a_young_coin_is_credited_and_in_the_books_but_funds_nothing() {
     assert_eq!(world.state.seasoned_at(Epoch(0)), Some(world.state.settled_height() + MEMORY));
     world.advance(MEMORY - 1);
     assert_eq!(world.state.books().coins[&Epoch(0)].young.amount, sats(BTC));
-    assert!(matches!(world.withdraw(BTC / 2), Event::Deferred { reason: Deferral::CoinsInFlight, .. }));
+    assert_eq!(world.state.available(&world.account()), sats(balance));
+    assert!(matches!(world.withdraw(BTC / 2), Event::Refused { reason: Refusal::NotAvailable, .. }));
+    assert!(matches!(world.withdraw(500_000), Event::Deferred { reason: Deferral::CoinsInFlight, .. }));
     world.advance(1);
     assert!(matches!(world.withdraw(BTC / 2), Event::Accepted { .. }));
+}
+
+/// It was paid with old coins and paid them back in, until the whole vault was young.
+#[test]
+fn a_depositor_who_cycles_its_money_keeps_no_more_than_that_young() {
+    let mut world = seasoned(60, &[BTC / 10; 100]);
+    world.advance(60);
+    let (honest, cycler) = (world.depositor.clone(), Arc::new(Secret::generate(&mut world.rng)));
+    let (account, stake) = (cycler.public().into(), 2 * BTC);
+    world.pay(&world.address(0), &[stake], Some(Memo::Account(account)));
+    world.advance(70);
+    let mut cycles = 0;
+    for _ in 0..70 {
+        world.depositor = cycler.clone();
+        let amount = world.balance(account).saturating_sub(1_000);
+        if matches!(world.withdraw(amount), Event::Accepted { .. }) {
+            world.pay(&world.address(0), &[amount], Some(Memo::Account(account)));
+            cycles += 1;
+        }
+        world.depositor = honest.clone();
+        assert!(matches!(world.withdraw(100_000), Event::Accepted { .. }));
+        world.wait(250);
+        world.advance(1);
+        assert!(world.state.books().young().amount <= sats(stake));
+    }
+    assert_eq!(cycles, 2, "once at first, and once when that has seasoned");
 }
 
 #[test]

@@ -274,7 +274,7 @@ impl World {
 
     pub fn request(&mut self, amount: u64) -> Request {
         let id = RequestId::new(self.now, self.rng.r#gen());
-        Request { account: self.account(), id, amount: sats(amount), script: recipient() }
+        Request { account: self.account(), id, amount: sats(amount), max_fee: None, script: recipient() }
     }
 
     pub fn post(&mut self, request: &Request) {

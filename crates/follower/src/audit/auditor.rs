@@ -103,7 +103,7 @@ impl Auditor {
                 Event::Activated { epoch, group_key, .. } => self.check_key(*epoch, group_key)?,
                 Event::ProvingOpened { ceremony, .. } => self.check_escrows(*ceremony)?,
                 Event::DepositCredited { .. } => self.counts.deposits += 1,
-                Event::Accepted { request, sequence } => {
+                Event::Accepted { request, sequence, .. } => {
                     let (amount, script) = (request.amount, request.script.clone());
                     self.spending.accept(Payment { sequence: *sequence, amount, script })?;
                     self.counts.withdrawals += 1;

@@ -177,7 +177,13 @@ impl Site {
     pub fn request(&self, account: &Secret) -> Vec<u8> {
         let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
         let account_key = Key::from(account.public());
-        let request = Request { account: account_key, id, amount: Amount::ONE_SAT, script: ScriptBuf::new() };
+        let request = Request {
+            account: account_key,
+            id,
+            amount: Amount::ONE_SAT,
+            max_fee: None,
+            script: ScriptBuf::new(),
+        };
         request.seal(&account.sign(&request.message(&self.federation.genesis.id).0))
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{Address, Txid};
+use bitcoin::{Address, Amount, Txid};
 use federation::{FeeRate, Purpose, State, vault::Flight};
 
 use crate::{
@@ -12,9 +12,9 @@ use crate::{
 };
 
 pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
-    let (status, sequence, reason) = match outcome {
-        Outcome::Accepted(sequence) => (WithdrawalStatus::Accepted, Some(sequence), None),
-        Outcome::Refused(reason) => (WithdrawalStatus::Refused, None, Some(reason)),
+    let (status, sequence, fee, reason) = match outcome {
+        Outcome::Accepted(sequence, fee) => (WithdrawalStatus::Accepted, Some(sequence), fee, None),
+        Outcome::Refused(reason, _) => (WithdrawalStatus::Refused, None, Amount::ZERO, Some(reason)),
     };
     let payout = sequence.and_then(|sequence| view.index.payout(sequence));
     Withdrawal {
@@ -23,6 +23,7 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
         id: request.id,
         address: Address::from_script(&request.script, view.state.network()).ok().map(|to| to.to_string()),
         amount: request.amount,
+        fee,
         status: payout.map_or(status, |payout| payout.status),
         sequence,
         reason,
@@ -43,6 +44,7 @@ pub(crate) fn deposit(state: &State, DepositRecord { deposit, held, released }: 
         txid: deposit.outpoint.txid,
         vout: deposit.outpoint.vout,
         amount: deposit.amount,
+        fee: deposit.fee,
         account: deposit.account,
         epoch: deposit.epoch,
         height: deposit.height,

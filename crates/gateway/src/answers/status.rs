@@ -21,6 +21,7 @@ pub(crate) fn status(view: &View, caught_up: bool, log_stalled_for: Option<Durat
         tip: state.tip(),
         fee_rate: state.market_fee_rate(),
         withdrawal_fee: state.params().withdrawal_fee,
+        deposit_fee: state.deposit_fee(state.params().min_deposit),
         halted: state.is_halted(),
         deferral: state.deferral(),
         next_sequence: state.next_sequence(),

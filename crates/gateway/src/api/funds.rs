@@ -19,9 +19,12 @@ pub struct Account {
     pub position: Position,
     /// Its key.
     pub account: Key,
-    /// What it may withdraw, fees included. It is 0 for an unknown account.
+    /// What it holds. It is 0 for an unknown account.
     #[schema(value_type = u64)]
     pub balance: Amount,
+    /// What it may withdraw now, fees included. A deposit counts once `seasoning_blocks` more blocks have settled.
+    #[schema(value_type = u64)]
+    pub available: Amount,
 }
 
 /// What became of a deposit.
@@ -45,6 +48,9 @@ pub struct Deposit {
     /// Its value.
     #[schema(value_type = u64)]
     pub amount: Amount,
+    /// What was taken off that when it was credited. It is 0 while it is held.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
     /// The account in its memo, or the one that it was released to.
     pub account: Option<Key>,
     /// The epoch of the address that it paid.

@@ -41,6 +41,9 @@ pub struct Status {
     /// What an account pays for each withdrawal.
     #[schema(value_type = u64)]
     pub withdrawal_fee: Amount,
+    /// What would be taken off a deposit of `min_deposit` now. One that is large beside the vault pays more.
+    #[schema(value_type = u64)]
+    pub deposit_fee: Amount,
     /// Whether a deep reorganisation has stopped crediting and acceptance.
     pub halted: bool,
     /// Why no request is being accepted just now.

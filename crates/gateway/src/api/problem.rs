@@ -1,6 +1,6 @@
 //! Errors, as RFC 9457 has them.
 
-use federation::Position;
+use federation::{Amount, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -10,9 +10,9 @@ use utoipa::ToSchema;
 pub struct Problem {
     /// Always `about:blank`: go by `code`.
     #[serde(rename = "type")]
-    pub kind: String,
+    pub kind: Box<str>,
     /// The HTTP status, in words.
-    pub title: String,
+    pub title: Box<str>,
     /// The HTTP status.
     pub status: u16,
     /// A stable name for what went wrong.
@@ -20,7 +20,8 @@ pub struct Problem {
     /// - 400: `malformed`, `too_large`, `bad_address`, `bad_signature`, `unknown_account`
     /// - 404 and 405: `not_found`, `method_not_allowed`
     /// - 409: `id_conflict`
-    /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `insufficient_liquidity`, `reserve_low`, `expired`
+    /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `not_available`, `fee_too_low`,
+    ///   `insufficient_liquidity`, `reserve_low`, `expired`
     /// - 503: `catching_up`, `busy`, `undecided`, `founding`, `halted`, `short`, `overloaded`,
     ///   `future_id`, `coins_in_flight`
     pub code: String,
@@ -31,6 +32,10 @@ pub struct Problem {
     /// With a 503 for a withdrawal, if many are waiting: its turn comes in this many seconds, as `Retry-After` says too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_s: Option<u32>,
+    /// With `fee_too_low`: what the withdrawal would have cost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub price: Option<Amount>,
 }
 
 impl Problem {

@@ -21,20 +21,31 @@ pub struct SignedRequest {
     pub id: RequestId,
     /// The recipient.
     pub address: String,
-    /// Exactly what the recipient gets. The account also pays the withdrawal fee.
+    /// Exactly what the recipient gets. The account also pays the price.
     #[schema(value_type = u64)]
     pub amount: Amount,
+    /// The highest price that the account will pay: see `/v1/quote`. Without it, that is `withdrawal_fee`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub max_fee: Option<Amount>,
     /// BIP 340, on the hash tagged `ledgerline/withdrawal/v1` of
-    /// `federation_id ‖ account ‖ id ‖ amount (8 bytes, big-endian) ‖ scriptPubKey`.
+    /// `federation_id ‖ account ‖ id ‖ amount (8 bytes, big-endian) ‖ scriptPubKey`. With a `max_fee` the tag is
+    /// `ledgerline/withdrawal/v2`, and `max_fee (8 bytes, big-endian)` follows the amount.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: Signature,
 }
 
 impl SignedRequest {
     /// Signs a request with a fresh id, which carries the present time.
-    pub fn new(federation: &Digest, account: &Secret, address: &Address, amount: Amount) -> Self {
+    pub fn new(
+        federation: &Digest,
+        account: &Secret,
+        to: &Address,
+        amount: Amount,
+        max_fee: Option<Amount>,
+    ) -> Self {
         let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
-        Self::with_id(federation, account, id, address, amount)
+        Self::with_id(federation, account, id, to, amount, max_fee)
     }
 
     /// Signs a request with this id.
@@ -44,11 +55,37 @@ impl SignedRequest {
         id: RequestId,
         address: &Address,
         amount: Amount,
+        max_fee: Option<Amount>,
     ) -> Self {
         let account = Key::from(secret.public());
-        let message = Request { account, id, amount, script: address.script_pubkey() }.message(federation);
-        Self { account, id, address: address.to_string(), amount, signature: secret.sign(&message.0) }
+        let request = Request { account, id, amount, max_fee, script: address.script_pubkey() };
+        let signature = secret.sign(&request.message(federation).0);
+        Self { account, id, address: address.to_string(), amount, max_fee, signature }
     }
+}
+
+/// Which withdrawal to quote.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct QuoteQuery {
+    /// What the recipient would get.
+    #[param(value_type = u64, maximum = 2_100_000_000_000_000_u64)]
+    pub amount: Amount,
+    /// The recipient.
+    pub address: String,
+}
+
+/// The price of a withdrawal. It binds nobody: the price is fixed when the request is accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Quote {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The price now, for a withdrawal that has a payout to itself. One that shares a payout may pay less.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
+    /// A bound to sign, which leaves room for the market to double. The account pays the price, and not the bound.
+    #[schema(value_type = u64)]
+    pub max_fee: Amount,
 }
 
 /// A request is accepted, for good.
@@ -58,6 +95,9 @@ pub struct Accepted {
     pub status: WithdrawalStatus,
     /// Its place in the order of payment.
     pub sequence: Sequence,
+    /// What the account has paid on top of the amount. It is final.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
     /// The request's account.
     pub account: Key,
     /// The request's id.
@@ -94,6 +134,9 @@ pub struct Withdrawal {
     /// What the recipient gets.
     #[schema(value_type = u64)]
     pub amount: Amount,
+    /// What the account paid on top of that. It is 0 if the request was refused.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
     /// How far it has come.
     pub status: WithdrawalStatus,
     /// Its place in the order of payment, unless it was refused.

@@ -8,6 +8,7 @@ mod tests;
 
 use std::{fmt::Display, sync::Arc, time::Duration};
 
+use bitcoin::{Address, Amount};
 use federation::{Key, Position, RequestId};
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response};
@@ -152,6 +153,11 @@ impl Client {
     /// An account's balance.
     pub async fn account(&self, account: &Key) -> Result<Account, Error> {
         self.get(format!("accounts/{account}"), &()).await
+    }
+
+    /// The price of a withdrawal, and a `max_fee` to sign.
+    pub async fn quote(&self, to: &Address, amount: Amount) -> Result<Quote, Error> {
+        self.get("quote", &QuoteQuery { amount, address: to.to_string() }).await
     }
 
     /// A request, if it has been decided.

@@ -29,6 +29,7 @@ pub(crate) fn router(gateway: &Shared, probes: &Probes) -> Router {
     let (api, mut openapi) = OpenApiRouter::with_openapi(schema::base())
         .routes(routes!(withdrawals::submit, withdrawals::list))
         .routes(routes!(withdrawals::one))
+        .routes(routes!(withdrawals::quote))
         .routes(routes!(reads::status))
         .routes(routes!(reads::epochs))
         .routes(routes!(reads::ceremonies))

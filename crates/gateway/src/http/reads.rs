@@ -47,7 +47,12 @@ pub(super) async fn account(
     Current(view): Current,
 ) -> Json<Account> {
     let balance = view.state.accounts().balance(&account).unwrap_or_default();
-    Json(Account { position: view.state.position(), account, balance })
+    Json(Account {
+        position: view.state.position(),
+        account,
+        balance,
+        available: view.state.available(&account),
+    })
 }
 
 /// Lists credited and held deposits, oldest first. A held deposit that is released keeps its place.

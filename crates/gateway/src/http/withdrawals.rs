@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use axum::{Json, extract::State};
-use federation::{RequestId, Sequence};
+use federation::{Amount, RequestId, Sequence};
 
 use super::{
     Shared,
     extract::{Body, Current, Query, Segments, cursor, page_size},
 };
-use crate::{answers::funds, api::*, gauges, problem::Fault, view::View};
+use crate::{answers::funds, api::*, gauges, problem::Fault, submit::script_of, view::View};
 
 const DEFAULT_PAGE: u32 = 100;
 
@@ -29,6 +29,21 @@ pub(super) async fn submit(
     let answer = gateway.submit(&request).await;
     gauges::count_answer(&answer, arrived.elapsed());
     answer.map(Json)
+}
+
+/// What a withdrawal would cost now, and a `max_fee` to sign.
+#[utoipa::path(get, path = "/v1/quote", params(QuoteQuery), responses((status = 200, body = Quote)))]
+pub(super) async fn quote(
+    Query(QuoteQuery { amount, address }): Query<QuoteQuery>,
+    Current(view): Current,
+) -> Result<Json<Quote>, Problem> {
+    let (network, position) = (view.state.network(), view.state.position());
+    let script = script_of(&address, network).ok_or_else(|| Fault::BadAddress(network).at(position))?;
+    if amount > Amount::MAX_MONEY {
+        return Err(Fault::Malformed("the amount is more than 21 million coins".into()).at(position));
+    }
+    let quote = view.read(move |view| view.state.quote(amount, &script)).await;
+    Ok(Json(Quote { position, fee: quote.fee, max_fee: quote.max_fee }))
 }
 
 /// How far a withdrawal has come.

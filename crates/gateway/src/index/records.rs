@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{Amount, OutPoint, Txid};
 use federation::{
     Epoch, Event, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
     books::Tally,
@@ -115,16 +115,18 @@ pub(crate) struct Decision {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
-    Accepted(Sequence),
-    Refused(Refusal),
+    /// With the fee that was paid.
+    Accepted(Sequence, Amount),
+    /// With the price, if that was the reason.
+    Refused(Refusal, Option<Amount>),
 }
 
 impl Decision {
     /// The decision that this event announces, if it does.
     pub fn of(event: &Event, position: Position, time: Timestamp) -> Option<Self> {
         let (request, outcome) = match event {
-            Event::Accepted { request, sequence } => (request, Outcome::Accepted(*sequence)),
-            Event::Refused { request, reason } => (request, Outcome::Refused(*reason)),
+            Event::Accepted { request, sequence, fee } => (request, Outcome::Accepted(*sequence, *fee)),
+            Event::Refused { request, reason, price } => (request, Outcome::Refused(*reason, *price)),
             _ => return None,
         };
         Some(Self { request: request.clone(), outcome, position, time })

@@ -13,7 +13,7 @@ const PER_BLOCK: u64 = 3;
 
 fn request(sequence: u64) -> Request {
     let (account, id) = (Key([0xff; 32]), RequestId::new(Timestamp(sequence), [0xff; 10]));
-    Request { account, id, amount: Amount::from_sat(sequence), script: ScriptBuf::new() }
+    Request { account, id, amount: Amount::from_sat(sequence), max_fee: None, script: ScriptBuf::new() }
 }
 
 fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
@@ -46,7 +46,11 @@ fn add(index: &mut Index, position: u64, events: &[Event]) {
 fn replay(index: &mut Index) {
     for position in 1..=BLOCKS {
         let sequences = (position - 1) * PER_BLOCK..position * PER_BLOCK;
-        let accept = |number| Event::Accepted { request: request(number), sequence: Sequence(number) };
+        let accept = |number| Event::Accepted {
+            request: request(number),
+            sequence: Sequence(number),
+            fee: Amount::ZERO,
+        };
         let planned = Event::Planned { transaction: payout(sequences.clone()) };
         add(index, position, &sequences.map(accept).chain([planned]).collect::<Vec<_>>());
     }

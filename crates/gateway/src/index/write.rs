@@ -59,7 +59,7 @@ impl<'a> Batch<'a> {
     /// The state machine decides an id once: it remembers the id until it has expired. So this overwrites nothing.
     fn decide(&mut self, decision: &Decision) {
         let key = decision_key(&decision.request.account, decision.request.id);
-        if let Outcome::Accepted(sequence) = decision.outcome {
+        if let Outcome::Accepted(sequence, _) = decision.outcome {
             self.changes.insert(Table::Sequences.numbered(sequence.0), Some(key.clone()));
         }
         self.put(key, decision);

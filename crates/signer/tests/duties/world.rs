@@ -237,6 +237,7 @@ impl World {
             account: self.depositor.public().into(),
             id: RequestId::new(self.state.now(), self.rng.r#gen()),
             amount: Amount::from_sat(amount),
+            max_fee: None,
             script: Wallet::new(1).script().clone(),
         };
         self.outbox

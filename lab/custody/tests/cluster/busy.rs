@@ -64,7 +64,7 @@ async fn one_undecided_request_too_many_is_turned_away_and_served_later() -> Res
 
     let (federation, account) = (devnet.federation().genesis.id, devnet.depositors()?.secret(0));
     let request =
-        || SignedRequest::new(&federation, &account, &ledger::sim::nobody(), Amount::from_sat(10_000));
+        || SignedRequest::new(&federation, &account, &ledger::sim::nobody(), Amount::from_sat(10_000), None);
     let (http, url) =
         (Client::builder().no_proxy().build()?, format!("{}/v1/withdrawals", devnet.node("g1")?.url()));
     let accepted = async |request: SignedRequest| {

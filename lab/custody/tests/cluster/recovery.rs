@@ -135,7 +135,7 @@ async fn a_signer_that_cannot_write_its_anchor_stops_and_the_payout_stays_unsign
     let (federation, account) = (devnet.federation().genesis.id, devnet.depositors()?.secret(0));
     let withdraw = async || {
         let request =
-            SignedRequest::new(&federation, &account, &ledger::sim::nobody(), Amount::from_sat(10_000));
+            SignedRequest::new(&federation, &account, &ledger::sim::nobody(), Amount::from_sat(10_000), None);
         assert!(matches!(recorder.withdraw(&request).await, Answer::Accepted(_)));
     };
     // Every signature now needs s1, whose anchor is a file that can be sealed against writes while it is open.

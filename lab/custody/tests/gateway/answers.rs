@@ -97,7 +97,7 @@ async fn invalid_requests(record: &mut Record<'_>) {
         SignedRequest { amount: genuine.amount * 2, ..genuine.clone() },
         SignedRequest { address: thief.address.clone(), ..genuine.clone() },
         SignedRequest { account: genuine.account, ..thief },
-        SignedRequest::with_id(&Digest([1; 32]), &secret, genuine.id, &somebody(), genuine.amount),
+        SignedRequest::with_id(&Digest([1; 32]), &secret, genuine.id, &somebody(), genuine.amount, None),
     ] {
         record.expect("400 bad_signature", forged).await;
     }

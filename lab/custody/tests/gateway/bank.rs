@@ -38,7 +38,14 @@ impl Bank {
 
     pub fn sign(&self, depositor: u64, id: RequestId, to: &Address, sats: u64) -> SignedRequest {
         let secret = self.devnet.depositors().expect("the devnet has depositors").secret(depositor);
-        SignedRequest::with_id(&self.devnet.federation().genesis.id, &secret, id, to, Amount::from_sat(sats))
+        SignedRequest::with_id(
+            &self.devnet.federation().genesis.id,
+            &secret,
+            id,
+            to,
+            Amount::from_sat(sats),
+            None,
+        )
     }
 
     /// Sends a request to one gateway for as long as that says 503.

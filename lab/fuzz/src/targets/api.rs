@@ -12,7 +12,7 @@ use crate::{
 pub fn request() -> SignedRequest {
     let (world, address) = (&STAGES[0], Address::from_script(&recipient(), Network::Regtest).unwrap());
     let id = RequestId::new(world.now, [3; 10]);
-    SignedRequest::with_id(world.state.id(), &world.depositor, id, &address, sats(50_000))
+    SignedRequest::with_id(world.state.id(), &world.depositor, id, &address, sats(50_000), Some(sats(9_000)))
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -46,10 +46,11 @@ pub fn run(input: &[u8]) {
 
 /// Whatever a gateway would pass on must come out of the log unchanged, and only the one that was signed may.
 fn withdraw(body: &[u8]) -> Option<()> {
-    let SignedRequest { account, id, address, amount, signature } = serde_json::from_slice(body).ok()?;
+    let SignedRequest { account, id, address, amount, max_fee, signature } =
+        serde_json::from_slice(body).ok()?;
     let address =
         address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(Network::Regtest).ok()?;
-    let asked = Request { account, id, amount, script: address.script_pubkey() };
+    let asked = Request { account, id, amount, max_fee, script: address.script_pubkey() };
     let entry = Entry::open(&asked.seal(&signature), STAGES[0].state.id()).ok()?;
     assert_eq!(*entry.body(), federation::Body::Request(asked.clone()));
     let signed = request();

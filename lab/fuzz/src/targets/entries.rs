@@ -50,6 +50,12 @@ fn resigned(world: &World, author: u8, entry: &[u8]) -> Option<Vec<u8>> {
     let (amount, script) = body.get(16..)?.split_first_chunk()?;
     let id: RequestId = decode(&[&[16], &body[..16]].concat())?;
     let amount = sats(u64::from_be_bytes(*amount));
-    let request = Request { account: secret.public().into(), id, amount, script: script.to_vec().into() };
+    let request = Request {
+        account: secret.public().into(),
+        id,
+        amount,
+        max_fee: None,
+        script: script.to_vec().into(),
+    };
     Some(request.seal(&secret.sign(&request.message(world.state.id()).0)))
 }

@@ -102,7 +102,13 @@ fn play(world: &mut World, step: Step) -> Option<()> {
             script.truncate(42);
             let script = pick([ScriptBuf::from(script), recipient(), world.address(0)].into_iter(), id)?;
             let id = RequestId::new(Timestamp(world.now.0.saturating_add_signed(age_ms.into())), [id; 10]);
-            world.post(&Request { account: world.account(), id, amount: sats(amount), script });
+            world.post(&Request {
+                account: world.account(),
+                id,
+                amount: sats(amount),
+                max_fee: None,
+                script,
+            });
         }
         Step::Blocks(count) => world.advance(u64::from(count % 3) + 1),
         Step::MineUnseen => world.mine(),

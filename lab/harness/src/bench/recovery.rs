@@ -142,6 +142,7 @@ impl<'a> Client<'a> {
                 account: secret.public().into(),
                 id: RequestId::new(Timestamp(service::now_ms()), rand::random()),
                 amount: Amount::from_sat(1_000),
+                max_fee: None,
                 script: ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(rand::random())),
             };
             request.seal(&secret.sign(&request.message(&federation).0))

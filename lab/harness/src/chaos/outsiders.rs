@@ -152,7 +152,9 @@ impl World {
             if Instant::now() >= end {
                 return Ok(());
             }
-            let request = SignedRequest::new(state.id(), &pinners_account(), &to, hostile::PINNED_AMOUNT);
+            let (amount, max_fee) =
+                (hostile::PINNED_AMOUNT, state.quote(hostile::PINNED_AMOUNT, &to.script_pubkey()).max_fee);
+            let request = SignedRequest::new(state.id(), &pinners_account(), &to, amount, Some(max_fee));
             self.recorder.withdraw(&request).await;
             sleep(PIN_EVERY).await;
         }

@@ -108,6 +108,7 @@ fn liquidity(history: &History) -> Vec<String> {
         Event::Refused {
             request,
             reason: reason @ (Refusal::InsufficientLiquidity | Refusal::ReserveLow),
+            ..
         } => Some(format!(
             "a request for {} is refused at position {}: {reason}",
             request.amount, block.position

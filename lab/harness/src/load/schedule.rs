@@ -82,7 +82,14 @@ impl Pen {
     /// The request as the API takes it.
     pub fn sign(&self, request: &Request) -> SignedRequest {
         let address = Address::from_script(&request.script, self.network).expect("the script is standard");
-        SignedRequest::with_id(&self.federation, &self.secret, request.id, &address, request.amount)
+        SignedRequest::with_id(
+            &self.federation,
+            &self.secret,
+            request.id,
+            &address,
+            request.amount,
+            request.max_fee,
+        )
     }
 }
 
@@ -190,7 +197,7 @@ impl Schedule {
             Some((secret, amount))
         })?;
         let (id, script) = (RequestId::new(Timestamp(time_us / 1_000), self.rng.r#gen()), self.script());
-        let request = Request { account: secret.public().into(), id, amount, script };
+        let request = Request { account: secret.public().into(), id, amount, max_fee: None, script };
         let pen = Pen { federation: self.federation, network: self.network, secret: Arc::new(secret) };
         Some(Order::Withdraw { request, pen, repeat: self.rng.gen_ratio(1, 100) })
     }

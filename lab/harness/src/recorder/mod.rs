@@ -167,7 +167,13 @@ impl Recorder {
                 .unwrap_or(Answer::None);
         };
         let script = address.assume_checked().script_pubkey();
-        let request = Request { account: signed.account, id: signed.id, amount: signed.amount, script };
+        let request = Request {
+            account: signed.account,
+            id: signed.id,
+            amount: signed.amount,
+            max_fee: signed.max_fee,
+            script,
+        };
         self.depositor.withdraw(request, signed, service::now_us(), false, Habits::default()).await
     }
 

@@ -184,7 +184,7 @@ impl Scenario {
     }
 
     fn request(&self, to: &Address) -> SignedRequest {
-        SignedRequest::new(&self.devnet.federation().genesis.id, &self.customer, to, DEPOSIT / 20)
+        SignedRequest::new(&self.devnet.federation().genesis.id, &self.customer, to, DEPOSIT / 20, None)
     }
 
     /// The customer withdraws, and follows the payment until it has this status.

@@ -115,7 +115,7 @@ impl Clients {
             false => ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(self.rng.r#gen())),
         };
         let id = RequestId::new(time, self.rng.r#gen());
-        Request { account: ACCOUNT, id, amount: Amount::from_sat(sats), script }
+        Request { account: ACCOUNT, id, amount: Amount::from_sat(sats), max_fee: None, script }
     }
 
     /// Takes a block's answers. Each request in it must have exactly one.

@@ -33,7 +33,11 @@ const PATIENCE_BLOCKS: u64 = 1_000;
 impl Scenario {
     /// Plays it. `settings` override the parameters that `genesis assemble` would choose for its ledger.
     pub fn play(&self, settings: &[(String, String)], seed: u64) -> Result<Figures> {
-        let ledger = [("block_interval_ms", self.block_interval_ms), ("block_vbytes", self.block_vbytes)];
+        let ledger = [
+            ("fee_cover_percent", 0),
+            ("block_interval_ms", self.block_interval_ms),
+            ("block_vbytes", self.block_vbytes),
+        ];
         let ledger = ledger.map(|(name, value)| (name.to_owned(), value.to_string()));
         let mut world = World::new(self, Params::recommended(&[&ledger, settings].concat())?, seed)?;
         let run = self.run.map_or(String::new(), |run| format!(", run from block {}", run.start));

@@ -1,0 +1,88 @@
+//! What users pay the reserve: `fee_cover_percent` of the ledger fees that they cause, at the rate of payouts.
+//!
+//! **Whoever makes a coin pays for spending it.** A deposit makes one, and so does the withdrawal that starts a batch:
+//! its payout takes one coin and gives two back. So the small coins that others have left never raise a price.
+//! A charge is final. If the market then rises the reserve pays the difference, and otherwise it keeps the margin.
+
+use bitcoin::{Amount, Script};
+
+use crate::{
+    FeeRate, Key, Params, Request, RequestId, State,
+    planner::Funding,
+    transaction::{MAX_PAYOUT_VBYTES, Size},
+};
+
+/// A withdrawal of less than this pays for no further input, however small the free coins are.
+const LEAST_AMOUNT_PER_INPUT: Amount = Amount::from_sat(1_000_000);
+/// A quote's `max_fee` allows for twice the fee rate, and this much more, since low rates move by large factors.
+const QUOTE_MARGIN: u64 = 10;
+/// The planner makes no coin that costs more than one part in this many of its value.
+const PIECE_WORTH: u64 = 20;
+
+/// The price of a withdrawal that has not been asked for yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quote {
+    /// The price now, if it starts a batch. It is less if it joins one.
+    pub fee: Amount,
+    /// A bound to sign. Only the market can take the price above it, unless the payout is oversized.
+    pub max_fee: Amount,
+}
+
+impl Params {
+    /// What a user is charged for this ledger fee.
+    pub(crate) fn cover(&self, ledger_fee: Amount) -> Amount {
+        ledger_fee * self.fee_cover_percent / 100
+    }
+
+    /// The price of a withdrawal that adds its output and `more_inputs` to a payout at this rate. One that `starts` the
+    /// payout also pays for the rest of it, and for the coin that the vault gains.
+    pub fn withdrawal_price(&self, rate: FeeRate, script: &Script, starts: bool, more_inputs: u64) -> Amount {
+        let alone = Size::of(1, 2).with_payment(script).vbytes();
+        let own = if starts { alone + Size::INPUT_VBYTES } else { alone - Size::of(1, 2).vbytes() };
+        self.withdrawal_fee + self.cover(rate.of(own + more_inputs * Size::INPUT_VBYTES))
+    }
+}
+
+impl State {
+    /// What an account pays for a withdrawal with this funding.
+    pub(crate) fn price(&self, request: &Request, funding: &Funding) -> Amount {
+        self.price_if(!funding.joins, request, funding)
+    }
+
+    fn price_if(&self, starts: bool, request: &Request, funding: &Funding) -> Amount {
+        let more_inputs = funding.inputs.saturating_sub(starts.into());
+        let (rate, more_inputs) = if funding.oversized {
+            (self.params.max_fee_rate, more_inputs)
+        } else {
+            (self.payout_fee_rate(), more_inputs.min(self.most_inputs_charged(request.amount)))
+        };
+        self.params.withdrawal_price(rate, &request.script, starts, more_inputs)
+    }
+
+    /// The planner keeps the vault within `max_coins`, so its largest coins reach `amount` with no more than this many.
+    fn most_inputs_charged(&self, amount: Amount) -> u64 {
+        let per_input = (self.accounts.total() / self.params.max_coins).max(LEAST_AMOUNT_PER_INPUT);
+        (amount.to_sat() / per_input.to_sat()).min(MAX_PAYOUT_VBYTES / Size::INPUT_VBYTES)
+    }
+
+    /// The price of paying `amount`, which is at most [`Amount::MAX_MONEY`], to `script`.
+    pub fn quote(&self, amount: Amount, script: &Script) -> Quote {
+        let (rate, most) = (self.payout_fee_rate(), self.most_inputs_charged(amount));
+        let dearest_at = |rate| self.params.withdrawal_price(rate, script, true, most);
+        let id = RequestId::new(self.now, [0; 10]);
+        let request = Request { account: Key::default(), id, amount, max_fee: None, script: script.into() };
+        let funding = self.active().and_then(|_| self.find_funding(&request).ok());
+        let fee = funding.map_or(dearest_at(rate), |funding| self.price_if(true, &request, &funding));
+        let risen = dearest_at(self.params.clamp(rate + rate.0 + QUOTE_MARGIN));
+        // An oversized payout pays the highest rate already, but may come to need more inputs.
+        Quote { fee, max_fee: risen.max(fee + (fee - self.params.withdrawal_fee) / 4) }
+    }
+
+    /// What is taken off a deposit: for its input, and for its share of the pieces that its value will be made into.
+    pub fn deposit_fee(&self, amount: Amount) -> Amount {
+        let (rate, piece) = (self.payout_fee_rate(), self.piece().max(amount / self.params.pool_coins));
+        let pieces_vbytes = amount.to_sat() * (Size::CHANGE_VBYTES + Size::INPUT_VBYTES) / piece.to_sat();
+        let pieces = rate.of(pieces_vbytes).min(amount / PIECE_WORTH);
+        self.params.cover(rate.of(Size::INPUT_VBYTES) + pieces).min(amount)
+    }
+}

@@ -1,0 +1,191 @@
+//! Each user pays for what it adds, and nobody else can raise that.
+
+use bitcoin::{Amount, SignedAmount};
+use federation::{
+    Event, FeeRate, Key, Params, Request, governance::Action, settlement::Memo, withdrawals::Refusal,
+};
+
+use crate::world::{BTC, World, recipient, sats};
+
+/// A vault at rest, in a market at 10 sat/vB. Payouts pay 14.
+fn priced(coins: &[u64]) -> World {
+    let params =
+        Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 20, ..Params::default() };
+    let mut world = World::funded(params, coins);
+    world.market = FeeRate(10);
+    come_to_rest(&mut world);
+    world
+}
+
+fn come_to_rest(world: &mut World) {
+    (0..4).for_each(|_| {
+        world.wait(31_000);
+        world.settle();
+    });
+    assert!(world.state.vault().flights().next().is_none());
+}
+
+fn ask(world: &mut World, amount: u64, max_fee: Option<Amount>) -> Event {
+    let request = Request { max_fee, ..world.request(amount) };
+    world.ask(&request).unwrap()
+}
+
+/// Withdraws as an honest client does, and gives the fee.
+fn withdraw(world: &mut World, amount: u64) -> Amount {
+    let max_fee = world.state.quote(sats(amount), &recipient()).max_fee;
+    match ask(world, amount, Some(max_fee)) {
+        Event::Accepted { fee, .. } => fee,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn reserve(world: &World) -> SignedAmount {
+    world.state.books().reserve
+}
+
+#[test]
+fn a_request_pays_its_price_if_its_bound_allows_that_and_nothing_otherwise() {
+    let mut world = priced(&[BTC; 20]);
+    let (balance, quote) = (world.balance(world.account()), world.state.quote(sats(50_000), &recipient()));
+    // The output, the header, one input, two change outputs and one more input later.
+    assert_eq!(quote.fee, sats(1_000 + 14 * (31 + 11 + 57 + 2 * 43 + 58) * 125 / 100));
+    for max_fee in [None, Some(quote.fee - Amount::ONE_SAT)] {
+        let Event::Refused { reason, price, .. } = ask(&mut world, 50_000, max_fee) else { panic!() };
+        assert_eq!((reason, price), (Refusal::FeeTooLow, Some(quote.fee)));
+    }
+    assert_eq!(world.balance(world.account()), balance);
+
+    assert!(
+        matches!(ask(&mut world, 50_000, Some(quote.fee)), Event::Accepted { fee, .. } if fee == quote.fee)
+    );
+    world.market = FeeRate(100);
+    come_to_rest(&mut world);
+    assert_eq!(world.balance(world.account()), balance - 50_000 - quote.fee.to_sat(), "a charge is final");
+
+    let all_but_the_flat_fee = world.balance(world.account()) - 1_000;
+    let answer = ask(&mut world, all_but_the_flat_fee, Some(Amount::MAX));
+    assert!(matches!(answer, Event::Refused { reason: Refusal::InsufficientBalance, .. }), "{answer:?}");
+}
+
+#[test]
+fn a_request_that_joins_a_batch_pays_for_its_output_alone() {
+    let mut world = priced(&[BTC; 20]);
+    for _ in 0..3 {
+        let request = Request { max_fee: Some(Amount::MAX), ..world.request(50_000) };
+        world.post(&request);
+    }
+    let fee = |event| if let Event::Accepted { fee, .. } = event { Some(fee.to_sat()) } else { None };
+    let fees: Vec<_> = world.step().into_iter().filter_map(fee).collect();
+    assert_eq!(fees[1..], [1_000 + 14 * 31 * 125 / 100; 2]);
+}
+
+#[test]
+fn with_no_cover_the_fee_is_flat() {
+    let mut world = World::small();
+    let quote = world.state.quote(sats(1_000_000), &recipient());
+    assert_eq!(
+        (quote.fee, quote.max_fee, withdraw(&mut world, 1_000_000)),
+        (sats(1_000), sats(1_000), sats(1_000))
+    );
+    assert_eq!(world.state.deposit_fee(sats(BTC)), Amount::ZERO);
+}
+
+#[test]
+fn a_deposit_pays_for_its_input_whether_credited_at_once_or_released() {
+    let mut world = priced(&[BTC; 20]);
+    let (account, before, fee) = (Key([9; 32]), reserve(&world), 14 * 58 * 125 / 100);
+    world.pay(&world.address(0), &[50_000], Some(Memo::Account(account)));
+    let deposit = world.pay(&world.address(0), &[60_000], None);
+    world.settle();
+    assert_eq!(world.balance(account), 50_000 - fee);
+    world.vote(Action::Release { deposit, account });
+    assert_eq!(world.balance(account), 110_000 - 2 * fee);
+    assert_eq!(reserve(&world) - before, SignedAmount::from_sat(2 * fee as i64));
+}
+
+#[test]
+fn no_deposit_that_is_credited_is_used_up_by_its_input() {
+    let dearest = Params { fee_cover_percent: 150, ..Params::default() };
+    assert!(dearest.check().is_err() && Params { min_deposit: sats(43_830), ..dearest }.check().is_ok());
+    assert!(Params { fee_cover_percent: 151, min_deposit: sats(BTC), ..Params::default() }.check().is_err());
+    let founded = Params::recommended(&[]).unwrap();
+    assert!(founded.fee_cover_percent >= 100 && founded.check().is_ok());
+}
+
+/// With a flat fee, each of these costs the reserve more than it brings.
+#[test]
+fn whatever_an_account_does_in_an_unchanged_market_the_reserve_gains() {
+    type Abuse = fn(&mut World);
+    fn deposit(world: &mut World, amounts: &[u64]) {
+        let address = world.state.active().unwrap().group_key.script();
+        world.pay(&address, amounts, Some(Memo::Account(world.account())));
+    }
+    let abuses: [(&str, Abuse); 6] = [
+        ("tiny requests, each alone in its payout", |world| {
+            for _ in 0..10 {
+                withdraw(world, 294);
+                world.wait(2_000);
+                world.report();
+            }
+        }),
+        ("a request for many coins", |world| _ = withdraw(world, 3 * BTC / 2)),
+        ("an oversized request", |world| _ = withdraw(world, 3 * BTC)),
+        ("a request that leaves no change", |world| _ = withdraw(world, BTC - 14 * 6_000)),
+        ("a giant deposit, which is split", |world| deposit(world, &[100 * BTC])),
+        ("crumbs, paid in and taken out", |world| {
+            deposit(world, &[40_000; 300]);
+            world.settle();
+            withdraw(world, 300 * 39_000);
+        }),
+    ];
+    let start = priced(&[BTC / 100; 1_000]);
+    for (name, abuse) in abuses {
+        let mut world = start.clone();
+        abuse(&mut world);
+        come_to_rest(&mut world);
+        assert!(reserve(&world) >= reserve(&start), "{name} cost {}", reserve(&start) - reserve(&world));
+    }
+}
+
+#[test]
+fn deposits_pay_for_their_sweep() {
+    let after_a_handover = |deposits: &[u64]| {
+        let mut world = priced(&[BTC; 20]);
+        world.pay(&world.address(0), deposits, Some(Memo::Account(world.account())));
+        world.settle();
+        world.rotate(4..8);
+        (0..2).for_each(|_| come_to_rest(&mut world));
+        assert!(world.is_retired(0));
+        reserve(&world)
+    };
+    assert!(after_a_handover(&[40_000; 1_000]) >= after_a_handover(&[]));
+}
+
+#[test]
+fn a_whale_who_leaves_only_crumbs_raises_no_small_price_and_no_price_above_its_bound() {
+    let mut world = priced(&[BTC; 2]);
+    let [small, large] = [500_000, 3_000_000].map(|amount| world.state.quote(sats(amount), &recipient()));
+    world.pay(&world.address(0), &[40_000; 1_000], Some(Memo::Account(world.account())));
+    world.settle();
+    withdraw(&mut world, 2 * BTC - 100_000);
+    world.wait(2_000);
+    assert_eq!(withdraw(&mut world, 500_000), small.fee);
+    world.wait(2_000);
+    assert!(matches!(ask(&mut world, 3_000_000, Some(large.max_fee)), Event::Accepted { .. }));
+    world.wait(2_000);
+    assert!(world.planned().last().unwrap().inputs.len() > 70, "the attack did not take place");
+}
+
+#[test]
+fn a_quoted_bound_outlasts_a_doubling_of_the_market() {
+    for (from, to) in [(1, 9), (10, 20), (100, 200)] {
+        let mut world = priced(&[BTC; 20]);
+        world.market = FeeRate(from);
+        world.advance(1);
+        let quote = world.state.quote(sats(50_000), &recipient());
+        world.market = FeeRate(to);
+        world.advance(1);
+        let answer = ask(&mut world, 50_000, Some(quote.max_fee));
+        assert!(matches!(answer, Event::Accepted { fee, .. } if fee > quote.fee), "{answer:?}");
+    }
+}
