@@ -1,50 +1,182 @@
-# Reviews and test runs
+# Findings, reviews and test runs
 
-Each review, and each run of the fault tests that a decision or a claim rests on, has a row here, failures included. All of them are
-the project's own work: nobody outside has audited this code. *Independent* means done by someone who did not write the code in question.
+Everything here is the project's own work. **Nobody outside the project has audited this code.** A *second reader* is one of us who did not
+write the code in question. The *second checker* is [`lab/outside`](../lab/outside/README.md), our own client and checker, which shares no
+code with the federation. [The entry on fault tests](28-fault-tests.md) describes the tests themselves.
 
-| Date | Commit | What was done | Result |
-|---|---|---|---|
-| 2027-01-05 | `db7eec5` | Independent hostile review of the planner, dust, seasoning, settlement, children and the relayer, by reading and with tests on the state machine | No panic and no breach of P1 found. Five ways for a depositor to get withdrawals refused or deferred, or a handover or payout stuck, each mended with a test that failed before ([giants](07-planner.md), [dust](11-dust.md)). Left open: [oversized withdrawals drain the reserve](08-raising-a-fee.md). The review missed [a bug in the relayer](19-coordinating-payouts.md) that the outside client found. With all six mended (`5478414`), 500 seeds each of `classic` and `hostile-ledger` passed, and all 24 planted bugs were caught |
-| 2027-01-05 | `ecc9dcf` | One signer of five upgraded, under load, to a build with another fee rate; both builds' audits; `lab/gateway-checks/run`. By the author | The signer was named and stopped, its audit failed, and every withdrawal was paid ([details](rules-and-attestations.md#the-same-upgrade-now)). The gateway's checks passed |
-| 2027-01-05 | `42e66cb` | The tests of `follower`, twice, at a load average of about 260 on 32 vCPUs | 9 of 22 failed in the first run, which took 38 s and whose output was not kept. All passed in the second, in 2 s, after a rebase. The cause is not known; a replica's flush of the whole file system at start is suspected |
-| 2027-01-05 | `f6a4078` to `8d022f7` | Independent hostile review of the key handling: escrow and the early close, with their documents; checkpoints; the meter; attestations; key age, renewal, passphrases and salted nonces. All by reading, but for a throwaway test of 2,000 random 5-of-7 ceremonies on the state machine, with two liars, slow members, and up to two absentees that return. The cited papers were not at hand, and no real processes were run | No way to freeze, steal or veto a key was found. In the random ceremonies every honest member got its share of every key, none aborted without an absentee, and no abort named an honest member that was present. **Mended, each with a test:** (1) a frame was read before it was paid for, so each new link bought 512 kB of work on the thread that pays, and (2) a call of two units on the urgent lane bought the hashing of a whole sweep (`8d022f7`); (3) a generator that repeated itself let anyone compute an absentee's part of a dealing from two escrows, and (4) the time for checking escrows did not grow with the work, which was argued and not shown (`be2caf7`). **Mended in the documents:** a robbed operator was told to renew its keys on the same machine; spare cards do not age; the argument for several recipients is ours and not the paper's. **Left:** an honest dealer that a ceremony did not wait for is listed as `silent` (4 of the 2,000); a member that never confirms its shares keeps that ceremony's escrows in every snapshot |
-| 2027-01-05 | `8ec32e3` to `789142a` | `simulate --profile hostile-ledger`, 300 or 600 seeds after each change to the children. By their author | Payouts were late or stuck in 18 of 300, then 7 of 300, then 1 of 600, and at last none of 600. The harness changed too in between, and now lets fees fall when an orphan has no output left for a child ([details](08-raising-a-fee.md)) |
-| 2027-01-05 | `f6a4078`, `be2caf7` | Independent hostile review of the escrow and the ceremony's rules, with 2,000 random hostile ceremonies at 5-of-7 | Two findings, both mended and checked again ([details](03-key-generation.md)) |
-| 2027-01-05 | before `6ab0c7e` | `cargo simulate --siege 10 --absentees`, by the author | 1 of 60 seeds aborted: the new scenario had three liars without share proofs under a `min_ready` that needed one, which is a known limit. With such lies kept to `min_ready` = t, 200 seeds passed |
-| 2027-01-05 | before `e625762` | `misbehave/absentees.rs` at a load average of 200 on 32 vCPUs, by the author | One of the two failed: three "slow" members still had the previous ceremony to read, and missed the full dealing deadline. The test now lets them catch up between its two ceremonies, and then passed |
-| 2027-01-05 | `fa41f45` | The ceremony tests of `misbehave/liars.rs` at a load average of 250; two minutes each of the fuzz targets `escrows`, `keygen` and `state_machine` | With 21 silent members key generation took 38.5 s, and the test allows 30. Checking was then made 2.4 times cheaper. The fuzzers found nothing (74,585 inputs for `escrows`) |
-| 2027-01-05 | `bb73293` | `cargo simulate --profile thin-links --count 800`. By the author | All passed. A first version of its check had failed on liars' own links in 2 of 400 ([details](27-real-machines.md)). |
-| 2027-01-05 | `09093a5`, and then `6946dc3` | `lab/chaos thin`, in a build without liars: seeds 1 to 3, and after the fix 3 to 7. By the author | Seed 3 **failed**: retries filled the gateways' links ([details](23-client-and-overload.md)). After the fix all five passed. |
-| 2027-01-05 | `453ec3f` to `8b38746` | The hostile ledger's profile, on the planner before and after its rework. By the profile's author | 30 of 60 simulated seeds and 3 of 3 runs on real processes failed before. Afterwards it found seven more bugs and five faults of its own ([details](a-hostile-ledger.md)) |
-| 2027-01-05 | `6947647` | `cargo simulate --profile hostile-ledger --count 1500`, `lab/chaos hostile 1 8 4`, `lab/simulator/plant-bugs` and `lab/outside/run`, with debug builds on a shared host. By the profile's author | All passed, and all 24 planted bugs were caught. Shortly before, `P4-no-stand-by-replaces-an-idle-lead` had gone unnoticed, since it no longer planted anything once several members could lead |
-| 2027-01-05 | `789142a` | `lab/outside/run --tamper`, once, by the author of the children | 52 of 53 clauses passed. One of P2's failed: which dealers are counted or blamed, for one dealer of ceremony 1. The run ended there, before the tampering |
-| 2027-01-05 | `789142a` | Five mechanisms of the children switched off at once, under `signer/tests/duties/rescues.rs`: the padding, the coins kept for top-ups, the coin taken along, the prepaid large payout, and publishing a child | The six tests that are there for them failed |
-| 2027-01-05 | `99cf3d6` | Every scenario of `custody bench vault`, five seeds. By the author. `lab/outside/run` once, shortly before that commit | All correct, and nothing refused ([figures](../docs/performance.md#slow-ledgers-and-runs-on-the-bridge)). `fee-market` had 3,514 late withdrawals of 2.5 million, and `fee-market-climb` 58,210; a second run, after `789142a` and with the smaller pool, had none. The outside client's 53 checks passed |
-| 2027-01-05 | `663ed2a` | The test with 21 silent members again, and the one that cheats 15 absent members, at a load average of about 100; the planted bugs in key generation; `lab/gateway-checks/run`. By the author | All passed, with key generation in 9.4 s among the silent |
-| 2027-01-05 | `789142a` | `lab/outside/run --tamper` | One clause of P2 failed. The checker was wrong: it took a dealing that had missed the full deadline as timely. Mended in `663ed2a`, and the same record passes |
-| 2027-01-05 | `662f148` | Independent review of the meter and of expiring keys | Two ways round the meter, mended in `8d022f7`, and two gaps in the documents ([details](18-what-a-peer-may-ask.md)) |
-| 2027-01-05 | `8d022f7` | `bench handover --flood 21`, six runs on a quiet host. By the author | None had ended its handover at the limit of 80 s, so neither the waits nor the promises were checked ([details](18-what-a-peer-may-ask.md#measurements)) |
-| 2027-01-05 | `a1e6e5d`, `1017c5b`, `42b0255` | Independent hostile review of `eightfold`, of every use of it, and of the escrow's tables. Limb bounds, formulas and digits by hand. Both secret jobs single-stepped in a small release program, comparing 0 with a random secret, and −1 with another. The stopwatch tests and 5,000 differential rounds on a busy host. The tests of `threshold` under each setting. No other architecture was built, only the code that its `cfg` selects | No wrong result and no difference of verdict was found. The instructions and their addresses were the same for the secrets compared. The largest t was 2.2, and 14.1 for `eightfold`'s control. A trap in both secret jobs was never reached under `public`. **Mended in `47cb265`:** one injected fault that gave infinity shifted an escrow's pads, and anyone could then compute a share from it; the dealer now stops. The test was a throwaway. **Also mended:** no test failed if a key off the curve was read as infinity (`8b749c3`), and no node said which arithmetic it used (`42b0255`, which was only read and tested). **Left, and documented:** one table is read by masked loads, and a fault that stays on the curve is not noticed |
-| 2027-01-05 | `c780bb3` to `658259b` | Every change to a test, harness, checker or script, and the corrections to the new profiles, read by one who wrote none of them. Tests were compared by name; seeds' scripts by reading, not by running | Classic seeds of chaos and the simulator draw the same faults, liars and requests, under the same limits. Their deposits are larger, and their pool smaller, by the new defaults. **Looser, and restored:** the load's client had come to obey turns and to pause for 8 s, which eased every outage in classic chaos and the cluster tests. They have the old one back (`--on-503 insist`). **Looser, and not restored:** thin-link chaos keeps the gentler client, since seed 3 failed with one that retried every 2 s; SECURITY.md states that limit. The hostile ledger's profile stops its three-block clock while an orphan is off the chain, and lowers fees for one that P1 leaves no way to bump. It also strikes only a funded vault, and takes `liquidity_patience_ms` from the pace. The simulator's thin-link check exempts liars' own links. `--on-503 give-up` tries every gateway before it counts a refusal. **Looser, as the new rules demand:** the random histories pay into the reserve before dust is swept, and `one_vote_passes_every_payout_…` pays in the shortfall. The outside `dealers` clause lets a valid but unconfirmed dealing be left out, and `apart` lets a child add a top-up. The checker hears complaints only until the dealers are fixed. `a_stalled_ceremony_…` and the dashboard's rotation must need their absent member. **Gone with their mechanisms:** three tests of late complaints, five of hints, and eight of starvation, gulps, the ledger's fallback, taking turns, the early hedge and slowing pings; among them were the quick versions of chaos seeds 403 and 407. The rest are as strict or stricter |
-| 2027-01-05 | `c29ddb4` | Independent hostile review of the bulletin's window, receipts and enquiries, of backoff, the gateway's turns and client, and the racing leads | Six faults, each mended with a test. A lying leader could keep all large entries out, lying sources could keep a reader for ever, and readers could hold the uplink ([details](14-log-flow-control.md)). With members all far apart, all 28 led, and each payout was submitted 28 times. A depositor could put every client's turn off by a minute, and the client outran its caller's patience. No wrong answer or unbounded memory was found. Still more is sent when things are slow, each within a bound: members ping every 300 ms while a payout is overdue, stand-bys join, and a client tries every gateway. The limits that stay are in SECURITY.md |
-| 2027-01-05 | `75dc6b0` | The tests of `bulletin`, by their author, at a load average of about 235 on 32 vCPUs | `readers_on_a_thin_link_take_each_block_once…` failed once, and its output was not kept. The test is unchanged. A reader that had itself been held up could blame its source, which `8465836` mends; that this was the cause is a guess. It has passed in every run since |
-| 2027-01-05 | `1017c5b` | With `CUSTODY_MIX_ARITHMETIC=1`, at load averages of 100 to 275: chaos small 1 to 3, medium 103 and full 42. `threshold`'s tests under all three settings. The stopwatch tests. A minute each of the fuzz targets `arithmetic` (50,392 inputs), `entries`, `escrows` and `signing`. By the author | All passed, and the stopwatch noticed only its controls ([details](eight-at-a-time.md#what-was-checked)) |
-| 2027-01-05 | `42b0255` | Mixed chaos again, now that hints are back: small 1 and full 403. By the author | Both passed |
-| 2027-01-05 | `c007487` | `cargo simulate --profile thin-links --count 1000`, and `custody chaos --seed 1` with the restored client and no liars. By that reviewer | Chaos passed. Seeds 26 and 830 **failed** just before the review's changes, and 26 after them: a member with a full link heard nobody, took itself for the lead, and ordered nonces from everyone. It now waits until a quorum answers. With that, all 1,000 pass, as do 600 classic seeds and 300 hostile ones. Seed 26, at 250 kbit/s with phases of 2 s, still aborts 22 ceremonies before it finishes |
-| 2027-01-05 | `8641c47` | The outside checker's changes for its new profiles, read by one who did not write them | `backed` and `retired` now pass over coins that the log says are left, which is looser, but `retired` checks in exchange that those were not worth a sweep. `apart` is as strict |
-| 2027-01-05 | `c326060` to `658259b` | `cargo test --workspace` on the main branch, eight times as the work landed, on 32 vCPUs at load averages of 50 to 370 | Four passed and four failed. Four tests failed because a commit had changed what they relied on, and a new one because it depended on the kernel's buffers; all were mended. One, `thorchain_q00t…`, failed once when a gateway answered a read with `catching_up` on the overloaded host; it is unchanged, and its cause was not looked into further |
-| 2027-01-05 | `658259b` | Independent: the first runs of the extended `lab/outside`, seed 1 of each profile, at a load average of about 185 on 32 vCPUs | `faults` kept its 55 clauses and `lean` its 37, but one falsification of `lean` was too mild to be noticed, and was sharpened. `hostile` ended early on a call that the checker got wrong |
-| 2027-01-05 | `658259b` | Independent: `lab/outside/run --profile hostile`, seeds 1 and 2 | Both **failed**: across a split, 51 and 39 payouts missed the three-block rule, and requests were turned away. That was a bug, mended in `5478414` ([details](independent-check.md#a-hostile-ledger-and-partitions)). One older clause was wrong about a move's child |
-| 2027-01-05 | `658259b` with that fix | Independent: the same two seeds | The new clauses held. Two older ones **failed**, as the checker did not know of coins that are left. Once it did, the same records kept all 71 |
-| 2027-01-05 | `da77d05` | Independent: `hostile` seeds 1 and 3 to 7 (6 at 40 requests a second), `lean` seeds 2 and 3, `faults` seed 1, and `--interface` | `lean` seed 3 **failed**: fees took the money that covered a lost deposit, and withdrawals stopped. That was a bug, mended in `c23fc24`. The other nine runs passed, and four of them were tampered with, every clause noticing |
-| 2027-01-05 | `ce82b2c` | Independent: `hostile` seed 64 at 43-of-64 | **Not judged**: it was stopped after four minutes, to leave the machine to CI. Hardly anything was accepted in its last 130 s, and the log stood still for 58 s with one replica wiped. The likely cause is the checker's own relays, which then shared a saturated event loop with its clients (calls took up to 0.9 s). They now have a process of their own |
-| 2027-01-05 | `c23fc24` | Independent, after the last fixes, once each: `lean` seed 3, `hostile` seed 2 and `faults` seed 1, all with `--tamper`; and `--interface` | All passed: 37, 71 and 55 clauses, every falsification noticed, and 122 checks of the interface |
-| 2027-01-05 | `0f34967` | The restored client of the fault tests, read against that of `c780bb3` by one who wrote neither | As strict: the same loop, pauses and patience. A pausing request no longer holds one of the 20,000 slots, which can only add load. The thin-link profile of chaos and `bench handover` still use the client that obeys its turns, so nothing tests a thin link under clients that do not |
-| 2027-01-05 | `c23fc24` | Independent: `hostile` seed 64 at 43-of-64, with 40,000 coins, 50 requests a second and 81 faults | **Incomplete**: it was stopped after five minutes, to leave the machine to CI, just after its second rotation (the faults had aborted two attempts). The log and the ledger were then read from the nodes' disks by hand. P1 (45,634 coins), P2, the clauses on a hostile ledger (1,146 payouts, 15 absent members), solvency and alarms held. No request got two different decisions. 10,510 withdrawals were paid in order, and the longest wait was 56 s. Ten clauses did not hold on the cut record: the last round of questions was never asked, and transactions planned in the last seconds were unsent or unsettled. Healing, the lists and the search of the disks were not checked at this size |
-| 2027-01-05 | `a2cc236` | Full chaos, seeds 42, 403 and 407, with liars, once each on machines of their own (AMD EPYC): with 4 vCPUs and IFMA, and with 8 and `CUSTODY_ARITHMETIC=library` | All six passed, in 398, 253 and 324 s, and in 346, 174 and 342 s. Every request was accepted. The longest waits were 51, 72 and 36 s, and 33, 18 and 32 s |
-| 2027-01-05 | `a2cc236` | `bench handover --attach` on 74 machines in four regions, 21 runs: delays only, capped links, a burst of deposits, loss, slow disks, regions cut off, a power loss at all replicas, paused nodes, and 21 flooders | No promise was broken, and nothing was refused. Eight runs missed their target for the wait, two of them at 20 Mbit/s by about 2 s ([figures](../docs/performance.md#a-machine-for-each-node)) |
-| 2027-01-05 | `a2cc236` | `.ci/run`, from a clone, on 32 vCPUs of AMD EPYC with IFMA | Passed, in 1,422 s, with most builds cached |
-| 2027-01-05 | `75b6bd0` | The independent outside check at 43-of-64, to its end this time: `lab/outside/run --profile hostile --seed 64 --signers 64 --replace 3 --coins 40000 --rate 50 --block-ms 1000 --depth 6 --phase-ms 10000 --seconds 60`, unchanged, beside a run of CI | All 71 clauses held. The longest wait from acceptance to the ledger was 40.7 s |
-| 2027-01-05 | `c23fc24` | `cargo test --workspace` on two vCPUs, built beforehand | All 640 tests passed, in 11.5 minutes |
-| 2027-01-05 | `f0a6483` | `.ci/run` again, after the last fix, on 30 of those vCPUs | Passed, in 1,426 s |
+The first table has what our reviews and tests found, each with its fix. The second has each review, and each run of the fault tests that a
+decision or a claim rests on, failures included. Add new rows at the end of a table.
+
+## Findings
+
+A finding that shaped a decision is told in full in the entry that its row links to. **Left** marks one that we knew of and did not mend.
+
+| Found by | Finding | Fix |
+|---|---|---|
+| Review of the state machine | A late deposit moved to a key that had retired meanwhile, and the next epoch could never retire | No epoch waits for what a retired key is yet to sign (`b39197c`) |
+| | A held deposit that a reorganisation took for good kept its epoch from retiring | An orphan does not count (`b39197c`) |
+| | If the first settled block was lost, the federation halted for ever | It can resume at `start_height` (`b39197c`) |
+| | At 500 sat/vB a sweep's outputs cost a fifth of a 1 BTC vault | An output must be worth 20 times its fees, and the reserve must afford it (`b39197c`) |
+| | Payments to an old address took the reserve below zero | [Their moves wait](11-dust.md#what-failed) (`b39197c`) |
+| | A held deposit could be released during a halt | It cannot (`b39197c`) |
+| | Requests joined an old key's open batch after its members had gone silent | The open batch meets the same test as a new one (`b39197c`) |
+| | A spike in fees wrote off 50 coins for good, and overdrew the reserve | [A spike decides nothing](11-dust.md) (`96f916f`) |
+| | No alarm was raised for a drained reserve, or for a lost deposit that had been spent | Both alarms ask the right question (`96f916f`) |
+| | A forged proposal was checked at each posting, and a founder caused 197 attempts | [Both are bounded](03-key-generation.md) (`96f916f`) |
+| | A complaint just before the deadline made an abort name all 7 members | It named only the culprits (`96f916f`), and proving no longer restarts (`f6a4078`) |
+| | Paying customers can drain the reserve, since the withdrawal fee is flat | **Left,** with [alarms](11-dust.md) |
+| | A reorganisation deeper than `reorg_memory_blocks` halts until the old chain returns | **Left.** [Resuming would credit deposits twice](09-deep-reorganisations.md) |
+| | n − `min_ready` + 1 members can abort a ceremony | **Left.** That is what `min_ready` asks for, and they are named |
+| | Share proofs can be replayed while proving lasts | **Left.** Each costs one signature check, and is rate-limited |
+| | Near `max_fee_rate`, payouts and sweeps pay the same rate | **Left.** A sweep that paid less would be stuck |
+| Review of the nodes | Liars that took turns to hang up, refuse or answer late stopped payouts and sweeps | [Each counts as a refusal](19-coordinating-payouts.md) (`c74f089`) |
+| | A member got round the bounds on its jobs in three ways | [The bounds are a peer's](18-what-a-peer-may-ask.md) (`c74f089`, `57fc50e`) |
+| | A member's calls had no limit on their rate | [They are metered](18-what-a-peer-may-ask.md) (`0f4299a`) |
+| | Strangers' handshakes ran on the thread that pays, and one client could take all of a replica's connections or queue | A thread of their own, and fair shares (`1d4a7d8`) |
+| | Old custodian keys with more than `f` replicas can forge a history. A rolled-back disk costs a signer its anchor | **Left.** Both are outside the assumptions in SECURITY.md |
+| | A flood from very many addresses can delay new connections | **Left.** Only a firewall can tell such clients apart |
+| Review of the edges | 1,024 idle connections to the metrics port crashed a replica, and with two hit the log stopped | The port takes 128, and closes idle ones (`ae7c075`) |
+| | The network could repeat old heads, so a gateway handed out a retired address | [Heads are signed](13-log-clients.md) (`cefe93a`) |
+| | A wiped replica took silence for a standstill, and voted | [It needs signed answers](13-log-clients.md) (`cefe93a`) |
+| | A gateway with a wrong clock called an account unknown too early, or never | It goes by the replicas' heads (`62effc7`) |
+| | Escape codes in a file reached the cold machine's terminal through an error | Errors are filtered as results are (`ae7c075`) |
+| | A piped core dump would have held all of a signer's memory | `coredump_filter` is 0 (`ae7c075`) |
+| | A lying leader's junk delayed a withdrawal by 146 s | [Entries are limited](14-log-flow-control.md) (`cbc2dd0`) |
+| | A leader could stop the log's clock, and so hold a batch open | [Blocks count instead](15-leading-the-log.md) (`6066538`) |
+| | A returning replica believed an unsigned "final" | It reads its own certified log (`cbc2dd0`) |
+| | A damaged index had a hole, and would have called a paid request expired | [It is rebuilt](22-gateway-index.md) (`84126ee`) |
+| | A gateway's 422 is only its word, so a depositor who signs anew after a lie pays twice | **Left** |
+| | The log's clock never comes back from a quorum's jump ahead | **Left.** [An expired request could otherwise be paid](15-leading-the-log.md) |
+| | 128 idle connections keep others from a metrics port, so a wiped node replays from genesis | **Left** |
+| | A live `audit` fails while the log stands still. A client that half-closes its connection gets no answer | **Left** |
+| Review of `866a471` | With one slow honest member, liars could keep a payout or a sweep from being signed, in seven ways | [Payouts](19-coordinating-payouts.md) and [sweeps](20-scheduling-sweeps.md) (`8327680`, `2ebb117`) |
+| | Paying a retired address in every block kept heirs from taking over a sweep | Only a sweep counts as progress (`8327680`) |
+| | n − t liars and one honest node on a one-block fork halted the federation | A member calls a block lost only at the full depth (`8327680`) |
+| | Bad shares for absent members could freeze a key for good | [Escrows](03-key-generation.md) (`f6a4078`) |
+| | A payout of over 46 inputs can be crowded out, a sweep can wait ten minutes, and members can dawdle just under the timeout | **Left** ([payouts](19-coordinating-payouts.md), [sweeps](20-scheduling-sweeps.md)) |
+| Review of `470990f` | A lying replica could hold a starved signer to 4 blocks a second, and such a signer often did not count as caught up | `b3a3561` and `ab46cd0`. The mechanism was later deleted (`f42e6cc`) |
+| | `motion check` passes `abandon` for a deposit that is only waiting to settle again, and does not ask whether the active key can sign | **Left.** The log cannot tell, and the runbook warns of it |
+| | An abandoned deposit that returns after its epoch has retired holds up the next retirement | **Left.** Anyone can send the orphaned sweep again |
+| | Several statements in the documents were out of date, and two fixes had no test | Mended, and tested in `6c50e1a` |
+| Review of `a5b84ee` | Any dying process of this program added lines to a refused start, so a test could fail by chance | The line is for debugging only (`88af1ab`) |
+| | The wait for a dying predecessor is silent and has no bound | **Left** ([details](16-anchor-and-restarts.md)) |
+| | `custody status` could not read an older gateway, and `shortfall` had no gauge | **Left** |
+| Review of the key handling | Two ways round the meter | [Frames are paid for first](18-what-a-peer-may-ask.md) (`8d022f7`) |
+| | A repeating generator leaked a share through escrows, and their time for checking did not grow | [Both are mended](03-key-generation.md) (`be2caf7`) |
+| | A robbed operator was told to renew its keys on the same machine | The documents are mended |
+| | An honest dealer that a ceremony did not wait for is listed as `silent` (4 of 2,000 ceremonies) | **Left.** It has no effect |
+| Review of the planner | A giant deposit or dust could get withdrawals refused, or a handover or payout stuck, in five ways | [Giants](07-planner.md) and [dust](11-dust.md) (`37a8ecf`, `e988652`) |
+| | Oversized withdrawals drain the reserve | **Left** ([details](08-raising-a-fee.md)) |
+| Review of the arithmetic | One injected fault shifted an escrow's pads, and revealed a share | The dealer stops (`47cb265`) |
+| | No test failed if a key off the curve was read as infinity, and no node said which arithmetic it used | `8b749c3`, `42b0255` |
+| | One table is read by masked loads, and a fault that stays on the curve is not noticed | **Left,** and documented |
+| Review of thin links | A lying leader kept large entries out, lying sources kept a reader, and readers held the uplink | [Each is bounded](14-log-flow-control.md) (`5fb598c`, `4a47184`) |
+| | With all members far apart, each payout was submitted 28 times | About eight members lead (`5c79092`) |
+| | A depositor could put off every client's return by a minute, and the client outran its caller's time limit | `6764693` |
+| Simulator | Liars in the first places kept any new key from being proven (`--siege 16`, seeds 0, 3, 31 and 39) | The stand-bys' waves fit into a quarter of the phase (`9427811`) |
+| | The stand-in ledger never mined a package that was larger than a block (seed 3317 and six more) | It mines it in parts (`67e5c2b`) |
+| | On a hostile ledger, a solvent vault refused (seed 18), a sweep waited with no alarm (13), and "evicted" was taken back (161) | `ed75a02`, `7d9b13b`, `dc2b52b` |
+| | On a hostile ledger, payouts got no child in four ways (seeds 19, 294, 389 and others) | [Children](08-raising-a-fee.md) (`2c774ff`, `50e76bd`, `8b38746`) |
+| | A member with a full link ordered nonces from everyone (thin links, seeds 26 and 830) | It waits for a quorum (`3013a30`). Seed 26 still aborts 22 ceremonies before it finishes |
+| Chaos | Full seeds 39, 42, 403, 407 and 605 did not retire the old key in 180 s on small hosts | [Less waste](20-scheduling-sweeps.md), and faster arithmetic |
+| | A restarted node found its folder or port held by its dying predecessor (full 3 and 407, small 2 and 3) | [It waits](16-anchor-and-restarts.md) (`8e2d193`, `4083f8c`, `af8bff1`) |
+| | Clients' retries filled the gateways' links for good (thin links, seed 3) | [Every 503 says when to come back](23-client-and-overload.md) (`6946dc3`) |
+| Fuzzer | A snapshot with a damaged length asked for a terabyte, and ended the process | A map's claimed length is capped (`275528c`) |
+| Second checker | An unknown account's 400 turned into 422 `expired` once its id was old | It stays a 400 (`9b70aeb`) |
+| | `demo` had no `--json`, and the documents overstated how far a vote can rewind | `1faf7c1`, `c480096` |
+| | On a host at a load average of 250, no sweep reached the ledger for 51 s | **Left.** [Sweeps run at the lowest priority](21-nonces-and-priorities.md) |
+| | In a split, payouts missed up to 28 blocks, and requests were turned away. Our review had missed this | [All payouts are looked for at once](19-coordinating-payouts.md) (`5478414`) |
+| | Fees took the money that covered a lost deposit, and withdrawals stopped | [The guards subtract what is missing](10-seasoning.md) (`c23fc24`) |
+| | The documents were inexact on the limit of 8 submissions, the three-block rule's times, which coins are left, and `Credited` without an account | **Left** |
+| Repeating the tests | A replica outlived the task that ran it, and seven tests hung | It stops (`edf2512`) |
+| | 15 of 500 oversized requests lost their 400 to a reset | The gateway reads to the end: 0 of 2,000 (`bde44a0`) |
+| | Port reservations depended on `TMPDIR`, and three tests found a port taken | A reservation is a bound UDP port (`d810e38`) |
+| | A stopping signer freed its folder before its ports, in 30 of 40 stops | The lock lasts as long as the process: 0 of 40 (`536d923`) |
+| Following the runbook by hand | An epoch never retired after a lost deposit, and the runbook did not say why | [A vote abandons the deposit](09-deep-reorganisations.md) (`c4874ed`) |
+| | After a lost deposit, the dashboard said "Covered in full" | [It reports what is missing](09-deep-reorganisations.md) (`df9ad86`) |
+| | `log export` failed while the log stood still | It takes the highest certified head after 5 s (`14dfa17`). A forked log still cannot be exported |
+| | `motion check` said `ok` to passing a payout while nobody could sign | It fails (`18c63be`). It stays advice, since presence is a guess |
+| | Alarms and the runbook used different names, the parameters were not explained, and several smaller statements were wrong or missing | `7caa6cb`, `83555bc`, `866a471` |
+| | `may-leave` released operators who ran replicas, and the log stopped | [It knows of replicas](04-operators-and-keys.md) (`ecc9dcf`) |
+| | `watch` does not say that an epoch has not been proposed, `list held` says "not yet" of a coin that is never releasable, `account deposit` does not warn of a halt, and no alarm says that a late deposit's move lacks signers | **Left** |
+| Reading the tree | Files imported one another in circles in ten crates, 17 fields and about ten functions were dead, and some names needed their comments. There was no bug | Mended from `8ebd33c` to `9d2f7ea`, with the simulator's fingerprint unchanged for 100 seeds |
+| Faults in our tests | Chaos reserved ports that the kernel gives to outgoing connections | Ports stay below its range (`98fa72d`) |
+| | The devnet took a node that had just started for dead (medium 103), and once more after a first fix | It waits for the node's own command line (`56c3cb1`, `911887c`) |
+| | Chaos ran out of descriptors (full 15). Its first fix capped clients at 500 requests, which weakened it | 7,500 again, with relays in eight processes (`4f86148`) |
+| | Random histories went deeper than a vote can rewind (seed 5191), and the test's members did not try earlier keys | `fc1a7b7`, `b39197c`. Both cases got tests of their own (`c480096`) |
+| | The simulator funded with a payment larger than a block (seeds 2, 139 and 202) | It funds 40 coins at a time (`e828a1c`) |
+| | The simulator blamed a signer that had not yet seen an activation (seed 7654) | It goes by that signer's log (`f8096a3`). Seed 6553 keeps the case (`6d079b9`) |
+| | A liar that got a signature without a mandate only logged it | The checker counts it as a breach of P1 (`b42728f`) |
+| | No test showed that liars who have a session dropped are shunned. Our first two tries passed without the rule | A test with eight liars fails without it (`752fbde`) |
+| | A change to the queues halved the flood test's load, and the second checker skipped a request's hints | Both are strict again (`b8ef413`, `314cd15`) |
+| | The equivocating leader signed a second block in only 28 of 2,888 views, and the test failed in 1 run of 264 | It lies at once: 0 of 250 (`637c574`). A planted bug fails it in 5 of 7 runs |
+| | The dialling test counted calls to a closed port, and failed when a replica started late | Those are not counted (`39ec990`). That this caused its one failure is an inference |
+| | Two tests of a wiped replica waited for 400 blocks, and failed on a busy disk | They wait by the clock (`453d569`) |
+| | Eleven of the follower's tests timed a replica's `syncfs`. The first fix raised their limit from 20 to 90 s | The 20 s are back, and they flush the disk first (`0ef3a80`) |
+| | The API's fuzzer met a race in Python's `ast.parse`, and drew new inputs at each run | It runs in processes, with fixed seeds (`f5f948a`, `2933e66`, `83c16c7`) |
+| | It took an owed `503 catching_up` for a fault (1 run of 196). Its first fix could pass on nothing but that answer | It sends again for up to 60 s (`bf6e260`). **Left:** the second answer is judged by its status alone |
+| | The search for secrets walked a running replica's folder, and failed in 17 of 6,000 walks | The replica is stopped first (`7ef1063`) |
+| | The dashboard's check fails if an address spells "null", and two tests have races | **Left.** We estimate 1 in 10,000 each |
+| | The load's client came to obey `Retry-After` and to pause for 8 s, which eased every outage | Fault tests have the old client back (`0f34967`). **Left** for thin links, where seed 3 failed with it |
+| | The hostile ledger's profile had [five faults of its own](28-fault-tests.md#a-hostile-ledger), and one planted bug no longer planted anything | Mended by `6947647` |
+| | The second checker crashed on a founder's early report, took a late dealing as timely, and was wrong about a move's child and about coins that are left | `c57483b`, `663ed2a`, `cd73858`, `8641c47` |
+| | A new siege had liars that its `min_ready` could not bear (1 of 60 seeds), and a test of absentees did not let its slow members catch up | Mended before `6ab0c7e` and `e625762` |
+| | Smaller ones: a test dialled a port too early, the benchmark looked once for the lead, and `deploy/check` took labels for metrics | `a60378a`, `56131d4`, `2317a3a` |
+
+## Reviews and runs
+
+*The full check* means the following, run once each by a second reader on hosts with 8 vCPUs: the second checker at 43-of-64 and at several
+small sizes, its check of the interface, 45 small and 8 medium chaos seeds, a dozen or more full ones, 10,000 simulator seeds and 16 sieges.
+From its second time it also includes the tests with 64 signers and liars, and ten minutes of each fuzz target.
+
+| Commit | What was done | Result |
+|---|---|---|
+| before `b39197c` | Review of the state machine by a second reader, with random histories | Seven bugs. Of 400 histories 98 were stuck for ever before the fixes, and none of 12,000 after (`fc1a7b7`) |
+| `d30f084` | 10,000 simulator seeds and 16 sieges | None failed |
+| to `91d8f6c` | The second checker's first nine runs, two of them at 43-of-64, and a reading of seven changed tests | All 38 clauses held, once three mismatches with the documents were mended. The tests were as strict |
+| `98fa72d` to `f07d2e8` | Four chaos campaigns, with 9,278 faults | 357 of 362 runs passed, and none broke a promise |
+| before `c74f089` | Review of the nodes and the cryptography by a second reader | Six bugs, none in the cryptography |
+| `423d709` | The full check | Full seed 42 **failed** to retire in time. One changed test was weaker |
+| before `cefe93a` | Review of the edges by a second reader: the log, the gateway, the operator's commands and the ledger's model | Seven bugs, and four more once its suspicions were tried. Ten other suspicions were disproved |
+| after `4f86148` | Seven chaos runs on the new relays, at load averages up to 340 | Small 2 and 3 **failed** to restart a replica |
+| `f779fcb` to `540467a` | Every changed test read by a second reader, and the second checker extended to 52 clauses | None of 370 tests was gone. Two had become weaker and one was wrong. All runs passed |
+| `866a471` | Review of all code that holds coins, by a second reader with liars and the network at once | Ten findings, most of them ways to freeze. No way to steal, to spend twice or to learn a share |
+| `866a471` | The full check | Full seed 403 **failed** to retire in time, and simulator seed 7654 **failed** by the test's own fault. Three passes had under 20 s left |
+| `423d709`, `866a471` | Six new full seeds on both commits | Seed 605 **failed** on the older. The newer was faster on five |
+| `99a2f19` | The full check | Full seed 407 **failed** to retire in time, on a host half as fast as the others |
+| `866a471` | A newcomer founded a federation by hand, and followed 13 entries of the runbook | The books balanced. One command failed, and one entry left out the worst case |
+| before `34d404e` | The test suites, repeated for an hour at load averages of 150 to 750 | Six runs **failed**, for four bugs of ours and one collision of ports |
+| `866a471` to `470990f` | Review by a second reader, with mutations of the changed tests | One bug, and one looser limit |
+| `470990f` | The full check | Nothing failed. Each of 21 full seeds had 95 s or more left, but no host was slow |
+| `470990f`, `af8bff1` | Full seed 407 on 4 vCPUs, 13 times | Four **failed** to retire in time |
+| `6422f56` to `a5b84ee` | Review by a second reader | One defect, and three tests that were a little looser |
+| `88af1ab` | The full check | Nothing failed. Each of 24 full seeds had 114 s or more left, but no host was slow |
+| `ecc9dcf` | One signer of five upgraded under load to a build with other rules | [It was named and stopped](06-rules-and-attestations.md), and every withdrawal was paid |
+| `42e66cb` | The follower's tests, twice, at a load average of 260 | 9 of 22 **failed** in the first run, whose output was lost. We suspect a replica's `syncfs` |
+| `f6a4078` to `8d022f7` | Review of the key handling by second readers: escrows, checkpoints, the meter, attestations and key files, with 2,000 random hostile ceremonies | Four bugs. No way to freeze, steal or veto a key |
+| `fa41f45` | The ceremony's tests among liars at a load average of 250, and three fuzz targets | With 21 silent members it **failed**, at 38.5 s of the 30 allowed. With cheaper checks it took 9.4 s (`663ed2a`) |
+| `8d022f7` | `bench handover --flood 21`, six runs | **None ended** within 80 s ([details](18-what-a-peer-may-ask.md)) |
+| `453ec3f` to `8b38746` | The hostile ledger's profile | 30 of 60 simulated seeds and 3 of 3 real runs **failed** on the old planner, and it found seven bugs in the new one |
+| `8ec32e3` to `789142a` | The same profile after each change to the children | 18 of 300 seeds **failed**, then 7 of 300, 1 of 600, and none of 600 |
+| `789142a` | Five mechanisms of the children switched off; the second checker | The six tests for them failed, as they should. One clause **failed** by the checker's own fault |
+| `99cf3d6` | Every scenario of `bench vault`, five seeds | Nothing was refused. Two fee markets had 3,514 and 58,210 late withdrawals, and none after `789142a` |
+| `6947647` | 1,500 hostile simulator seeds, 8 hostile chaos runs, the planted bugs and the second checker | All passed, and all 24 bugs were caught |
+| `bb73293` | 800 simulator seeds on thin links | All passed, once liars' own links were exempt |
+| `09093a5`, `6946dc3` | Chaos on thin links | Seed 3 **failed**. After the fix, seeds 3 to 7 passed |
+| `75dc6b0` | The log's tests at a load average of 235 | `readers_on_a_thin_link_take_each_block_once…` **failed** once, and its output was lost. We guess that `8465836` mends it |
+| `c326060` to `658259b` | All tests, eight times as work landed | Four runs **failed**. Five tests were mended. `thorchain_q00t…` met `catching_up` once on the overloaded host, and we did not look further |
+| `db7eec5` | Review of the planner, dust, seasoning, children and the relayer by a second reader | Five bugs, and one left. After the fixes, 1,000 simulator seeds passed (`5478414`) |
+| `a1e6e5d` to `42b0255` | Review of the arithmetic by a second reader, with single-stepping, timing tests and 5,000 differential rounds | No wrong result, and no leak: the largest t was 2.2, against 14.1 for the control. One bug under an injected fault |
+| `1017c5b`, `42b0255` | Seven chaos runs with mixed arithmetic, and four fuzz targets | All passed |
+| `c29ddb4` | Review of thin links by a second reader: the log's window, backoff, the client and the racing leads | Six bugs. No wrong answer, and no unbounded memory |
+| `c780bb3` to `658259b` | Every changed test read by a second reader | Classic seeds draw the same faults. The load's client was gentler, and was restored. Sixteen tests went with their mechanisms. Some checks are looser, as the new rules demand: the hostile profile allows for orphans, and the second checker for unconfirmed dealings and top-ups |
+| `0f34967`, `8641c47` | The restored client, and the second checker's changes, read by a second reader | As strict, but that two clauses pass over coins that are left. One checks instead that they were not worth a sweep |
+| `c007487` | 1,000 simulator seeds on thin links | Seeds 26 and 830 **failed**. After the fix all passed, with 900 of the other profiles |
+| `658259b` | The second checker's new profiles | One run ended on the checker's own mistake. `hostile` seeds 1 and 2 **failed**, with 51 and 39 late payouts, and then again on two wrong clauses |
+| `da77d05` | The second checker, ten runs | `lean` seed 3 **failed**. After the fix (`c23fc24`) all three profiles and the interface passed |
+| `ce82b2c`, `c23fc24` | The second checker's `hostile` seed 64 at 43-of-64, twice | **Both were cut short,** to free the machine. In the first the log stood still for 58 s, probably through the checker's own relays. In the second, ten clauses could not hold on the cut record, and the rest did |
+| `75b6bd0` | The same, to its end | All 71 clauses held. The longest wait was 40.7 s |
+| `a2cc236` | Full seeds 42, 403 and 407, on 4 vCPUs with IFMA and on 8 without | All six passed. The longest wait was 72 s |
+| `a2cc236` | 21 handovers on 74 machines in four regions, under faults | No promise was broken, and nothing was refused. Eight [missed their target](../docs/performance.md#a-machine-for-each-node) for the wait |
+| `c23fc24` | All tests on two vCPUs | All 640 passed, in 11.5 minutes |
+| `a2cc236`, `f0a6483` | `.ci/run` | Passed, in 1,422 and 1,426 s |

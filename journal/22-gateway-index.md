@@ -1,0 +1,103 @@
+# The gateway's answers are for good: an index that is a prefix of the log, and a strict API
+
+## The problem
+
+The state machine remembers a request only until it expires, and says nothing when one is repeated. Yet a client that sends the same request
+a year later, to any gateway, must get the same answer. The dangerous answer is `422 expired`. It means "this will never be paid", so the
+client signs a new request. Said of one that *was* accepted, it pays twice.
+
+So a gateway may say `expired` only if it has seen every block up to one past the expiry, and no decision among them. The index must have no
+holes, after a kill, a power cut or a lost disk, and must take 5,000 withdrawals a second.
+
+## The choice
+
+The index is a function of the log, so it needs to be a **prefix**, not to be durable. Each block is one atomic batch in one keyspace,
+together with the index's position. A restart reads that position, and tells the follower to start no later, whatever snapshots it has. Then
+losing the end of the index costs a replay and nothing else, and the gateway never asks for a sync (`74eb86b`). The test zeroes parts of the
+store's journal, and checks that a whole number of blocks is left.
+
+- *One keyspace, not one for each table.* The store flushes keyspaces separately. With one, we need not reason about which of them a power
+  cut left ahead.
+- *A new request does not read the index.* The state knows every decision that has not expired. So the way to the log is: parse, verify one
+  signature, look at the state, append.
+- *The answer waits for the index's write.* We could answer first, but then a client could get 200 and read 404. The write takes 0.4 ms at
+  5,000 a second (below), and is not on the way to the ledger.
+- *Events are streamed from the index, the live ones too.* A broadcast channel would need a seam between replay and live, and a rule for
+  slow clients. Pulling pages needs neither.
+
+## Which store
+
+This is the time to write one block of 125 withdrawals (25 ms of traffic at 5,000 a second), over 4,000 blocks, in ms. Run
+`cargo run --release -p gateway --example stores` at `d187706`. We made two runs on 32 vCPUs (Xeon at 2.3 GHz) with a load average of 180 to
+400 from other work, so only the medians and the order mean much.
+
+| | p50 | p99 | max |
+|---|---|---|---|
+| `fjall`, never synced | 0.39, 0.37 | 8.5, 4.5 | 88, 95 |
+| `fjall`, each block synced | 2.1, 1.5 | 11, 11 | 110, 123 |
+| `redb`, synced once a second | 1.2, 1.2 | 170, 77 | 973, 102 |
+| `redb`, each block synced | 5.7, 4.9 | 63, 64 | 240, 344 |
+
+We built the index on `fjall` first, since keys that begin with an account are random and a B-tree rewrites a page for each. The table came
+afterwards, and times the stores alone. Any row would keep up on average; `redb`'s syncs would hold up several blocks' answers.
+
+We had planned to sync once a second in the background. `fjall` holds its journal's lock while it syncs, so that would have stalled the
+writer all the same, and it turned out to buy nothing.
+
+We then ran one gateway and four signers at 5,000 withdrawals a second, on the same busy machine.
+
+| | 30 s, load average 220 to 250 | 120 s, load average 160 to 470 |
+|---|---|---|
+| Accepted | 151,451, with no 503 | 433,726, with 159,000 503s: **it fell behind** |
+| Promises | kept | kept |
+| p99 wait for the ledger | 1.0 s | 42 s |
+| The gateway's CPU for each | 0.18 ms | 0.26 ms |
+| Its peak memory | 530 MiB | 870 MiB, with 12,000 connections open |
+| The index on disk | 148 MiB | 706 MiB |
+| Ready again after `kill -9` | 1.2 s | 1.9 s |
+| Ready again after a wipe | 4.3 s | 15 s |
+
+In the second run the machine had ten or more runnable threads for each core, and the load generator itself sent up to 34 s late. A rebuild
+takes about 30,000 withdrawals a second, signatures included, so the index is not the limit.
+
+## What failed
+
+**A damaged disk could leave a hole.** We zeroed the end of one of the store's journals, with a newer one behind it. The index opened,
+claimed the newest position, and lacked the decisions in between, so it would have called them expired. Each block now leaves a key, and a
+start counts the last two million. An index that lacks one is rebuilt (`84126ee`). The count took 0.53 to 0.59 s, and takes 0.17 s on four
+threads (`56614f3`). We cannot count only when there are two journals, since a start that is killed after the store has merged them would
+hide the hole for good.
+
+**An account can look unknown when it is not.** `400 unknown_account` is wrong if another gateway has just shown the account's first
+deposit, and "caught up" allows two seconds of lag. Without a wait for a newer block, the test of a paused gateway failed in two runs of
+four. Our first wait went by the gateway's own clock, so a slow clock skipped it and a fast one never ended it. The gateway now waits to
+pass the head that the replicas name after the request came (`62effc7`).
+
+## The API refuses what it does not understand
+
+`GET /v1/deposits?account=X` returned everyone's deposits, since an unknown parameter was ignored. A bridge that was built on it would have
+credited them all to X. We made the choices below by argument (`15ee8fb`).
+
+`deny_unknown_fields` on each query type misses the routes that have no query, and the next one that someone adds. One layer checks every
+API route against the schema instead, so the schema cannot drift from what is taken. The dashboard's files and the probes are left alone, as
+links and scrapers add parameters of their own.
+
+The gateway had its own shortened copy of three events, which the schema could not be derived from. The state machine's `Event` now
+serialises that way itself, and the schema is derived from it. The JSON is unchanged. CI validates the schema with a third-party validator,
+and holds one event of each kind from a live rotation against it.
+
+CORS is open to every origin, for reads only: all that they show is on the public log, and no call carries credentials.
+
+Half of all typos in a hex key are keys too, and a deposit to one is lost for good. Accounts are now shown in bech32m, which catches any
+four wrong characters. Accepting hex as well would have left the hole open, so the two commands that direct money to an account take it only
+as `hex:…`. Commands that only read take either form, as does the API, whose answers stay in hex.
+
+## Does it still stand?
+
+Yes, at these costs.
+
+- A wiped gateway replays from genesis, since a snapshot holds no old decisions. A gateway could start from a snapshot and say 503 to older
+  requests. We did not build that second mode: it would have to tell "never decided" from "decided before my time" in every read, and
+  copying another gateway's folder does the same job.
+- The index grows by 1 to 1.7 kB a withdrawal, for ever. Most of that is events, which are kept as JSON.
+- The store still syncs its journal under its write lock at each flush. At 5,000 a second that did not show: no request waited over 330 ms.
