@@ -183,7 +183,7 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             let log = Log::open(federation).await?;
             let (_, open) =
                 log.state().open_motions().find(|open| *open.0 == id).context("no such motion is open")?;
-            save(&log, Proposal { federation: ours, motion: open.motion.clone() }, &out)
+            save(&log, Proposal::of(log.state(), open.motion.clone()), &out)
         }
         Command::Show { motion } => {
             let proposal = Proposal::read(&motion, &ours)?;

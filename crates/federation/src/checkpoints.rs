@@ -103,6 +103,7 @@ impl State {
 
     pub(crate) fn is_stale_checkpoint(&self, author: &Key, checkpoint: &Checkpoint) -> bool {
         let Checkpoints { votes, signed, .. } = &self.checkpoints;
-        votes.get(author).into_iter().chain(signed).any(|known| known.position >= checkpoint.position)
+        self.has_forgotten(checkpoint.position)
+            || votes.get(author).into_iter().chain(signed).any(|known| known.position >= checkpoint.position)
     }
 }

@@ -1,5 +1,5 @@
 //! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`. A request's body starts with
-//! 64 bytes of [`Hints`], which follow from the author and the signature.
+//! 64 bytes of [`Hints`], which follow from the author and the signature. A statement's body ends with its [`Basis`].
 //!
 //! The bulletin is trusted for order and rough time only, so every node checks every signature itself. A
 //! node gets an [`Entry`] only from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use threshold::{Claim, Hints, Secret, keygen::Complaint};
 
 use crate::{
-    CeremonyId, Checkpoint, Digest, Key, PlanNumber, Request,
+    Basis, CeremonyId, Checkpoint, Digest, Key, PlanNumber, Request, State,
     ceremony::Findings,
     governance::Motion,
     settlement::{Chunk, Observation, Report},
@@ -70,9 +70,16 @@ pub enum Statement {
 }
 
 impl Statement {
-    /// Signs the statement, and gives the bytes to append to the log.
-    pub fn seal(&self, federation: &Digest, author: &Secret) -> Vec<u8> {
-        let (key, body) = (Key::from(author.public()), crate::encode(self));
+    /// Signs the statement as made on this state, and gives the bytes to append to the log. If it speaks of something
+    /// that the state does not hold, every node will skip it.
+    pub fn seal(&self, state: &State, author: &Secret) -> Vec<u8> {
+        let basis = state.basis(&author.public().into(), self).unwrap_or_default();
+        self.seal_on(state.id(), &basis, author)
+    }
+
+    /// The same, for an author that has no state, such as a custodian's cold machine.
+    pub fn seal_on(&self, federation: &Digest, basis: &Basis, author: &Secret) -> Vec<u8> {
+        let (key, body) = (Key::from(author.public()), [&crate::encode(self)[..], &basis.0].concat());
         frame(Kind::Statement as u8, &key, &author.sign(&statement_message(federation, &key, &body).0), &body)
     }
 }
@@ -108,6 +115,8 @@ pub struct Entry {
     author: Key,
     signature: Signature,
     body: Body,
+    /// Empty for a request.
+    basis: Basis,
 }
 
 /// Why bytes on the log are junk.
@@ -142,8 +151,8 @@ impl Entry {
     /// An entry that nobody signed, for models whose millions of entries all come from ideal authors. No node may
     /// use this, and `clippy.toml` sees to that.
     #[cfg(feature = "unsigned-entries")]
-    pub fn presumed_signed(author: Key, body: Body) -> Self {
-        Self { author, signature: Signature::from_slice(&[1; 64]).expect("a signature has 64 bytes"), body }
+    pub fn presumed_signed(author: Key, body: Body, basis: Basis) -> Self {
+        Self { author, body, basis, signature: Signature::from_slice(&[1; 64]).expect("it has 64 bytes") }
     }
 
     /// What [`Self::open`] makes of each. Many signatures are checked at once, which costs less.
@@ -163,7 +172,7 @@ impl Entry {
         let (kind, author) = Self::claim(bytes)?;
         let (signature, body) = bytes[SIGNATURE_AT..].split_at_checked(64).ok_or(BadEntry::Malformed)?;
         let signature = Signature::from_slice(signature).map_err(|_| BadEntry::Malformed)?;
-        let (message, hints, body) = match kind {
+        let (message, hints, body, basis) = match kind {
             Kind::Request => {
                 let (key_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
                 let (nonce_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
@@ -174,16 +183,19 @@ impl Entry {
                 }
                 let request = Request::from_body(author, bytes[0] == REQUEST_WITH_MAX_FEE, body)
                     .ok_or(BadEntry::Malformed)?;
-                (request.message(federation), hints, Body::Request(request))
+                (request.message(federation), hints, Body::Request(request), Basis::default())
             }
             Kind::Statement => {
-                let Ok((statement, [])) = postcard::take_from_bytes(body) else {
-                    return Err(BadEntry::Malformed);
-                };
-                (statement_message(federation, &author, body), Hints::NONE, Body::Statement(statement))
+                let parts = postcard::take_from_bytes(body).ok().filter(|(_, basis)| basis.len() <= 32);
+                let (statement, basis) = parts.ok_or(BadEntry::Malformed)?;
+                let message = statement_message(federation, &author, body);
+                (message, Hints::NONE, Body::Statement(statement), Basis(basis.into()))
             }
         };
-        Ok((Self { author, signature, body }, Claim { key: author.0, message: message.0, signature, hints }))
+        Ok((
+            Self { author, signature, body, basis },
+            Claim { key: author.0, message: message.0, signature, hints },
+        ))
     }
 
     /// Who signed it.
@@ -195,6 +207,11 @@ impl Entry {
     pub fn body(&self) -> &Body {
         &self.body
     }
+
+    /// What its author was looking at, if it is a statement.
+    pub fn basis(&self) -> &Basis {
+        &self.basis
+    }
 }
 
 #[cfg(test)]
@@ -204,8 +221,9 @@ mod tests {
     #[test]
     fn junk_in_a_batch_is_turned_down_and_its_neighbours_are_not() {
         let (federation, author) = (Digest([1; 32]), Secret::from_bytes(&[2; 32]).unwrap());
-        let genuine = |index| Statement::Approve(Digest([index; 32])).seal(&federation, &author);
-        let foreign = Statement::Approve(federation).seal(&Digest([3; 32]), &author);
+        let genuine =
+            |index| Statement::Approve(Digest([index; 32])).seal_on(&federation, &Basis::default(), &author);
+        let foreign = Statement::Approve(federation).seal_on(&Digest([3; 32]), &Basis::default(), &author);
         for junk in [vec![1; 40], foreign] {
             let mut entries: Vec<_> = (0..32).map(genuine).collect();
             entries[22] = junk;

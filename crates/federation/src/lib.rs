@@ -16,6 +16,7 @@
 
 pub mod accounts;
 pub mod attestation;
+pub mod basis;
 pub mod books;
 pub mod ceremony;
 pub mod checkpoints;
@@ -46,6 +47,7 @@ pub mod units;
 pub mod vault;
 pub mod withdrawals;
 
+pub use basis::Basis;
 pub use bitcoin::{Amount, SignedAmount};
 pub use checkpoints::Checkpoint;
 pub use committee::{Card, Committee};

@@ -7,8 +7,8 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, Digest, Entry, Event, Genesis, Key, Params, Position, Rules, Statement, Timestamp, Uptime,
-    accounts::Accounts, attestation::Attestations, books::signed, ceremony::Ceremony,
+    Basis, Body, Digest, Entry, Event, Genesis, Key, Params, Position, Rules, Statement, Timestamp, Uptime,
+    accounts::Accounts, attestation::Attestations, basis::RecentBlocks, books::signed, ceremony::Ceremony,
     checkpoints::Checkpoints, deposits::HeldDeposits, entry::Kind, epochs::Epochs, governance::Motions,
     planner::Planner, seasoning::YoungCoins, settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
 };
@@ -27,6 +27,7 @@ pub struct State {
     pub(crate) position: Position,
     pub(crate) now: Timestamp,
     pub(crate) uptime: Uptime,
+    pub(crate) recent_blocks: RecentBlocks,
     pub(crate) motions: Motions,
     /// Every ceremony so far, by id. There is always one, and only the last can be running.
     pub(crate) ceremonies: Vector<Arc<Ceremony>>,
@@ -65,6 +66,7 @@ impl State {
             position: Position(0),
             now: Timestamp(0),
             uptime: Uptime(0),
+            recent_blocks: RecentBlocks::default(),
             motions: Motions::default(),
             ceremonies: Vector::new(),
             epochs: Epochs::default(),
@@ -85,9 +87,16 @@ impl State {
         state
     }
 
-    /// Applies the next block of the log. Its junk entries are the ones that [`Entry::open`] turned down.
-    pub fn apply<'a>(&mut self, time: Timestamp, entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Event> {
+    /// Applies the next block of the log, which has this hash. Its junk entries are the ones that [`Entry::open`] turned down.
+    pub fn apply<'a>(
+        &mut self,
+        hash: &[u8; 32],
+        time: Timestamp,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> Vec<Event> {
         self.advance_clocks(time);
+        self.remember_block(hash);
+        self.name_first_ceremony();
         self.forget_expired_requests();
         self.forget_expired_motions();
         let mut count = 0;
@@ -95,7 +104,7 @@ impl State {
             count += 1;
             match entry.body() {
                 Body::Request(request) => self.decide(request),
-                Body::Statement(statement) => self.hear(entry.author(), statement),
+                Body::Statement(statement) => self.hear(entry.author(), statement, entry.basis()),
             }
         }
         self.advance_ceremony();
@@ -108,7 +117,10 @@ impl State {
         events
     }
 
-    fn hear(&mut self, author: &Key, statement: &Statement) {
+    fn hear(&mut self, author: &Key, statement: &Statement, basis: &Basis) {
+        if self.basis(author, statement).as_ref() != Some(basis) {
+            return;
+        }
         match statement {
             Statement::Propose(motion) => self.propose(author, motion),
             Statement::Approve(motion) => self.approve(author, *motion),
@@ -205,10 +217,14 @@ impl State {
     /// bulletin turns these away so that copies do not use up their author's rate limit.
     pub fn is_stale(&self, entry: &Entry) -> bool {
         let author = entry.author();
+        let is_foreign =
+            |statement| self.basis(author, statement).is_some_and(|basis| basis != *entry.basis());
         match entry.body() {
             Body::Request(request) => self.is_decided(request) || request.id.expired(self.now, &self.params),
-            Body::Statement(Statement::Propose(motion)) => self.is_stale_proposal(author, motion),
+            // Its basis is the newest ceremony, which this state may not have reached.
             Body::Statement(Statement::Approve(motion)) => self.has_approved(author, motion),
+            Body::Statement(statement) if is_foreign(statement) => true,
+            Body::Statement(Statement::Propose(motion)) => self.is_stale_proposal(author, motion),
             Body::Statement(Statement::Report(report)) => self.is_stale_report(author, report),
             Body::Statement(Statement::Chunk(chunk)) => self.is_stale_chunk(chunk),
             Body::Statement(Statement::Checkpoint(checkpoint)) => {
@@ -244,7 +260,9 @@ impl State {
         };
         let fits = (state.rules, state.id) == (self.rules, self.id)
             && state.accounts.share_opening_of(&self.accounts);
-        let is_whole = !state.ceremonies.is_empty() && state.attestations.is_whole(state.position);
+        let is_whole = !state.ceremonies.is_empty()
+            && state.ceremonies().all(|ceremony| ceremony.is_whole())
+            && state.attestations.is_whole(state.position);
         if fits && is_whole { Ok(state) } else { Err(BadSnapshot) }
     }
 }

@@ -20,10 +20,10 @@ impl Succession {
     }
 
     /// Applies the next block of the log, as it stands there.
-    pub fn apply(&mut self, time: Timestamp, entries: &[impl AsRef<[u8]>]) {
+    pub fn apply(&mut self, hash: &[u8; 32], time: Timestamp, entries: &[impl AsRef<[u8]>]) {
         let relevant = entries.iter().map(AsRef::as_ref).filter(|bytes| concerns_succession(bytes));
         let opened: Vec<_> = relevant.filter_map(|bytes| Entry::open(bytes, self.0.id()).ok()).collect();
-        self.0.apply(time, &opened);
+        self.0.apply(hash, time, &opened);
     }
 
     /// Where this key was activated, if it was.

@@ -70,7 +70,8 @@ impl Machine {
             metrics::counter!("follower_junk_entries_total")
                 .increment((block.entries.len() - entries.len()) as u64);
         }
-        let events = Arc::make_mut(&mut self.state).apply(Timestamp(block.timestamp_ms), entries);
+        let events =
+            Arc::make_mut(&mut self.state).apply(&block.hash, Timestamp(block.timestamp_ms), entries);
         assert_eq!(self.state.position().0, block.height, "the reader skips no block");
         Update { state: Arc::clone(&self.state), hash: block.hash, events, caught_up, may_sign: false }
     }

@@ -110,6 +110,11 @@ impl Signer {
         }
     }
 
+    /// The state on which its statements are made. It posts none before it has one.
+    pub fn state(&self) -> Option<&Arc<State>> {
+        self.view.state.as_ref()
+    }
+
     /// When the next step is due, even if nothing happens.
     pub fn wake_at(&self) -> Time {
         self.wake_at

@@ -22,8 +22,8 @@ use utoipa::ToSchema;
 
 pub use self::soundness::Findings;
 use crate::{
-    CeremonyId, Committee, Epoch, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
-    settlement::Observation,
+    CeremonyId, Committee, Digest, Epoch, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
+    basis::BlockName, settlement::Observation,
 };
 
 /// The public record of one attempt to make a key.
@@ -39,6 +39,8 @@ pub struct Ceremony {
     pub context: Arc<Context>,
     /// Where on the log it started.
     pub started_at: Position,
+    /// The block there, to which its statements are [bound](crate::basis). Ceremony 0 has none until block 1.
+    pub started_in: Option<BlockName>,
     /// What its cut-offs are counted from. A founding ceremony has none until a threshold of members has come up.
     pub began: Option<Uptime>,
     /// The dealings that may still count, and from proving on those that do. Members derive their shares from these,
@@ -46,6 +48,10 @@ pub struct Ceremony {
     pub dealings: BTreeMap<MemberIndex, Arc<Dealing>>,
     /// Their dealers' escrows. Each is kept until every member has found its share of that dealing good.
     pub escrows: BTreeMap<MemberIndex, Arc<Escrow>>,
+    /// What statements name each valid dealing by, also once it is left out.
+    pub dealing_digests: BTreeMap<MemberIndex, Digest>,
+    /// The same for each well-formed escrow.
+    pub escrow_digests: BTreeMap<MemberIndex, Digest>,
     /// All that each member's verdicts have said.
     pub findings: BTreeMap<MemberIndex, Findings>,
     /// The dealers that were left out for what they did, or failed to do.

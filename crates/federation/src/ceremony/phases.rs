@@ -15,7 +15,7 @@ use std::{
 use threshold::keygen::{Context, GroupKey};
 
 use super::{AbortReason, Ceremony, Exclusion, Phase};
-use crate::{CeremonyId, Committee, Epoch, Event, MemberIndex, MemberSet, State, Uptime};
+use crate::{CeremonyId, Committee, Epoch, Event, MemberIndex, MemberSet, Position, State, Uptime};
 
 /// The least that a phase waits for stragglers. A healthy member on another continent needs about this long, and
 /// going on without it would cost everyone an escrow.
@@ -39,9 +39,12 @@ impl State {
             committee,
             context: Arc::new(context),
             started_at: self.position,
+            started_in: self.block_name(self.position),
             began: None,
             dealings: BTreeMap::new(),
             escrows: BTreeMap::new(),
+            dealing_digests: BTreeMap::new(),
+            escrow_digests: BTreeMap::new(),
             findings: BTreeMap::new(),
             excluded: BTreeMap::new(),
             cheats: BTreeSet::new(),
@@ -51,6 +54,13 @@ impl State {
         }));
         self.motions.void_all();
         self.emit(Event::CeremonyStarted { ceremony: id, epoch });
+    }
+
+    /// Ceremony 0 starts at genesis, which all logs from that file share. So it is bound to the first block.
+    pub(crate) fn name_first_ceremony(&mut self) {
+        if self.position == Position(1) {
+            self.ceremony_mut(CeremonyId(0)).started_in = self.block_name(self.position);
+        }
     }
 
     pub(crate) fn advance_ceremony(&mut self) {

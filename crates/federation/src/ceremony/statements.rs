@@ -9,7 +9,9 @@ use bitcoin::secp256k1::schnorr::Signature;
 use threshold::keygen::{Complaint, Dealing, Escrow};
 
 use super::{Ceremony, Exclusion, Findings, Phase};
-use crate::{CeremonyId, Event, Key, MemberIndex, State, Statement, settlement::Observation};
+use crate::{
+    CeremonyId, Event, Key, MemberIndex, State, Statement, basis::digest_of, settlement::Observation,
+};
 
 /// What each escrow adds to the time for checking, for each member that it is for. It is several times what a core needs,
 /// so that an honest member is not named for being slow, even if it has to check every escrow of a large committee.
@@ -45,7 +47,9 @@ impl State {
         match Dealing::check(bytes, &ceremony.context, dealer) {
             Ok(dealing) => {
                 let member = ceremony.name(dealer);
-                self.ceremony_mut(id).dealings.insert(dealer, Arc::new(dealing));
+                let ceremony = self.ceremony_mut(id);
+                ceremony.dealings.insert(dealer, Arc::new(dealing));
+                ceremony.dealing_digests.insert(dealer, digest_of(bytes));
                 self.emit(Event::Dealt { ceremony: id, member });
             }
             Err(_) => self.exclude(id, dealer, Exclusion::InvalidDealing),
@@ -108,6 +112,7 @@ impl State {
                 let checking_ms = CHECKING_MS_PER_MEMBER * escrow.members().len() as u64;
                 let ceremony = self.ceremony_mut(id);
                 ceremony.escrows.insert(dealer, Arc::new(escrow));
+                ceremony.escrow_digests.insert(dealer, digest_of(bytes));
                 // On thin links escrows come slowly. No dealer is given up on while they are still coming.
                 if let Phase::Escrow { deadline } = &mut ceremony.phase {
                     *deadline = later.max(*deadline) + checking_ms;

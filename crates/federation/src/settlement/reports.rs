@@ -73,7 +73,8 @@ impl State {
     }
 
     pub(crate) fn is_stale_report(&self, author: &Key, report: &Report) -> bool {
-        self.heard(author).is_some_and(|last| report.position <= last.report.position)
+        self.has_forgotten(report.position)
+            || self.heard(author).is_some_and(|last| report.position <= last.report.position)
     }
 
     pub(crate) fn take_report(&mut self, author: &Key, report: &Report) {

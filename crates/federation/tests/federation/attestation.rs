@@ -5,7 +5,7 @@ use federation::{
     attestation::Attestation, settlement::Report,
 };
 
-use crate::world::{World, sats};
+use crate::world::{World, hash_at, sats};
 
 fn dissenters(state: &State) -> Vec<&str> {
     state.dissenters().map(|card| card.name.as_str()).collect()
@@ -26,7 +26,7 @@ fn replay_with_another_fee(world: &World) -> State {
     let mut state = State::new(&genesis, opening.unwrap());
     for (time, entries) in &world.log {
         let open = |bytes: &Vec<u8>| Entry::open(bytes, &genesis.id).unwrap();
-        state.apply(*time, &entries.iter().map(open).collect::<Vec<_>>());
+        state.apply(&hash_at(*time), *time, &entries.iter().map(open).collect::<Vec<_>>());
     }
     state
 }
@@ -80,12 +80,12 @@ fn a_late_report_is_held_against_its_own_position_or_against_none() {
 
 #[test]
 fn a_state_that_has_missed_the_first_activation_is_outvoted_too() {
+    let mut stuck = World::at_genesis(Params::default(), 0).state;
     let mut world = World::unfounded(Params::default(), 0);
-    let mut stuck = world.state.clone();
     world.finish_ceremony();
-    world.log.iter().for_each(|(time, _)| drop(stuck.apply(*time, [])));
+    world.log.iter().for_each(|(time, _)| drop(stuck.apply(&hash_at(*time), *time, [])));
     world.post_reports();
     let reports: Vec<_> = world.outbox.iter().flat_map(|bytes| Entry::open(bytes, stuck.id())).collect();
-    stuck.apply(world.now, &reports);
+    stuck.apply(&hash_at(world.now), world.now, &reports);
     assert!(stuck.active().is_none() && stuck.is_outvoted());
 }

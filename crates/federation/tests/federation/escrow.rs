@@ -8,18 +8,7 @@ use federation::{
 };
 use threshold::keygen::{Escrow, misbehave};
 
-use crate::{members::Member, world::World};
-
-/// Members 0 to `size` are dealing. A member's seat is its index. At 16, t is 11 and `min_ready` 13.
-fn dealing(size: usize) -> World {
-    let mut world = World::small();
-    for index in world.members.len()..size {
-        let member = Member::new(index, &mut world.rng);
-        world.members.push(member);
-    }
-    world.vote(world.rotation(0..size));
-    world
-}
+use crate::world::World;
 
 fn seats(range: Range<u16>) -> MemberSet {
     range.map(MemberIndex).collect()
@@ -94,7 +83,8 @@ impl World {
 #[test]
 fn liars_that_cheat_the_absent_and_then_fall_silent_cannot_freeze_the_key() {
     for (size, liars, min_ready) in [(16, 3, 13), (16, 5, 13), (25, 8, 19)] {
-        let (mut world, liars, away) = (dealing(size.into()), seats(0..liars), seats(min_ready..size));
+        let (mut world, liars, away) =
+            (World::rotating_to(size.into()), seats(0..liars), seats(min_ready..size));
         world.set_up(away, false);
         world.deal_bad_shares(liars, away);
         world.finish_ceremony();
@@ -111,7 +101,7 @@ fn liars_that_cheat_the_absent_and_then_fall_silent_cannot_freeze_the_key() {
 
 #[test]
 fn a_returning_victim_names_the_cheat_once_and_only_that_escrow_is_kept() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.set_up(seats(15..16), false);
     world.deal_bad_shares(seats(2..3), seats(15..16));
     world.finish_ceremony();
@@ -133,7 +123,7 @@ fn a_returning_victim_names_the_cheat_once_and_only_that_escrow_is_kept() {
 
 #[test]
 fn a_member_that_accuses_itself_at_the_last_moment_undoes_no_proof() {
-    let mut world = dealing(7);
+    let mut world = World::rotating_to(7);
     world.deal_bad_shares(seats(6..7), seats(6..7));
     world.play_phase();
     world.set_up(seats(6..7), false);
@@ -152,7 +142,7 @@ fn a_member_that_accuses_itself_at_the_last_moment_undoes_no_proof() {
 
 #[test]
 fn with_everyone_present_there_is_no_escrow_and_every_dealer_counts() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.finish_ceremony();
     assert_eq!(world.count(|event| matches!(event, Event::EscrowOpened { .. })), 0);
     assert_eq!(world.ceremony().dealings.len(), 16);
@@ -161,7 +151,7 @@ fn with_everyone_present_there_is_no_escrow_and_every_dealer_counts() {
 #[test]
 fn absent_members_cost_no_deadline() {
     for away in [15..16, 13..16] {
-        let mut world = dealing(16);
+        let mut world = World::rotating_to(16);
         world.set_up(seats(away), false);
         world.finish_ceremony();
         world.assert_activated();
@@ -171,7 +161,7 @@ fn absent_members_cost_no_deadline() {
 
 #[test]
 fn a_dealer_that_withholds_its_escrow_holds_nothing_up() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.set_up(seats(15..16), false);
     world.play_until_escrow();
     world.set_up(seats(0..1), false);
@@ -183,7 +173,7 @@ fn a_dealer_that_withholds_its_escrow_holds_nothing_up() {
 
 #[test]
 fn liars_neither_pass_a_bad_escrow_nor_fail_a_good_one() {
-    let (mut world, liars) = (dealing(16), seats(0..5));
+    let (mut world, liars) = (World::rotating_to(16), seats(0..5));
     world.set_up(seats(15..16), false);
     world.deal_bad_shares(seats(0..4), seats(15..16));
     world.play_until_escrow();
@@ -201,7 +191,7 @@ fn liars_neither_pass_a_bad_escrow_nor_fail_a_good_one() {
 
 #[test]
 fn liars_that_leave_too_few_dealers_are_named() {
-    let (mut world, away) = (dealing(16), seats(13..16));
+    let (mut world, away) = (World::rotating_to(16), seats(13..16));
     world.set_up(away, false);
     world.deal_bad_shares(seats(0..4), away);
     world.play_until_escrow();
@@ -216,7 +206,7 @@ fn liars_that_leave_too_few_dealers_are_named() {
 
 #[test]
 fn an_escrow_that_leaves_a_member_out_or_is_for_too_many_is_invalid() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.set_up(seats(14..16), false);
     world.play_until_escrow();
     let ceremony = world.ceremony();
@@ -236,7 +226,7 @@ fn an_escrow_that_leaves_a_member_out_or_is_for_too_many_is_invalid() {
 /// The first `min_ready` to answer include five liars, which leaves eight good dealers of the eleven that it takes.
 #[test]
 fn liars_that_answer_first_shut_no_slow_dealer_out() {
-    let (mut world, slow) = (dealing(16), seats(13..16));
+    let (mut world, slow) = (World::rotating_to(16), seats(13..16));
     world.set_up(slow, false);
     world.deal_bad_shares(seats(0..5), seats(5..6));
     world.play_until_escrow();
@@ -251,7 +241,7 @@ fn liars_that_answer_first_shut_no_slow_dealer_out() {
 
 #[test]
 fn a_slow_member_whose_proof_is_needed_has_all_the_time_that_it_would_have_had() {
-    let (mut world, slow) = (dealing(16), seats(13..16));
+    let (mut world, slow) = (World::rotating_to(16), seats(13..16));
     world.set_up(slow, false);
     world.play_until_escrow();
     world.play_phase();
@@ -265,7 +255,7 @@ fn a_slow_member_whose_proof_is_needed_has_all_the_time_that_it_would_have_had()
 /// Otherwise they could confirm their shares at the last moment, and honest dealers would seem to withhold escrows.
 #[test]
 fn members_that_withhold_their_verdicts_are_named_and_no_dealer_is() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.play_phase();
     world.set_up(seats(10..16), false);
     world.finish_ceremony();
@@ -275,7 +265,7 @@ fn members_that_withhold_their_verdicts_are_named_and_no_dealer_is() {
 
 #[test]
 fn no_dealer_is_given_up_on_while_escrows_are_still_coming() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.set_up(seats(13..16), false);
     world.play_until_escrow();
     for seat in 0..11 {
@@ -288,7 +278,7 @@ fn no_dealer_is_given_up_on_while_escrows_are_still_coming() {
 
 #[test]
 fn members_that_check_no_escrow_are_named() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.set_up(seats(13..16), false);
     world.play_until_escrow();
     (0..13).for_each(|seat| world.escrow(MemberIndex(seat), seat.into()));
@@ -299,7 +289,7 @@ fn members_that_check_no_escrow_are_named() {
 
 #[test]
 fn the_time_for_checking_grows_with_the_work() {
-    let mut world = dealing(16);
+    let mut world = World::rotating_to(16);
     world.set_up(seats(13..16), false);
     world.play_until_escrow();
     let before = world.ceremony().deadline().unwrap();

@@ -6,7 +6,7 @@ use bitcoin::{
     secp256k1::{PublicKey, schnorr::Signature},
 };
 use federation::{
-    CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId, Rules,
+    Basis, CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId, Rules,
     Statement, Timestamp,
     attestation::Attestation,
     governance::{Action, Motion},
@@ -58,7 +58,8 @@ fn statements_are_encoded_as_documented() {
     ];
     let author = threshold::Secret::from_bytes(&[1; 32]).unwrap();
     for (statement, expected) in cases {
-        assert_eq!(hex::encode(&statement.seal(&Digest([0; 32]), &author)[97..]), expected.replace(' ', ""));
+        let entry = statement.seal_on(&Digest([0; 32]), &Basis(vec![0xba; 16]), &author);
+        assert_eq!(hex::encode(&entry[97..]), expected.replace(' ', "") + &run("ba", 16));
     }
 }
 

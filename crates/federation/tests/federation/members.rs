@@ -40,11 +40,11 @@ impl Member {
 
 impl World {
     pub fn say(&mut self, member: usize, statement: Statement) {
-        self.outbox.push(statement.seal(self.state.id(), &self.members[member].identity));
+        self.outbox.push(statement.seal(&self.state, &self.members[member].identity));
     }
 
     pub fn custodian_says(&mut self, member: usize, statement: Statement) {
-        self.outbox.push(statement.seal(self.state.id(), &self.members[member].custodian));
+        self.outbox.push(statement.seal(&self.state, &self.members[member].custodian));
     }
 
     pub fn ceremony(&self) -> Arc<Ceremony> {
@@ -77,6 +77,17 @@ impl World {
             self.custodian_says(voter, Statement::Propose(motion.clone()));
         }
         self.step();
+    }
+
+    /// Members 0 to `size` are dealing. A member's seat is its index. At 16, t is 11 and `min_ready` 13.
+    pub fn rotating_to(size: usize) -> Self {
+        let mut world = Self::small();
+        for index in world.members.len()..size {
+            let member = Member::new(index, &mut world.rng);
+            world.members.push(member);
+        }
+        world.vote(world.rotation(0..size));
+        world
     }
 
     pub fn rotate(&mut self, members: impl IntoIterator<Item = usize>) {

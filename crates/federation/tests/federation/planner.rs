@@ -167,7 +167,7 @@ fn a_snapshot_in_mid_handover_goes_on_exactly_as_the_state_does() {
         let open = |bytes: &Vec<u8>| federation::Entry::open(bytes, restored.id()).unwrap();
         let entries: Vec<_> = world.outbox.iter().map(open).collect();
         world.step();
-        restored.apply(world.now, &entries);
+        restored.apply(&crate::world::hash_at(world.now), world.now, &entries);
         assert!(restored.snapshot() == world.state.snapshot());
     }
 }

@@ -10,7 +10,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::world::{BTC, World};
+use crate::world::{BTC, World, hash_at};
 
 #[test]
 fn a_genesis_file_or_a_snapshot_of_other_rules_is_refused() {
@@ -44,7 +44,7 @@ impl Recording {
         let mut state = State::new(&genesis, opening.unwrap());
         self.log.iter().map(move |(time, entries)| {
             let entries: Vec<_> = entries.iter().flat_map(|bytes| Entry::open(bytes, &genesis.id)).collect();
-            state.apply(*time, &entries);
+            state.apply(&hash_at(*time), *time, &entries);
             *Sha256::digest(state.snapshot()).first_chunk().unwrap()
         })
     }

@@ -34,6 +34,11 @@ pub fn recipient() -> ScriptBuf {
     ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array([7; 20]))
 }
 
+/// The hash of the log's block with this time. Two worlds have other logs if their clocks differ.
+pub fn hash_at(time: Timestamp) -> [u8; 32] {
+    federation::Digest::of("test/block", &time).0
+}
+
 #[derive(Clone)]
 pub struct World {
     pub state: State,
@@ -67,8 +72,14 @@ pub struct World {
 }
 
 impl World {
-    /// A federation at genesis, whose depositor is owed `opening`.
+    /// A federation whose log has just begun, and whose depositor is owed `opening`.
     pub fn unfounded(params: Params, opening: u64) -> Self {
+        let mut world = Self::at_genesis(params, opening);
+        world.step_by(0);
+        world
+    }
+
+    pub fn at_genesis(params: Params, opening: u64) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let members: Vec<Member> = (0..12).map(|index| Member::new(index, &mut rng)).collect();
         let depositor = Arc::new(Secret::generate(&mut rng));
@@ -146,10 +157,10 @@ impl World {
         let outbox = std::mem::take(&mut self.outbox);
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
-        let events = self.state.apply(self.now, &entries);
+        let events = self.state.apply(&hash_at(self.now), self.now, &entries);
         self.log.push((self.now, outbox));
         if let Some(twin) = &mut self.twin {
-            assert_eq!(twin.apply(self.now, &entries).len(), events.len());
+            assert_eq!(twin.apply(&hash_at(self.now), self.now, &entries).len(), events.len());
         }
         assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
         let is_for_dust = |event: &Event| match event {

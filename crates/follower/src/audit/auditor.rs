@@ -69,7 +69,8 @@ impl Auditor {
         }
         self.counts.entries += entries.len() as u64;
         self.counts.junk_entries += (block.entries.len() - entries.len()) as u64;
-        let events = Arc::make_mut(&mut self.state).apply(Timestamp(block.timestamp_ms), entries);
+        let events =
+            Arc::make_mut(&mut self.state).apply(&block.hash, Timestamp(block.timestamp_ms), entries);
         if self.state.is_snapshot_due() {
             let (checkpoint, _) = Snapshot { state: Arc::clone(&self.state), hash: block.hash }.encode();
             self.snapshots.insert(checkpoint.position, checkpoint);

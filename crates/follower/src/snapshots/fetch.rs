@@ -96,7 +96,7 @@ async fn candidates(
     let (started, mut signed) = (Instant::now(), VecDeque::new());
     while !reader.is_caught_up() {
         let block = reader.next().await?;
-        succession.apply(Timestamp(block.timestamp_ms), &block.entries);
+        succession.apply(&block.hash, Timestamp(block.timestamp_ms), &block.entries);
         let newest = succession.signed_checkpoint().filter(is_wanted);
         if let Some(newest) = newest.filter(|newest| signed.front() != Some(newest)) {
             signed.push_front(newest);

@@ -100,7 +100,7 @@ impl Worker {
             return;
         };
         let (entry, cluster) =
-            (Statement::Checkpoint(checkpoint).seal(state.id(), identity), self.cluster.clone());
+            (Statement::Checkpoint(checkpoint).seal(state, identity), self.cluster.clone());
         self.runtime.spawn(async { timeout(VOTE_TIMEOUT, Writer::new(cluster).append(entry)).await });
     }
 

@@ -24,7 +24,7 @@ async fn only_fresh_well_signed_entries_of_known_keys_are_admitted() {
     site.start_replica();
     let state = site.make_key(&site.founder).await;
     let judge = |entry: &[u8]| admit(&state, entry).map(|admitted| admitted.class).map_err(|no| no.permanent);
-    let approval = |author| Statement::Approve(*state.id()).seal(state.id(), author);
+    let approval = |author| Statement::Approve(*state.id()).seal(&state, author);
     let request = site.request(&site.depositor);
 
     assert_eq!(judge(&request), Ok(Class::Bulk));

@@ -168,9 +168,8 @@ impl Site {
     }
 
     pub async fn say(&self, author: &Secret, statement: Statement) -> Position {
-        Position(
-            patiently(self.writer.append(statement.seal(&self.federation.genesis.id, author))).await.unwrap(),
-        )
+        let state = self.federation.current_state().await.unwrap();
+        Position(patiently(self.writer.append(statement.seal(&state, author))).await.unwrap())
     }
 
     /// A fresh request. It is refused, and so remembered, because its script is no address.

@@ -31,7 +31,8 @@ async fn invent(site: &Site, position: Position) -> (Checkpoint, Vec<u8>) {
     let (described, bytes) = BalancesFile::encode("", rich).unwrap();
     let mut state = State::new(&site.federation.genesis, Accounts::opening(&described, &bytes[..]).unwrap());
     let block = bulletin::block_at(site.federation.cluster.clone(), position.0).await.unwrap();
-    (0..position.0).for_each(|_| drop(state.apply(federation::Timestamp(block.timestamp_ms), [])));
+    (0..position.0)
+        .for_each(|_| drop(state.apply(&block.hash, federation::Timestamp(block.timestamp_ms), [])));
     Snapshot { state: Arc::new(state), hash: block.hash }.encode()
 }
 
@@ -98,11 +99,13 @@ async fn an_operator_may_name_a_key_or_a_checkpoint() {
     assert_eq!(start(indexed, Trust::Founders).await, Position(0));
 }
 
-/// The true state with `true_bytes` replaced wherever they stand, and as its source would serve it.
-async fn alter(site: &Site, state: &State, true_bytes: &[u8], false_bytes: &[u8]) -> (Checkpoint, Vec<u8>) {
+/// The true state with the first of each pair replaced by the second wherever it stands, and as its source would serve it.
+async fn alter(site: &Site, state: &State, changes: &[(&[u8], &[u8])]) -> (Checkpoint, Vec<u8>) {
     let mut bytes = state.snapshot();
-    let places: Vec<_> = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(true_bytes)).collect();
-    places.into_iter().for_each(|at| bytes[at..][..false_bytes.len()].copy_from_slice(false_bytes));
+    for (true_bytes, false_bytes) in changes {
+        let places: Vec<_> = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(true_bytes)).collect();
+        places.into_iter().for_each(|at| bytes[at..][..false_bytes.len()].copy_from_slice(false_bytes));
+    }
     assert!(bytes != state.snapshot());
     let block = bulletin::block_at(site.federation.cluster.clone(), state.position().0).await.unwrap();
     Snapshot { state: Arc::new(state.restore(&bytes).unwrap()), hash: block.hash }.encode()
@@ -125,15 +128,17 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
     let [true_card, false_card] = [&site.founder, &forger].map(|member| &member.committee.members[0]);
     let encoded = |card| postcard::to_stdvec(card).unwrap();
     for forged in [
-        alter(&site, &state, &true_card.identity.0, &false_card.identity.0).await,
-        alter(&site, &state, &encoded(true_card), &encoded(false_card)).await,
+        alter(&site, &state, &[(&true_card.identity.0, &false_card.identity.0)]).await,
+        alter(&site, &state, &[(&encoded(true_card), &encoded(false_card))]).await,
     ] {
         site.say(&forger.identity, Statement::Checkpoint(forged.0)).await;
         assert_eq!(starts(forged).await, [Position(0); 2]);
     }
 
     let dealing = state.newest_ceremony().counted()[0].to_bytes();
-    let forged = alter(&site, &state, &dealing[dealing.len() - 32..], &[1; 32]).await;
+    let (kept, end) = dealing.split_at(dealing.len() - 32);
+    let digests = [&dealing, &[kept, &[1; 32]].concat()].map(|it| federation::basis::digest_of(it).0);
+    let forged = alter(&site, &state, &[(end, &[1; 32]), (&digests[0], &digests[1])]).await;
     assert_eq!(starts(forged).await, [Position(0); 2]);
 
     // A true snapshot is no better until it is signed.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use federation::governance::{Action, Motion};
-use federation::{Digest, State, Statement};
+use federation::{Basis, Digest, State, Statement};
 use gateway::api::AccountName;
 use keys::CustodianKey;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ use crate::words::date;
 pub struct Proposal {
     /// The federation's id.
     pub federation: Digest,
+    /// Names the log that it is for, as of its ceremony.
+    pub basis: Basis,
     /// What custodians sign.
     pub motion: Motion,
 }
@@ -35,7 +37,13 @@ impl Proposal {
         let expires = state.now() + u64::try_from(lifetime.as_millis()).unwrap_or(u64::MAX);
         let motion = Motion { ceremony: state.newest_ceremony().id, expires, action };
         state.check_motion(&motion)?;
-        Ok(Self { federation: *state.id(), motion })
+        Ok(Self::of(state, motion))
+    }
+
+    /// The proposal of a motion that was made on this state's log.
+    pub fn of(state: &State, motion: Motion) -> Self {
+        let basis = state.ceremony(motion.ceremony).and_then(|ceremony| ceremony.basis([]));
+        Self { federation: *state.id(), basis: basis.unwrap_or_default(), motion }
     }
 
     /// Reads a proposal for this federation, and checks all that can be checked offline.
@@ -55,7 +63,7 @@ impl Proposal {
 
     /// Signs the whole motion rather than its id, so that approvals can reach the log in any order.
     pub fn approve(&self, key: &CustodianKey) -> Approval {
-        let entry = Statement::Propose(self.motion.clone()).seal(&self.federation, &key.0);
+        let entry = Statement::Propose(self.motion.clone()).seal_on(&self.federation, &self.basis, &key.0);
         Approval { federation: self.federation, entry }
     }
 }

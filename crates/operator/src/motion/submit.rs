@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use federation::{Digest, Event, State};
 use serde::Serialize;
 
-use super::{Review, Vote};
+use super::{Proposal, Review, Vote};
 use crate::log::Log;
 use crate::words::names;
 
@@ -56,6 +56,8 @@ pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
 fn check(state: &State, Vote { custodian, motion, entry, .. }: &Vote) -> Result<()> {
     let advice = "`custody status` shows whether it was carried; if not, make a new one";
     state.check_motion(motion).map_err(|objection| anyhow!("{objection}. {advice}"))?;
+    let is_for_this_log = Proposal::of(state, motion.clone()).basis == *entry.basis();
+    ensure!(is_for_this_log, "the motion was made on another log with the same genesis file: make a new one");
     let is_open = state.open_motions().any(|(id, _)| *id == motion.id());
     ensure!(is_open || !state.is_stale(entry), "the motion is stale: its vote is closed. {advice}");
     let may_vote = state.active().is_some_and(|active| active.committee.custodian(custodian).is_some());

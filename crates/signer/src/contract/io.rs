@@ -32,7 +32,7 @@ pub enum Input {
 
 /// Something for the driver to do.
 pub enum Action {
-    /// Sign this with the identity key and append it to the log. It is posted again if it does not show up.
+    /// Seal this on the signer's [state](crate::Signer::state), and append it to the log. It is posted again if it does not show up.
     Post(Statement),
     /// Read the key file again, since a card names a key that we lack.
     ReadKeys,

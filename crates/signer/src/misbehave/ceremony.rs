@@ -52,12 +52,12 @@ pub(super) fn falsify(
         }
         Statement::Verdict { ceremony: id, mut findings, mut complaints } => {
             let Some((ceremony, me)) = seat(id) else { return Vec::new() };
-            if lies.contains(&Lie::SelfAccusation) {
+            if lies.contains(&Lie::SelfAccusation) && ceremony.dealing_digests.contains_key(&me) {
                 findings.good_shares.insert(me);
                 complaints.retain(|complaint| complaint.dealer() != me);
             }
             if lies.contains(&Lie::FalseFindings) {
-                findings.valid_escrows = ceremony.context.members().collect();
+                findings.valid_escrows = ceremony.escrow_digests.keys().copied().collect();
                 findings.invalid_escrows = findings.valid_escrows;
             }
             vec![Statement::Verdict { ceremony: id, findings, complaints }]

@@ -51,7 +51,7 @@ pub(super) fn junk(
     identity: &Secret,
     rng: &mut impl Random,
 ) -> Vec<u8> {
-    let mut entry = statement.seal(state.id(), identity);
+    let mut entry = statement.seal(state, identity);
     let place = rng.gen_range(HEADER_LEN..entry.len());
     match rng.gen_range(0..3) {
         0 => entry.truncate(rng.gen_range(1..=place)),

@@ -17,7 +17,7 @@ use std::{borrow::Borrow, collections::BTreeMap, iter, path::PathBuf, sync::Arc,
 
 pub use config::Config;
 pub use error::Error;
-use federation::{Digest, Key, Statement};
+use federation::{Key, Statement};
 use follower::{Follower, Update, Writer};
 use futures::FutureExt;
 use keys::{KeyFile, Passphrase, SignerKeys};
@@ -56,7 +56,6 @@ struct Shell {
     signer: crate::misbehave::Process,
     /// When the signer's clock read 0.
     origin: Instant,
-    federation: Digest,
     identity: Arc<Secret>,
     key_file: Arc<(PathBuf, Passphrase)>,
     keys_modified: Option<SystemTime>,
@@ -161,11 +160,11 @@ impl Shell {
     /// The outcome does not matter: the duties look at the state, and post again if they must. The writer goes on
     /// with an append that we no longer wait for.
     fn post(&self, statement: Statement) {
-        let (writer, federation, identity) =
-            (self.writer.clone(), self.federation, Arc::clone(&self.identity));
+        let Some(state) = self.signer.state().cloned() else { return };
+        let (writer, identity) = (self.writer.clone(), Arc::clone(&self.identity));
         self.aside.spawn(async move {
             if let Ok(Err(refused)) =
-                timeout(ON_ITS_WAY, writer.append(statement.seal(&federation, &identity))).await
+                timeout(ON_ITS_WAY, writer.append(statement.seal(&state, &identity))).await
             {
                 tracing::debug!(%refused, "a statement was not needed");
             }

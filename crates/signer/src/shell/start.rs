@@ -85,7 +85,6 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
         key_file: Arc::new((key_file, passphrase)),
         keys_modified: None,
         origin: Instant::now(),
-        federation: id,
         identity,
         writer,
         relay_client,

@@ -32,6 +32,7 @@ fn a_key_that_is_missing_is_read_from_the_key_file() {
 #[test]
 fn a_bad_share_gets_its_dealer_excluded() {
     let mut world = World::unfounded(7, 7, 100);
+    world.run_until("a block", |world| world.state.position().0 > 0);
     let ceremony = world.state.newest_ceremony().clone();
     let dealing = misbehave::bad_shares(&ceremony.context, MemberIndex(3), &[MemberIndex(5)], &mut world.rng);
     world.post(3, &Statement::Dealing { ceremony: ceremony.id, dealing });

@@ -2,14 +2,15 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use federation::{State, Statement};
+use federation::{State, Statement, basis::digest_of};
 use signer::{Action, Input, Signer, Time};
 
 use crate::world::World;
 
 const VICTIM: usize = 2;
 
-/// The true state, but for one bit of each share that was dealt to the victim. Making it takes no secret.
+/// The true state, but for one bit of each share that was dealt to the victim, and the dealings' digests to match.
+/// Making it takes no secret.
 fn with_altered_shares(state: &State) -> State {
     let (ceremony, mut snapshot) = (state.newest_ceremony(), state.snapshot());
     for (dealer, dealing) in ceremony.counted().into_iter().enumerate() {
@@ -18,6 +19,10 @@ fn with_altered_shares(state: &State) -> State {
         let at = snapshot.windows(32).position(|window| window == share).unwrap();
         // A different bit of each, so that the errors cannot cancel in the sum.
         snapshot[at + 31] ^= 1 << dealer;
+        let mut altered = dealing.to_bytes();
+        let at = snapshot.windows(32).position(|window| window == digest_of(&altered).0).unwrap();
+        altered[shares_at + 32 * VICTIM + 31] ^= 1 << dealer;
+        snapshot[at..][..32].copy_from_slice(&digest_of(&altered).0);
     }
     state.restore(&snapshot).unwrap()
 }

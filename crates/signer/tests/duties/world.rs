@@ -186,7 +186,7 @@ impl World {
         for (place, node) in voters.enumerate() {
             let vote =
                 if place == 0 { Statement::Propose(motion.clone()) } else { Statement::Approve(motion.id()) };
-            self.outbox.push((self.net.now, vote.seal(self.state.id(), &node.custodian)));
+            self.outbox.push((self.net.now, vote.seal(&self.state, &node.custodian)));
         }
     }
 
@@ -250,7 +250,7 @@ impl World {
         let entries: Vec<_> =
             arrived.map(|(_, bytes)| Entry::open(&bytes, self.state.id()).unwrap()).collect();
         self.entries += entries.len();
-        for event in Arc::make_mut(&mut self.state).apply(time, &entries) {
+        for event in Arc::make_mut(&mut self.state).apply(&[0; 32], time, &entries) {
             if let Event::Planned { transaction } = event {
                 self.planned.push((now, transaction));
             }
@@ -265,7 +265,7 @@ impl World {
     }
 
     pub fn post(&mut self, node: usize, statement: &Statement) {
-        let entry = statement.seal(self.state.id(), &self.net.nodes[node].identity);
+        let entry = statement.seal(&self.state, &self.net.nodes[node].identity);
         let mut arrival = self.net.now + self.net.delay(node, CENTRE);
         if let Statement::Chunk(chunk) = statement {
             arrival += self.chunk_delay;

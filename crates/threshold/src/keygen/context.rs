@@ -36,7 +36,8 @@ impl Context {
         self.encryption_keys.get(usize::from(member)).map(|key| Point(key.public_key(Parity::Even)))
     }
 
-    pub(super) fn hash(&self) -> [u8; 32] {
+    /// What proofs and pads name it by.
+    pub fn hash(&self) -> [u8; 32] {
         let head = Hasher::new("ledgerline/keygen/context/v1")
             .with(self.federation)
             .with(self.ceremony.to_be_bytes())

@@ -43,11 +43,8 @@ async fn a_false_complaint_raises_an_alarm_that_names_its_author() -> Result<()>
     let complaint = [&[0, 64], &point.serialize_uncompressed()[1..], &[64], &[1; 64]].concat();
     let complaints = vec![postcard::from_bytes(&complaint)?];
     let verdict = Statement::Verdict { ceremony: CeremonyId(0), findings: Findings::default(), complaints };
-    devnet
-        .federation()
-        .writer()
-        .append(verdict.seal(&devnet.manifest().federation_id, &keys.identity))
-        .await?;
+    let state = devnet.federation().current_state().await?;
+    devnet.federation().writer().append(verdict.seal(&state, &keys.identity)).await?;
     assert!(await_alarm(&devnet, "false_complaint").await?.starts_with("s2 complained"));
     Ok(())
 }

@@ -32,7 +32,7 @@ pub fn run(input: &[u8]) {
         return assert!(!admitted, "junk was admitted");
     };
     let mut state = world.state.clone();
-    state.apply(world.now + 25, [&entry]);
+    state.apply(&[0; 32], world.now + 25, [&entry]);
     assert!(state.books().is_balanced());
 }
 
@@ -44,7 +44,7 @@ fn authors(world: &World) -> impl Iterator<Item = &threshold::Secret> {
 fn resigned(world: &World, author: u8, entry: &[u8]) -> Option<Vec<u8>> {
     let (secret, body) = (authors(world).nth(author.into())?, entry.get(HEADER_BYTES..)?);
     if entry[0] != 0 {
-        return Some(decode::<Statement>(body)?.seal(world.state.id(), secret));
+        return Some(decode::<Statement>(body)?.seal(&world.state, secret));
     }
     let body = body.get(size_of::<threshold::Hints>()..)?;
     let (amount, script) = body.get(16..)?.split_first_chunk()?;

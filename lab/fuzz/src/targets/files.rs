@@ -37,7 +37,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let release = Action::Release { deposit: Default::default(), account: world.account() };
     let custodian = CustodianKey(threshold::Secret::generate(&mut rng()));
     for action in [world.rotation(1..3), Action::Abort, Action::Resume { height: Height(3) }, release] {
-        let proposal = Proposal { federation: *world.state.id(), motion: world.motion(action) };
+        let proposal = Proposal::of(&world.state, world.motion(action));
         seeds.push(tagged(3, toml::to_string(&proposal).unwrap()));
         seeds.push(tagged(4, toml::to_string(&proposal.approve(&custodian)).unwrap()));
     }
@@ -64,7 +64,7 @@ pub fn run(input: &[u8]) {
 /// Whatever parameters pass the check must also run.
 fn found(genesis: &Genesis) {
     let mut state = State::new(genesis, Accounts::default());
-    state.apply(STAGES[0].now, []);
+    state.apply(&[0; 32], STAGES[0].now, []);
     assert!(state.books().is_balanced());
 }
 

@@ -108,8 +108,7 @@ impl Devnet {
         let (id, keys) = (motion.id(), self.custodian_keys(&active.committee)?);
 
         let writer = self.federation.writer();
-        let say =
-            |statement: Statement, key: &CustodianKey| writer.append(statement.seal(state.id(), &key.0));
+        let say = |statement: Statement, key: &CustodianKey| writer.append(statement.seal(&state, &key.0));
         let approve = async {
             say(Statement::Propose(motion), &keys[0]).await?;
             try_join_all(keys[1..].iter().map(|key| say(Statement::Approve(id), key))).await

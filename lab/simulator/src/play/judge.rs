@@ -256,7 +256,7 @@ impl World {
     fn replays_alike(&self) -> bool {
         let mut state = State::new(&self.genesis, self.opening.clone());
         for block in &self.log.branches[0].blocks[1..] {
-            state.apply(block.timestamp, &block.record.entries);
+            state.apply(&block.hash, block.timestamp, &block.record.entries);
         }
         state.snapshot() == self.log.state().snapshot()
     }

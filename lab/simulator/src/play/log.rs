@@ -86,10 +86,10 @@ impl World {
             state if state.is_snapshot_due() => state.restore(&state.snapshot()).expect("its own snapshot"),
             state => state.clone(),
         };
-        let events = state.apply(timestamp, &entries);
         let header: [&[u8]; 3] = [&parent.hash, &timestamp.0.to_be_bytes(), &[index as u8]];
         let parts: Vec<&[u8]> = header.into_iter().chain(bytes.iter().map(Vec::as_slice)).collect();
         let hash = threshold::tagged_hash("simulator/block", &parts);
+        let events = state.apply(&hash, timestamp, &entries);
         let bytes = EMPTY_BLOCK_BYTES + bytes.iter().map(Vec::len).sum::<usize>();
         let record = LogBlock { position: state.position(), time_us, entries, events };
         let block =

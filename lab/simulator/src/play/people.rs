@@ -181,8 +181,8 @@ impl World {
         for (index, card) in committee.members.iter().take(committee.threshold()).enumerate() {
             let statement =
                 if index == 0 { Statement::Propose(motion.clone()) } else { Statement::Approve(motion.id()) };
-            let entry = statement
-                .seal(state.id(), &self.people.operators[self.people.member(&card.identity)].custodian);
+            let entry =
+                statement.seal(state, &self.people.operators[self.people.member(&card.identity)].custodian);
             self.after(ms(10) * index as u32, Due::Append(0, entry));
         }
     }

@@ -141,7 +141,8 @@ impl World {
         match action {
             Action::Post(statement) => {
                 self.print(Trace::Messages, format_args!("{} posts {}", name(member), Brief(&statement)));
-                let entry = statement.seal(&self.genesis.id, &self.people.operators[member].identity);
+                let Some(state) = self.signers.process(pid).and_then(|it| it.signer.state()) else { return };
+                let entry = statement.seal(state, &self.people.operators[member].identity);
                 self.post(Place::Member(member), branch, entry);
             }
             Action::ReadKeys => {

@@ -104,7 +104,7 @@ impl Clients {
         for request in due {
             self.asked.insert(request.id, request.clone());
             #[expect(clippy::disallowed_methods, reason = "the depositors are ideal")]
-            entries.push(Entry::presumed_signed(ACCOUNT, Body::Request(request)));
+            entries.push(Entry::presumed_signed(ACCOUNT, Body::Request(request), Default::default()));
         }
     }
 

@@ -40,16 +40,12 @@ impl Member {
         let parent = state.active().context("no key is active")?.epoch;
         let action = Action::Rotate { parent, committee: Arc::new(next.committee()) };
         let motion = Motion { ceremony: state.newest_ceremony().id, expires: state.now() + 60_000, action };
-        Ok(Entry::open(&Statement::Propose(motion).seal(state.id(), &self.custodian), state.id())?)
+        Ok(Entry::open(&Statement::Propose(motion).seal(state, &self.custodian), state.id())?)
     }
 
     /// Its part in the ceremony's present phase.
-    pub(super) fn play(
-        &self,
-        ceremony: &Ceremony,
-        ledger: &Ledger,
-        rng: &mut ChaCha8Rng,
-    ) -> Result<Vec<Entry>> {
+    pub(super) fn play(&self, state: &State, ledger: &Ledger, rng: &mut ChaCha8Rng) -> Result<Vec<Entry>> {
+        let ceremony = state.newest_ceremony();
         let seat = ceremony.committee.member(&self.card.identity).context("the ceremony is another's")?;
         let statements = match ceremony.phase {
             Phase::Dealing { .. } => {
@@ -62,7 +58,7 @@ impl Member {
             }
             _ => self.prove(ceremony, seat, observe(ledger), rng)?,
         };
-        Ok(statements.into_iter().map(|statement| self.says(statement)).collect())
+        Ok(statements.into_iter().map(|statement| self.says(statement, state)).collect())
     }
 
     fn prove(
@@ -86,12 +82,13 @@ impl Member {
 
     /// The entry in which it says this, if it is still needed.
     pub(super) fn post(&self, statement: &Statement, state: &State) -> Option<Entry> {
-        state.is_serving(&self.card.identity).then(|| self.says(statement.clone()))
+        state.is_serving(&self.card.identity).then(|| self.says(statement.clone(), state))
     }
 
-    fn says(&self, statement: Statement) -> Entry {
+    fn says(&self, statement: Statement, state: &State) -> Entry {
+        let basis = state.basis(&self.card.identity, &statement).unwrap_or_default();
         #[expect(clippy::disallowed_methods, reason = "the members are ideal")]
-        Entry::presumed_signed(self.card.identity, Body::Statement(statement))
+        Entry::presumed_signed(self.card.identity, Body::Statement(statement), basis)
     }
 }
 

@@ -96,7 +96,7 @@ impl<'a> World<'a> {
             committee,
         };
         let mut state = State::new(&Genesis::parse(&charter.to_toml())?, accounts);
-        state.apply(START, []);
+        state.apply(&[0; 32], START, []);
         Ok(Self {
             scenario,
             clients: Clients::new(scenario, ChaCha8Rng::seed_from_u64(rng.r#gen())),
@@ -155,8 +155,10 @@ impl<'a> World<'a> {
 
     fn hold_ceremony(&mut self, epoch: usize) -> Result<()> {
         for _ in 0..PATIENCE_BLOCKS {
-            let Some(ceremony) = self.state.running_ceremony() else { break };
-            self.posted.extend(self.members[epoch].play(ceremony, &self.miner.ledger, &mut self.rng)?);
+            if self.state.running_ceremony().is_none() {
+                break;
+            }
+            self.posted.extend(self.members[epoch].play(&self.state, &self.miner.ledger, &mut self.rng)?);
             self.step()?;
         }
         let record = self.state.epoch(Epoch(epoch as u64)).context("the ceremony made no key")?;
@@ -243,7 +245,7 @@ impl<'a> World<'a> {
         }
         self.clients.send(now, &self.state, &mut entries);
 
-        let events = self.state.apply(now, &entries);
+        let events = self.state.apply(&[0; 32], now, &entries);
         self.clients.hear(&events, now)?;
         for event in &events {
             match event {

@@ -1,0 +1,113 @@
+//! What each statement is bound to.
+//!
+//! Anyone can copy a statement to another log: a fork, or a second start from the same genesis file. There a verdict
+//! would confirm dealings that its author never saw, and a report would attest another state. So a statement is signed
+//! together with its **basis**, a hash of what its author was looking at. Every node works out from its own state what
+//! that basis must be, and skips a statement that has another.
+//!
+//! A basis names a block by its hash, and so the whole log up to that block.
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Key, Position, State, Statement, ceremony::Ceremony};
+
+/// A report or a checkpoint must reach the log within this many blocks, which is 100 s at the fastest pace.
+const REMEMBERED_BLOCKS: usize = 4_096;
+
+/// A statement's basis. It is the last bytes of the entry, and at most a hash long.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Basis(#[serde(with = "hex")] pub Vec<u8>);
+
+/// The first half of a block's hash. Every report carries one, and only a second preimage could forge it.
+pub type BlockName = [u8; 16];
+
+/// The names of the newest blocks, oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RecentBlocks(Vector<BlockName>);
+
+impl State {
+    /// The basis that this statement by this author must have. `None` if it speaks of something that this state has
+    /// not seen, or has forgotten.
+    pub fn basis(&self, author: &Key, statement: &Statement) -> Option<Basis> {
+        match statement {
+            Statement::Propose(motion) => self.ceremony(motion.ceremony)?.basis([]),
+            Statement::Approve(_) => self.newest_ceremony().basis([]),
+            Statement::Dealing { ceremony, .. } => self.ceremony(*ceremony)?.basis([]),
+            Statement::Escrow { ceremony, .. } => {
+                let ceremony = self.ceremony(*ceremony)?;
+                ceremony.basis([ceremony.dealing_digests.get(&ceremony.committee.member(author)?)])
+            }
+            Statement::Verdict { ceremony, findings, complaints } => {
+                let ceremony = self.ceremony(*ceremony)?;
+                let mut escrowers = findings.valid_escrows;
+                escrowers.insert_all(findings.invalid_escrows);
+                let mut dealers = escrowers;
+                dealers.insert_all(findings.good_shares);
+                for complaint in complaints {
+                    let (accused, _) = ceremony.dealing_digests.get_key_value(&complaint.dealer())?;
+                    dealers.insert(*accused);
+                }
+                let dealings = dealers.iter().map(|it| ceremony.dealing_digests.get(&it));
+                ceremony.basis(dealings.chain(escrowers.iter().map(|it| ceremony.escrow_digests.get(&it))))
+            }
+            Statement::ShareProof { ceremony, .. } | Statement::KeyProof { ceremony, .. } => {
+                let ceremony = self.ceremony(*ceremony)?;
+                ceremony.basis([Some(&Digest(ceremony.key()?.transcript_hash()))])
+            }
+            Statement::Report(report) => Some(Basis(self.block_name(report.position)?.into())),
+            Statement::Checkpoint(checkpoint) => Some(Basis(self.block_name(checkpoint.position)?.into())),
+            Statement::Signed { number, .. } => {
+                Some(Basis(self.vault.flight(*number)?.planned.txid[..].into()))
+            }
+            // A chunk counts only if an agreed block names its digest, whoever posts it.
+            Statement::Chunk(_) => Some(Basis::default()),
+        }
+    }
+
+    /// Whether this block is so old that no statement can name it any more.
+    pub(crate) fn has_forgotten(&self, position: Position) -> bool {
+        position <= self.position && self.block_name(position).is_none()
+    }
+
+    /// Block 0 has no name, since it is the same in every log that starts from the genesis file.
+    pub(crate) fn block_name(&self, position: Position) -> Option<BlockName> {
+        let age = usize::try_from(self.position.0.checked_sub(position.0)?).ok()?;
+        let RecentBlocks(names) = &self.recent_blocks;
+        names.get(names.len().checked_sub(1)?.checked_sub(age)?).copied()
+    }
+
+    /// Takes the hash of the block that is being applied.
+    pub(crate) fn remember_block(&mut self, hash: &[u8; 32]) {
+        let RecentBlocks(names) = &mut self.recent_blocks;
+        names.push_back(*hash.first_chunk().expect("a name is shorter than a hash"));
+        if names.len() > REMEMBERED_BLOCKS {
+            names.pop_front();
+        }
+    }
+}
+
+impl Ceremony {
+    /// The basis that names this ceremony, on this log, and these things in it. `None` if one of them is missing.
+    pub fn basis<'a>(&self, named: impl IntoIterator<Item = Option<&'a Digest>>) -> Option<Basis> {
+        let named: Vec<&Digest> = named.into_iter().collect::<Option<_>>()?;
+        let digest = Digest::of("custody/basis/v1", &(self.started_in?, self.context.hash(), named));
+        Some(Basis(digest.0.into()))
+    }
+
+    /// Whether the digests are those of the dealings and escrows that are kept. Members check the one and name the other.
+    pub(crate) fn is_whole(&self) -> bool {
+        let dealings =
+            self.dealings.iter().map(|(dealer, it)| (&self.dealing_digests, dealer, it.to_bytes()));
+        let escrows = self.escrows.iter().map(|(dealer, it)| (&self.escrow_digests, dealer, it.to_bytes()));
+        dealings
+            .chain(escrows)
+            .all(|(digests, dealer, bytes)| digests.get(dealer) == Some(&digest_of(&bytes)))
+    }
+}
+
+/// What a basis names a dealing or an escrow by.
+pub fn digest_of(posted: &[u8]) -> Digest {
+    Digest(threshold::tagged_hash("custody/posted/v1", &[posted]))
+}
