@@ -64,7 +64,7 @@ is their share of a signature in our prototype, in ms.
 A second copy of libsecp256k1 would have saved 8% of a signature, or 13% with `unsafe`, which is not worth an auditor's time. We twice ruled
 out code of our own as well, since it would handle the very secrets whose leak gives away a share. We made nonces
 [ahead of time](21-nonces-and-priorities.md) instead. That hid the cost without removing it, and a sweep with no nonces ready took 6 to 13
-s. What changed our minds was AVX-512 IFMA, which multiplies eight 52-bit numbers at once, and which neither library uses.
+s. The way out was AVX-512 IFMA, which multiplies eight 52-bit numbers at once, and which neither library uses.
 
 We built `eightfold` on it (`1017c5b`). These figures are from a host with 32 vCPUs of AMD EPYC, shared with builds and other tests. They
 are CPU time in ms, from three alternating runs of `custody bench signing`. Single runs are up to a fifth apart.
@@ -133,7 +133,7 @@ processors without IFMA stop mattering, about 260 lines can go.
 - For timing, Welch's t for a fixed secret against random ones was 0.6 with the generator, 1.3 with a point, and 1.4 with a point and no
   blinding. A control that differs by a few additions gave 19.7, and 10 counts as a leak. That is one processor and one compiler. Valgrind
   cannot run these instructions.
-- One of us who had not written it single-stepped the release build, and found the same path and addresses for every secret that it tried.
+- One of us who had not written it single-stepped the release build, and found the same path and addresses for every secret tried.
   That review found that a fault which zeroes a value gives infinity, and that making an escrow then skipped that point, shifted every later
   pad, and so revealed a share. `47cb265` stops the node instead. It also found that the compiler turns one table's choice into masked
   loads, and that no node said which arithmetic it used.

@@ -81,8 +81,8 @@ These are three runs at `d30f084`, in ms, on 32 idle vCPUs of AMD EPYC with real
 | history of the light load, entries a second | 50,000 | 155,508 | 197,861 | 195,684 |
 | history of both loads, entries a second | 50,000 | 1,291,802 | 1,657,355 | 1,423,231 |
 
-At 10,000 a second the replicas use 3.6 cores in all, and the clients 1.7. A replica's memory peaked at 75 MiB. On a busy Xeon with one
-shared disk, the p99 was 88 ms at 50 a second and 815 at 10,000, and it was 45 and 115 ms with the data in memory. A block waits for several
+At 10,000 a second the replicas use 3.6 cores in all, and the clients 1.7. A replica's memory peaked at 75 MiB. Earlier, in single runs on a busy
+Xeon with one shared disk, the p99 was 88 ms at 50 a second and 815 at 10,000, and it was 45 and 115 ms with the data in memory. A block waits for several
 syncs in a row, because the engine makes each vote durable before it sends it. In four regions the p50 and p99 were 296 and 407 ms, and
 killing the nearest replica cost 1,146 ms.
 

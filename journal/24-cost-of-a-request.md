@@ -20,8 +20,9 @@ Signatures are [checked in batches](02-curve-arithmetic.md) (`e2f18ef`). On a ve
 of 128, and to 33 in one of 1,024. Our first version gained far less, because a library call took a second square root to recover a point
 that it had just parsed.
 
-Both changes together took 16 signers' CPU from 59, 72 and 57 s to 50, 47 and 49, which is less than the profile had promised. These are
-three runs at `2930368`, on 32 vCPUs of AMD EPYC that ran nothing else. *Stolen* is how long the vCPUs waited for the physical host.
+Both changes together took 16 signers' CPU from 59, 72 and 57 s to 50, 47 and 49, which is less than the profile had promised.
+
+The table has three runs at `2930368`, on 32 vCPUs of AMD EPYC that ran nothing else. *Stolen* is how long the vCPUs waited for the physical host.
 
 | `custody bench handover --steady 30 --rate 5000` | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|

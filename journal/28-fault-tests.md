@@ -162,7 +162,8 @@ ended the process. The targets themselves were wrong three times.
 ## A second checker
 
 The history checker shares its authors, its types and its parsers with the system. So one of us who had written none of it listed the
-promises, and wrote a client and a checker from the documents alone, in Python (`6eaea34`). That is
+promises, and wrote a client and a checker in Python from the documents (`6eaea34`). Only the gateway's answers were learnt from its code, as
+the API had no document yet. That checker is
 [`lab/outside`](../lab/outside/README.md). It is the project's own work, and no audit. The formats in `docs/` were enough to verify the
 log's certificates and to derive every key at the first try.
 
@@ -191,3 +192,6 @@ It found two serious bugs that our other tests had missed, [in a split](19-coord
 Yes. Nothing has run against Bitcoin Core's daemon. Liars run only in debug builds and in the simulator. Power is cut only in
 [runs on real machines](27-real-machines.md). And twenty repeats do not find a test that fails once in a hundred, so we also read tests for
 what they leave to chance.
+
+No test has a client read `missing`, `shortfall`, `stranded` or `orphaned` while nodes fail, and the classic chaos profiles seldom make a
+gateway say `busy`.

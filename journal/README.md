@@ -6,7 +6,8 @@ guessed wrong, and whether the choice still stands. A design that we have since 
 [SECURITY.md](../SECURITY.md) states the five promises, P1 to P5.
 
 [verification.md](verification.md) has what our own reviews and fault tests found, each with its fix, and every run. Nobody outside the
-project has audited this code.
+project has audited this code. The longer diaries from which these files were made, with the figures of every single seed and the
+suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 
 | | Entry | The decision |
 |---|---|---|

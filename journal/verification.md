@@ -74,7 +74,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | With all members far apart, each payout was submitted 28 times | About eight members lead (`5c79092`) |
 | | A depositor could put off every client's return by a minute, and the client outran its caller's time limit | `6764693` |
 | Simulator | Liars in the first places kept any new key from being proven (`--siege 16`, seeds 0, 3, 31 and 39) | The stand-bys' waves fit into a quarter of the phase (`9427811`) |
-| | The stand-in ledger never mined a package that was larger than a block (seed 3317 and six more) | It mines it in parts (`67e5c2b`) |
+| | The stand-in ledger never mined a package that was larger than a block (seeds 3317, 3517, 4038, 10686, 14586, 15756 and 16225) | It mines it in parts (`67e5c2b`) |
 | | On a hostile ledger, a solvent vault refused (seed 18), a sweep waited with no alarm (13), and "evicted" was taken back (161) | `ed75a02`, `7d9b13b`, `dc2b52b` |
 | | On a hostile ledger, payouts got no child in four ways (seeds 19, 294, 389 and others) | [Children](08-raising-a-fee.md) (`2c774ff`, `50e76bd`, `8b38746`) |
 | | A member with a full link ordered nonces from everyone (thin links, seeds 26 and 830) | It waits for a quorum (`3013a30`). Seed 26 still aborts 22 ceremonies before it finishes |
@@ -87,7 +87,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | On a host at a load average of 250, no sweep reached the ledger for 51 s | **Left.** [Sweeps run at the lowest priority](21-nonces-and-priorities.md) |
 | | In a split, payouts missed up to 28 blocks, and requests were turned away. Our review had missed this | [All payouts are looked for at once](19-coordinating-payouts.md) (`5478414`) |
 | | Fees took the money that covered a lost deposit, and withdrawals stopped | [The guards subtract what is missing](10-seasoning.md) (`c23fc24`) |
-| | The documents were inexact on the limit of 8 submissions, the three-block rule's times, which coins are left, and `Credited` without an account | **Left** |
+| | The documents were inexact on the limit of 8 submissions, the three-block rule's times, which coins are left, and `Credited` without an account | The limit is in docs/signer.md. The other three are **left** |
 | Repeating the tests | A replica outlived the task that ran it, and seven tests hung | It stops (`edf2512`) |
 | | 15 of 500 oversized requests lost their 400 to a reset | The gateway reads to the end: 0 of 2,000 (`bde44a0`) |
 | | Port reservations depended on `TMPDIR`, and three tests found a port taken | A reservation is a bound UDP port (`d810e38`) |
@@ -110,9 +110,9 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | No test showed that liars who have a session dropped are shunned. Our first two tries passed without the rule | A test with eight liars fails without it (`752fbde`) |
 | | A change to the queues halved the flood test's load, and the second checker skipped a request's hints | Both are strict again (`b8ef413`, `314cd15`) |
 | | The equivocating leader signed a second block in only 28 of 2,888 views, and the test failed in 1 run of 264 | It lies at once: 0 of 250 (`637c574`). A planted bug fails it in 5 of 7 runs |
-| | The dialling test counted calls to a closed port, and failed when a replica started late | Those are not counted (`39ec990`). That this caused its one failure is an inference |
+| | The dialling test counted calls to a closed port, and failed when a replica started late | Those are not counted (`39ec990`). We ruled out chance and a lack of processors, but only infer that this caused its one failure |
 | | Two tests of a wiped replica waited for 400 blocks, and failed on a busy disk | They wait by the clock (`453d569`) |
-| | Eleven of the follower's tests timed a replica's `syncfs`. The first fix raised their limit from 20 to 90 s | The 20 s are back, and they flush the disk first (`0ef3a80`) |
+| | Eleven of the follower's tests timed a replica's `syncfs`. The first fix raised their limit from 20 to 90 s (`037e4c4`) | The 20 s are back, and they flush the disk first (`0ef3a80`) |
 | | The API's fuzzer met a race in Python's `ast.parse`, and drew new inputs at each run | It runs in processes, with fixed seeds (`f5f948a`, `2933e66`, `83c16c7`) |
 | | It took an owed `503 catching_up` for a fault (1 run of 196). Its first fix could pass on nothing but that answer | It sends again for up to 60 s (`bf6e260`). **Left:** the second answer is judged by its status alone |
 | | The search for secrets walked a running replica's folder, and failed in 17 of 6,000 walks | The replica is stopped first (`7ef1063`) |
@@ -121,6 +121,8 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | The hostile ledger's profile had [five faults of its own](28-fault-tests.md#a-hostile-ledger), and one planted bug no longer planted anything | Mended by `6947647` |
 | | The second checker crashed on a founder's early report, took a late dealing as timely, and was wrong about a move's child and about coins that are left | `c57483b`, `663ed2a`, `cd73858`, `8641c47` |
 | | A new siege had liars that its `min_ready` could not bear (1 of 60 seeds), and a test of absentees did not let its slow members catch up | Mended before `6ab0c7e` and `e625762` |
+| | A new test of heirs failed its guessed limit of 25 s, at 25.2 | Its limit is the 30 s that the fix removes, and it fails without the fix (`99a2f19`) |
+| | `devnet init` reserves ports only while it runs, and another test took those of a killed signer | **Left.** CI starts nothing beside that check |
 | | Smaller ones: a test dialled a port too early, the benchmark looked once for the lead, and `deploy/check` took labels for metrics | `a60378a`, `56131d4`, `2317a3a` |
 
 ## Reviews and runs
@@ -135,10 +137,12 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `d30f084` | 10,000 simulator seeds and 16 sieges | None failed |
 | to `91d8f6c` | The second checker's first nine runs, two of them at 43-of-64, and a reading of seven changed tests | All 38 clauses held, once three mismatches with the documents were mended. The tests were as strict |
 | `98fa72d` to `f07d2e8` | Four chaos campaigns, with 9,278 faults | 357 of 362 runs passed, and none broke a promise |
+| `98fa72d` to `a91c859` | The test with 21 lying signers, 30 times on 8 vCPUs and twice on a very busy host | It **failed** to retire in time in 5 of the 30, and once on the busy host ([details](20-scheduling-sweeps.md)) |
 | before `c74f089` | Review of the nodes and the cryptography by a second reader | Six bugs, none in the cryptography |
 | `423d709` | The full check | Full seed 42 **failed** to retire in time. One changed test was weaker |
 | before `cefe93a` | Review of the edges by a second reader: the log, the gateway, the operator's commands and the ledger's model | Seven bugs, and four more once its suspicions were tried. Ten other suspicions were disproved |
 | after `4f86148` | Seven chaos runs on the new relays, at load averages up to 340 | Small 2 and 3 **failed** to restart a replica |
+| `f779fcb` to `9d2f7ea` | Nine handovers on 74 machines, to look for regressions | No promise was broken. With a power loss after each of three approvals, the longest wait was 3.3 s |
 | `f779fcb` to `540467a` | Every changed test read by a second reader, and the second checker extended to 52 clauses | None of 370 tests was gone. Two had become weaker and one was wrong. All runs passed |
 | `866a471` | Review of all code that holds coins, by a second reader with liars and the network at once | Ten findings, most of them ways to freeze. No way to steal, to spend twice or to learn a share |
 | `866a471` | The full check | Full seed 403 **failed** to retire in time, and simulator seed 7654 **failed** by the test's own fault. Three passes had under 20 s left |
@@ -147,7 +151,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `866a471` | A newcomer founded a federation by hand, and followed 13 entries of the runbook | The books balanced. One command failed, and one entry left out the worst case |
 | before `34d404e` | The test suites, repeated for an hour at load averages of 150 to 750 | Six runs **failed**, for four bugs of ours and one collision of ports |
 | `866a471` to `470990f` | Review by a second reader, with mutations of the changed tests | One bug, and one looser limit |
-| `470990f` | The full check | Nothing failed. Each of 21 full seeds had 95 s or more left, but no host was slow |
+| `470990f` | The full check | Nothing failed. Each of 21 full seeds had 95 s or more left, and the median time to retire fell from 132 to 70 s, but partly because no host was slow |
 | `470990f`, `af8bff1` | Full seed 407 on 4 vCPUs, 13 times | Four **failed** to retire in time |
 | `6422f56` to `a5b84ee` | Review by a second reader | One defect, and three tests that were a little looser |
 | `88af1ab` | The full check | Nothing failed. Each of 24 full seeds had 114 s or more left, but no host was slow |
