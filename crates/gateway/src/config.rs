@@ -12,10 +12,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Holds the index. Losing it costs only the time to replay the log.
     pub data_dir: PathBuf,
-    /// Further withdrawals are answered 503 while this many wait for their decision.
+    /// How many withdrawals may be on their way to the log. Further ones queue, fairly by account.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
-    /// Further connections wait until one closes.
+    /// Beyond this many connections, the address with the most gives way.
     #[serde(default = "default_max_connections")]
     pub max_connections: NonZero<usize>,
     /// A connection is closed when it has taken this long to send its next request's header.
@@ -44,7 +44,7 @@ impl Config {
 }
 
 fn default_max_in_flight() -> usize {
-    2_500
+    6_000
 }
 
 fn default_max_connections() -> NonZero<usize> {

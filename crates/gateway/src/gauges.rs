@@ -42,7 +42,7 @@ pub(crate) fn render(gateway: &Gateway) -> String {
         set(
             "gateway_requests_in_flight",
             "Withdrawal requests that wait for a decision.",
-            gateway.waiters.count() as f64,
+            gateway.places.taken() as f64,
         );
         // A replay passes through every alarm of the past.
         if view.started {

@@ -3,7 +3,7 @@
 //! ```text
 //!  log ─► follower ─► indexer ─► index ─► view ─► answers ─► http
 //!   ▲                    └─► waiters ─┐
-//!   └──────────────── POST /v1/withdrawals
+//!   └──── places ◄─── POST /v1/withdrawals
 //! ```
 //!
 //! The state machine forgets a request once it has expired, and says nothing about repeats. So the `index`
@@ -22,11 +22,11 @@ mod http;
 mod index;
 mod indexer;
 mod node;
+mod places;
 mod problem;
 mod replicas;
 mod shared;
 mod submit;
-mod turns;
 mod view;
 mod waiters;
 mod waits;

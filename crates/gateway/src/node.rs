@@ -8,8 +8,8 @@ use service::{DataDir, Probes, http::Limits};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    Config, Error, gauges, http, index::Index, indexer::Indexer, replicas::ReplicaWatch, shared::Gateway,
-    turns::Turns, view::View, waiters::Waiters,
+    Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, replicas::ReplicaWatch,
+    shared::Gateway, view::View, waiters::Waiters,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
@@ -36,8 +36,8 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     tracing::info!(listen = %config.listen, from = %view.state.position(), indexed = %index.position(), "gateway started");
     let gateway = Arc::new(Gateway {
         views: watch::Sender::new(Arc::new(view)),
-        waiters: Waiters::new(config.max_in_flight),
-        turns: Turns::default(),
+        waiters: Waiters::default(),
+        places: Places::new(config.max_in_flight),
         writer: federation.writer(),
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),

@@ -74,7 +74,6 @@ impl Fault {
             code,
             detail: self.to_string(),
             position,
-            retry_after_s: None,
             price: None,
         }
     }
@@ -82,10 +81,10 @@ impl Fault {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let (status, retry_after_s) = (status_code(self.status), self.retry_after_s.unwrap_or(1));
+        let status = status_code(self.status);
         let mut response = (status, [(header::CONTENT_TYPE, CONTENT_TYPE)], Json(self)).into_response();
         if status == StatusCode::SERVICE_UNAVAILABLE {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(retry_after_s));
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
         }
         response
     }

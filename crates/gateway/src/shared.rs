@@ -9,9 +9,9 @@ use tokio::sync::{Semaphore, watch};
 use crate::{
     answers,
     api::{Problem, Replicas},
+    places::Places,
     problem::Fault,
     replicas::ReplicaWatch,
-    turns::Turns,
     view::View,
     waiters::Waiters,
     waits::WaitHistory,
@@ -22,7 +22,7 @@ pub(crate) struct Gateway {
     /// The indexer publishes one for each block.
     pub views: watch::Sender<Arc<View>>,
     pub waiters: Waiters,
-    pub turns: Turns,
+    pub places: Places,
     pub writer: Writer,
     pub decision_timeout: Duration,
     /// A permit for each open `/v1/events`.

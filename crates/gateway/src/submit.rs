@@ -1,14 +1,14 @@
 //! The answer to a withdrawal request. 200, 409 and 422 are for good, so they come from the log alone: from the
 //! request's one decision, or from its expiry without one. Whatever this gateway cannot tell is 503.
 
-use std::{future::pending, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
 use federation::{
-    Position, Request, Timestamp,
+    Request, Timestamp,
     withdrawals::{Deferral, MAX_CLOCK_LEAD_MS},
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{
     api::{Accepted, Problem, SignedRequest, WithdrawalStatus},
@@ -16,21 +16,16 @@ use crate::{
     problem::Fault,
     shared::Gateway,
     view::View,
-    waiters::News,
+    waiters::{News, Waiter},
 };
 
 type Answer = Result<Accepted, Problem>;
 
-impl Gateway {
-    pub async fn submit(&self, signed: &SignedRequest) -> Answer {
-        let with_turn = |problem| Problem {
-            retry_after_s: self.turns.give(&problem, Instant::now().into_std()),
-            ..problem
-        };
-        self.decide(signed).await.map_err(with_turn)
-    }
+/// How long a request waits for a place. With the wait for its decision, that is less than a client waits for an answer.
+const PLACE_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-    async fn decide(&self, signed: &SignedRequest) -> Answer {
+impl Gateway {
+    pub async fn submit(self: &Arc<Self>, signed: &SignedRequest) -> Answer {
         let request = self.read(signed).map_err(|fault| self.problem(fault))?;
         self.check_room(&request).map_err(|fault| self.problem(fault))?;
         // Before any lasting answer, so that nobody causes a conflict without the account's key.
@@ -40,29 +35,27 @@ impl Gateway {
         if !knows(&self.view(), &request) && !self.reaches_the_present().await {
             return Err(self.problem(Fault::CatchingUp));
         }
-        // Joining comes before looking: a decision is then either in the view, or told to the waiter.
-        let waiter = self.waiters.join(&request);
         let view = self.view();
         if let Some(answer) = final_answer(&view, &request).await {
             return answer;
         }
         self.check_worth_passing_on(&view, &request).map_err(|fault| self.problem(fault))?;
-        let mut waiter = waiter.ok_or_else(|| self.problem(Fault::Busy))?;
+        drop(view);
 
-        let news = tokio::select! {
-            biased;
-            never = self.append(request.seal(&signed.signature), view.state.position()) => never,
-            news = timeout(self.decision_timeout, waiter.news()) => news,
-        };
-        match news {
-            Ok(News::Decided(decision)) => answer(&request, &decision),
-            Ok(News::Deferred(reason)) => Err(self.problem(Fault::Deferred(reason))),
-            // The log is silent about a request that expired on its way there.
-            Err(_) => {
-                let answer = final_answer(&self.view(), &request).await;
-                answer.unwrap_or_else(|| Err(self.problem(Fault::Undecided)))
-            }
+        // Copies of a request take one place between them, or whoever has seen it could use up its account's share.
+        let (waiter, is_first) = self.waiters.join(&request);
+        if is_first {
+            let entry = request.seal(&signed.signature);
+            tokio::spawn(Arc::clone(self).pass_on(request.clone(), entry, waiter.clone()));
         }
+        let fault = match waiter.news().await {
+            News::Decided(decision) => return answer(&request, &decision),
+            News::Deferred(reason) => Fault::Deferred(reason),
+            News::NotPassedOn => Fault::Busy,
+            News::Overdue => Fault::Undecided,
+        };
+        // The log is silent about a request that expired on its way there.
+        final_answer(&self.view(), &request).await.unwrap_or_else(|| Err(self.problem(fault)))
     }
 
     fn read(&self, signed: &SignedRequest) -> Result<Request, Fault> {
@@ -72,19 +65,17 @@ impl Gateway {
         Ok(Request { account, id, amount, max_fee, script })
     }
 
-    /// Sheds load before the signature check, which is most of a request's cost here. Every signer would repeat that
-    /// check even for a request that the log only defers, so what is on its way there counts as backlog already.
+    /// While nothing would be accepted, sheds load before the signature check, which is most of a request's cost here.
+    /// Every signer would repeat that check even for a request that the log only defers, so what is on its way there
+    /// counts as backlog already.
     fn check_room(&self, request: &Request) -> Result<(), Fault> {
         let View { state, started, .. } = &*self.view();
         if state.is_decided(request) || request.id.expired(state.now(), state.params()) {
             Ok(())
         } else if *started && !self.is_caught_up() {
             Err(Fault::CatchingUp)
-        } else if self.waiters.is_full() || self.writer.open_appends() > 2 * self.waiters.capacity {
-            // An append outlives a client that has given up.
-            Err(Fault::Busy)
         } else if state.deferral() == Some(Deferral::Overloaded)
-            || state.backlog() + self.waiters.count() as u64 > state.params().max_backlog
+            || state.backlog() + self.places.taken() as u64 > state.params().max_backlog
         {
             Err(Fault::Deferred(Deferral::Overloaded))
         } else {
@@ -114,18 +105,45 @@ impl Gateway {
         }
     }
 
-    /// Never returns, since a replica's word decides nothing. One that refuses may just have seen the decision first.
-    async fn append<T>(&self, entry: Vec<u8>, seen: Position) -> T {
+    /// Runs until there is news of the request, and not only while its client waits: to hang up frees no place.
+    async fn pass_on(self: Arc<Self>, request: Request, entry: Vec<u8>, waiter: Waiter) {
+        let give_up = async {
+            // A decision is in the view before it is told, so one that came too soon for the waiter is seen here.
+            if self.view().state.is_decided(&request) {
+                return News::Overdue;
+            }
+            let Ok(place) = timeout(PLACE_TIMEOUT, self.places.take(request.account)).await else {
+                return News::NotPassedOn;
+            };
+            let deadline = Instant::now() + self.decision_timeout;
+            let _ = timeout_at(deadline, self.append(entry)).await;
+            drop(place);
+            // A replica's word decides nothing. One that refuses may just have seen the decision first.
+            sleep_until(deadline).await;
+            News::Overdue
+        };
+        tokio::select! {
+            biased;
+            _ = waiter.news() => {}
+            news = give_up => self.waiters.tell(&request, news),
+        }
+    }
+
+    /// Returns once the replicas have refused the entry, or this gateway has read its block.
+    async fn append(&self, entry: Vec<u8>) {
         // A client's retry joins the append of its last try, unless that has an outcome. It may have been deferred in
         // a block that we had `seen` already, and then no news would come.
+        let seen = self.view().state.position();
         let mut outcome = self.writer.append(entry.clone()).await;
         if outcome.as_ref().is_ok_and(|height| *height <= seen.0) {
             outcome = self.writer.append(entry).await;
         }
-        if let Err(refused) = outcome {
-            tracing::debug!(%refused, "the bulletin did not take a request");
+        match outcome {
+            Ok(height) => {
+                drop(self.views.subscribe().wait_for(|view| view.state.position().0 >= height).await)
+            }
+            Err(refused) => tracing::debug!(%refused, "the bulletin did not take a request"),
         }
-        pending().await
     }
 }
 

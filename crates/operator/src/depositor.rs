@@ -17,6 +17,8 @@ use crate::files;
 use crate::words::sat;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the other gateways get to take a request, once one has said that it is accepted.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How to make a deposit.
 #[derive(Serialize)]
@@ -122,7 +124,14 @@ pub fn read_request(file: &Path) -> Result<SignedRequest> {
 /// Sends a request until it is decided, and otherwise says what is safe to do next.
 pub async fn send(gateway: &Client, request: &SignedRequest, patience: Duration) -> Result<Accepted> {
     match gateway.withdraw(request, patience).await {
-        Ok(accepted) => Ok(accepted),
+        Ok(accepted) => {
+            if tokio::time::timeout(CONFIRMATION_TIMEOUT, gateway.delivered()).await.is_err() {
+                eprintln!(
+                    "Not every gateway has answered. Unless you trust those that did, run this again later."
+                );
+            }
+            Ok(accepted)
+        }
         Err(error) if error.is_undecided() => {
             bail!(
                 "undecided, and it may yet be paid: {error}. Run the same command again, with the same file"
@@ -133,7 +142,7 @@ pub async fn send(gateway: &Client, request: &SignedRequest, patience: Duration)
             let price = price.map(|price| format!(". The price was {}", sat(price.to_sat())));
             bail!("refused for good, and nothing was paid: {error}{}", price.unwrap_or_default())
         }
-        Err(error) => bail!("this gateway did not pass the request on: {error}"),
+        Err(error) => bail!("no gateway passed the request on: {error}"),
     }
 }
 

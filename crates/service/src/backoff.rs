@@ -4,7 +4,7 @@
 //!
 //! - what is still on its way is not sent again;
 //! - each repeat waits twice as long as the one before ([`Backoff`], [`Retry`]), and repeats never stop;
-//! - where one sender has many things to repeat, the repeats are a share of what succeeds ([`Budget`]).
+//! - where one sender has many things to repeat, it works on a fixed number of them at a time.
 //!
 //! Nothing here reads a clock or draws a random number, so the simulator replays it exactly. A time is a reading of any
 //! clock that never goes back. The best clock is one that stands still while what we wait for does, such as the log's
@@ -66,40 +66,6 @@ impl Retry {
     }
 }
 
-/// Limits the repeats of many things together, which backoff alone would let grow with their number.
-#[derive(Clone, Copy, Debug)]
-pub struct Budget {
-    /// What one repeat costs.
-    spacing: Duration,
-    /// The most that can be saved up.
-    most: Duration,
-    saved: Duration,
-    counted_at: Duration,
-}
-
-impl Budget {
-    /// This many successes pay for one repeat, so repeats add a tenth to a healthy load at most.
-    const SUCCESSES_PER_REPEAT: u32 = 10;
-
-    /// Allows a `burst` of repeats, and after that one in each `spacing` even if nothing succeeds.
-    pub fn new(burst: u32, spacing: Duration) -> Self {
-        let most = spacing * burst;
-        Self { spacing, most, saved: most, counted_at: Duration::ZERO }
-    }
-
-    /// Notes a success.
-    pub fn earn(&mut self) {
-        self.saved = self.most.min(self.saved + self.spacing / Self::SUCCESSES_PER_REPEAT);
-    }
-
-    /// Whether one repeat is allowed now. If so, it is paid for.
-    pub fn spend(&mut self, now: Duration) -> bool {
-        self.saved = self.most.min(self.saved + now.saturating_sub(self.counted_at));
-        self.counted_at = self.counted_at.max(now);
-        self.saved.checked_sub(self.spacing).map(|left| self.saved = left).is_some()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -128,16 +94,5 @@ mod tests {
         let mut retry = Retry::default();
         let due = (0..8).filter(|&second| retry.is_due(SECOND * second, BACKOFF, 0));
         assert_eq!(due.collect::<Vec<_>>(), [0, 1, 4]);
-    }
-
-    #[test]
-    fn a_spent_budget_is_refilled_by_successes_and_slowly_by_time() {
-        let mut budget = Budget::new(3, SECOND);
-        let repeats = |budget: &mut Budget, now| (0..100).filter(|_| budget.spend(now)).count();
-        assert_eq!(repeats(&mut budget, SECOND), 3);
-        (0..20).for_each(|_| budget.earn());
-        assert_eq!(repeats(&mut budget, SECOND), 2);
-        assert_eq!(repeats(&mut budget, 2 * SECOND), 1);
-        assert_eq!(repeats(&mut budget, 100 * SECOND), 3);
     }
 }

@@ -1,15 +1,20 @@
-//! Serving HTTP to strangers: connections are counted, and none may idle or stall for long.
+//! Serving HTTP to strangers: connections are counted, no address can keep them all, and none may idle or stall for long.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use axum::Router;
-use hyper::server::conn::http1;
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use rustix::process::{Resource, getrlimit};
-use tokio::{net::TcpListener, sync::Semaphore};
+use tokio::net::TcpListener;
+
+use crate::Seats;
 
 const RESERVED_DESCRIPTORS: usize = 512;
 #[cfg(target_os = "linux")]
@@ -18,7 +23,7 @@ const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// What one server lets its clients hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Further connections wait in the kernel's queue.
+    /// Beyond this many, the busiest address gives way: see [`Seats`].
     pub connections: usize,
     /// A connection is closed unless a whole header arrives this soon after its start, or its last answer.
     pub idle: Duration,
@@ -42,23 +47,30 @@ pub fn spare_descriptors() -> usize {
 
 /// Serves HTTP/1.1 until it is dropped.
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) -> Infallible {
-    let seats =
-        Arc::new(Semaphore::new(limits.connections.min(spare_descriptors()).min(Semaphore::MAX_PERMITS)));
+    let mut seats = Seats::new(limits.connections.min(spare_descriptors()));
     loop {
-        let seat = Arc::clone(&seats).acquire_owned().await.expect("the semaphore is never closed");
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, from)) = listener.accept().await else {
             // Out of file descriptors, most likely: some will come back.
             tokio::time::sleep(Duration::from_millis(10)).await;
             continue;
         };
+        if !seats.make_room(from.ip()).await {
+            continue;
+        }
         // A client that does not read its answer would otherwise hold on to that memory for ever.
         #[cfg(target_os = "linux")]
         let _best_effort = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNREAD_TIMEOUT));
-        let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(limits.idle)
-            .max_buf_size(limits.buffer_bytes)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
-        tokio::spawn(async move { drop((connection.await, seat)) });
+        let router = TowerToHyperService::new(router.clone());
+        seats.seat(from.ip(), |seat| {
+            let answer = move |request| {
+                seat.set_in_use();
+                router.call(request)
+            };
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(limits.idle)
+                .max_buf_size(limits.buffer_bytes)
+                .serve_connection(TokioIo::new(stream), service_fn(answer))
+        });
     }
 }

@@ -5,7 +5,6 @@
 
 use std::{
     cmp::Reverse,
-    collections::HashMap,
     net::{IpAddr, Ipv6Addr},
     sync::{
         Arc,
@@ -26,7 +25,8 @@ pub struct Seats {
 }
 
 struct Taken {
-    network: IpAddr,
+    /// Shared by all its seats, which are thus counted without a search.
+    network: Arc<IpAddr>,
     seat: Seat,
     task: JoinHandle<()>,
 }
@@ -72,15 +72,20 @@ impl Seats {
         let seat = Seat::default();
         let serving = serve(seat.clone());
         let task = tokio::spawn(async move { drop(serving.await) });
-        self.taken.push(Taken { network: network(from), seat, task });
+        let network = self.find(network(from)).cloned().unwrap_or_else(|| Arc::new(network(from)));
+        self.taken.push(Taken { network, seat, task });
+    }
+
+    fn find(&self, network: IpAddr) -> Option<&Arc<IpAddr>> {
+        self.taken.iter().rev().map(|taken| &taken.network).find(|known| ***known == network)
     }
 
     fn who_gives_way(&self, newcomer: IpAddr) -> Option<usize> {
-        let mut held: HashMap<IpAddr, usize> = HashMap::new();
-        self.taken.iter().for_each(|taken| *held.entry(taken.network).or_default() += 1);
-        let own = held.get(&newcomer).copied().unwrap_or(0);
-        let ranks = self.taken.iter().map(|taken| (held[&taken.network], taken.seat.is_in_use())).enumerate();
+        let own = self.find(newcomer).map_or(0, Arc::strong_count);
+        let ranks =
+            self.taken.iter().map(|taken| (Arc::strong_count(&taken.network), taken.seat.is_in_use()));
         ranks
+            .enumerate()
             .filter(|&(_, (held, in_use))| if in_use { held > ASSURED.max(own + 1) } else { held >= own })
             .min_by_key(|&(_, (held, in_use))| (Reverse(held), in_use))
             .map(|(index, _)| index)

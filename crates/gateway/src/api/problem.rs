@@ -29,9 +29,6 @@ pub struct Problem {
     pub detail: String,
     /// The log position that this answer reflects.
     pub position: Position,
-    /// With a 503 for a withdrawal, if many are waiting: its turn comes in this many seconds, as `Retry-After` says too.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub retry_after_s: Option<u32>,
     /// With `fee_too_low`: what the withdrawal would have cost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
@@ -42,5 +39,10 @@ impl Problem {
     /// Whether the call was turned away for lack of room.
     pub fn is_shed(&self) -> bool {
         matches!(&*self.code, "busy" | "overloaded")
+    }
+
+    /// Whether this one request must wait, while others may be accepted.
+    pub fn is_premature(&self) -> bool {
+        matches!(&*self.code, "future_id" | "coins_in_flight")
     }
 }

@@ -1,22 +1,29 @@
-//! A typed client of one or more gateways. `choice` finds the nearest that works, and `persist` repeats a call until
-//! it has a definite answer. `docs/api.md` gives the same rules for clients in other languages.
+//! A typed client of one or more gateways, of which only one need be honest for a withdrawal to be accepted: see
+//! `deliver`. `docs/api.md` gives the same rules for clients in other languages.
 
-mod choice;
-mod persist;
+mod deliver;
 #[cfg(test)]
 mod tests;
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{
+    fmt::Display,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bitcoin::{Address, Amount};
 use federation::{Key, Position, RequestId};
-use parking_lot::Mutex;
-use reqwest::{RequestBuilder, Response};
+use futures::{StreamExt, stream::FuturesUnordered};
+use reqwest::{RequestBuilder, Response, redirect::Policy};
 use serde::{Serialize, de::DeserializeOwned};
-use service::Budget;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Semaphore, watch},
+    time::sleep,
+};
 
-use self::choice::Gateway;
 use crate::api::*;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,6 +31,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Shorter than a gateway's, so that no request is sent on a connection that is just being closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read that has had no result for this long goes to the next gateway as well.
+const READ_ELSEWHERE_AFTER: Duration = Duration::from_millis(500);
+/// No gateway may fill a client's memory. Thousands of withdrawals can be open at once, and their answers are short.
+const MAX_ANSWER_BYTES: usize = 4 << 10;
+const MAX_READ_BYTES: usize = 64 << 20;
 
 /// Why a call gave no result.
 #[derive(Debug, thiserror::Error)]
@@ -31,12 +43,19 @@ pub enum Error {
     /// The gateway answered with an error.
     #[error(transparent)]
     Problem(#[from] Problem),
-    /// No answer came, or it was not a gateway's.
+    /// No answer came.
     #[error("no answer from the gateway{}", where_and_why(.0))]
     Transport(reqwest::Error),
-    /// The event stream held something else.
-    #[error("the gateway sent a malformed event: {0}")]
-    Event(#[from] serde_json::Error),
+    /// What came is not a gateway's answer.
+    #[error("the gateway's answer is malformed: {0}")]
+    Malformed(#[from] serde_json::Error),
+    /// The request was still waiting in this client.
+    #[error("too many other requests are open at the gateway")]
+    Queued,
+    /// One gateway's refusal may be a lie, and another gateway has not repeated it.
+    #[error("one gateway says: {refusal}; but another has not confirmed that: {other}")]
+    #[allow(missing_docs, reason = "the message says it")]
+    Unconfirmed { refusal: Box<Error>, other: Box<Error> },
 }
 
 impl From<reqwest::Error> for Error {
@@ -62,77 +81,70 @@ impl Error {
     pub fn is_undecided(&self) -> bool {
         self.problem().is_none_or(|problem| problem.status >= 500)
     }
-
-    /// Whether another gateway may well do better. Other errors are about the request, or the whole federation.
-    fn blames_the_gateway(&self) -> bool {
-        self.problem().is_none_or(|problem| matches!(&*problem.code, "busy" | "catching_up" | "undecided"))
-    }
-
-    fn retry_after(&self) -> Option<Duration> {
-        Some(Duration::from_secs(self.problem()?.retry_after_s?.into()))
-    }
 }
 
-/// Calls the nearest gateway that works. Keep one for as long as you can: it learns which that is, and holds back all
-/// its calls together when things are slow. Clones share that, and their connections.
+/// Sends withdrawals to all its gateways, and reads from one that works. Use one for all your requests: it holds them
+/// back together when a gateway is slow. Clones share that, and their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
-    knowledge: Arc<Knowledge>,
-    /// If set, gateways are not probed, and are tried in their order from this one on.
-    first: Option<usize>,
+    shared: Arc<Shared>,
+}
+
+#[derive(Debug, Default)]
+struct Shared {
+    gateways: Vec<Gateway>,
+    /// The one that answered the last read.
+    read_from: AtomicUsize,
+    /// Has a receiver for each request and gateway, until that gateway is no longer called about it.
+    deliveries: watch::Sender<()>,
 }
 
 #[derive(Debug)]
-struct Knowledge {
-    gateways: Vec<Arc<Gateway>>,
-    budget: Mutex<Budget>,
-    created: Instant,
-}
-
-impl Knowledge {
-    fn new(urls: impl Iterator<Item = String>) -> Arc<Self> {
-        let gateways: Vec<_> = urls.map(Gateway::new).collect();
-        assert!(!gateways.is_empty(), "a client needs a gateway");
-        Arc::new(Self { gateways, budget: Mutex::new(persist::new_budget()), created: Instant::now() })
-    }
+struct Gateway {
+    url: String,
+    window: Semaphore,
 }
 
 impl Client {
     /// A client of the gateways at these URLs, such as `http://127.0.0.1:7001`. There must be at least one.
     pub fn new(gateways: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        let knowledge =
-            Knowledge::new(gateways.into_iter().map(|url| url.as_ref().trim_end_matches('/').into()));
         let http = reqwest::Client::builder()
             .no_proxy()
+            .redirect(Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build();
-        Self { http: http.expect("a plain HTTP client always builds"), knowledge, first: None }
+        Self { http: http.expect("a plain HTTP client always builds"), shared: Arc::default() }.of(gateways)
     }
 
-    /// A client on the same connections that knows nothing yet, and tries the gateways in their order, from the one
-    /// with this index (modulo their number) on.
-    pub fn in_order_from(&self, first: usize) -> Self {
-        let gateways = &self.knowledge.gateways;
-        let knowledge = Knowledge::new(gateways.iter().map(|gateway| gateway.url.clone()));
-        Self { http: self.http.clone(), knowledge, first: Some(first % gateways.len()) }
+    /// A separate client, of these gateways, that shares only this one's connections.
+    pub fn of(&self, urls: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        let urls = urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').into());
+        let gateways: Vec<_> =
+            urls.map(|url| Gateway { url, window: Semaphore::new(deliver::WINDOW) }).collect();
+        assert!(!gateways.is_empty(), "a client needs a gateway");
+        Self { http: self.http.clone(), shared: Arc::new(Shared { gateways, ..Shared::default() }) }
     }
 
-    /// Sends a request until it is decided. After `patience` it gives the last error, which
-    /// [is undecided](Error::is_undecided).
+    /// A client of each gateway alone.
+    pub fn each(&self) -> impl Iterator<Item = Self> {
+        self.shared.gateways.iter().map(|gateway| self.of([&gateway.url]))
+    }
+
+    /// [Delivers](Self::deliver) a request to every gateway.
     pub async fn withdraw(&self, request: &SignedRequest, patience: Duration) -> Result<Accepted, Error> {
-        self.persist(patience, |gateway| self.withdraw_at(gateway, request)).await
-    }
-
-    /// Sends a request once, to one gateway.
-    pub async fn withdraw_once(&self, request: &SignedRequest) -> Result<Accepted, Error> {
-        self.withdraw_at(self.best(), request).await
+        let (client, request) = (self.clone(), request.clone());
+        self.deliver(patience, move |gateway| client.withdraw_at(gateway, &request)).await
     }
 
     /// Sends a request once, to the gateway with this index.
-    pub async fn withdraw_at(&self, gateway: usize, request: &SignedRequest) -> Result<Accepted, Error> {
-        ask(self.http.post(format!("{}/v1/withdrawals", self.url(gateway))).json(request)).await
+    pub fn withdraw_at(
+        &self,
+        gateway: usize,
+        request: &SignedRequest,
+    ) -> impl Future<Output = Result<Accepted, Error>> + use<> {
+        ask(self.http.post(format!("{}/v1/withdrawals", self.url(gateway))).json(request), MAX_ANSWER_BYTES)
     }
 
     /// The federation at a glance.
@@ -230,34 +242,70 @@ impl Client {
 
     /// One gateway's events after this position: first the past ones, and then as they happen.
     pub async fn events(&self, after: Position) -> Result<Events, Error> {
-        let url = self.url(self.best());
+        let url = self.url(self.shared.read_from.load(Relaxed));
         let response = send(self.http.get(format!("{url}/v1/events?after={after}"))).await?;
         Ok(Events { response, unread: Vec::new() })
     }
 
-    /// Tries each gateway at most once. Reads keep to one while it works, so that their positions do not go back.
+    /// Asks each gateway at most once. Reads keep to one while it works, so that their positions do not go back.
     async fn get<T: DeserializeOwned>(&self, path: impl Display, query: &impl Serialize) -> Result<T, Error> {
-        let path = path.to_string();
-        let get = |gateway| ask(self.http.get(format!("{}/v1/{path}", self.url(gateway))).query(query));
-        self.persist_with(0, Duration::ZERO, get).await
-    }
-
-    fn best(&self) -> usize {
-        self.choose(0..self.knowledge.gateways.len(), 0).expect("there is a gateway")
+        let (path, first, count) =
+            (&path.to_string(), self.shared.read_from.load(Relaxed), self.shared.gateways.len());
+        let get = |others_before: usize| async move {
+            if others_before > 0 {
+                sleep(READ_ELSEWHERE_AFTER * others_before as u32).await;
+            }
+            let gateway = (first + others_before) % count;
+            let call = self.http.get(format!("{}/v1/{path}", self.url(gateway))).query(query);
+            ask(call, MAX_READ_BYTES).await.inspect(|_| self.shared.read_from.store(gateway, Relaxed))
+        };
+        let errors = match first_success((0..count).map(get)).await {
+            Ok(answer) => return Ok(answer),
+            Err(errors) => errors,
+        };
+        Err(errors.into_iter().min_by_key(Error::is_undecided).expect("there is a gateway"))
     }
 
     fn url(&self, gateway: usize) -> &str {
-        &self.knowledge.gateways[gateway].url
+        &self.shared.gateways[gateway].url
     }
 }
 
-async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
-    Ok(send(request.timeout(ANSWER_TIMEOUT)).await?.json().await?)
+/// Runs these together until one succeeds.
+async fn first_success<T>(
+    calls: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
+) -> Result<T, Vec<Error>> {
+    let (mut calls, mut errors): (FuturesUnordered<_>, _) = (calls.collect(), Vec::new());
+    while let Some(answer) = calls.next().await {
+        match answer {
+            Ok(success) => return Ok(success),
+            Err(error) => errors.push(error),
+        }
+    }
+    Err(errors)
+}
+
+async fn ask<T: DeserializeOwned>(request: RequestBuilder, max_bytes: usize) -> Result<T, Error> {
+    parse(send(request.timeout(ANSWER_TIMEOUT)).await?, max_bytes).await
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, Error> {
     let response = request.send().await?;
-    if response.status().is_success() { Ok(response) } else { Err(Error::Problem(response.json().await?)) }
+    if response.status().is_success() {
+        return Ok(response);
+    }
+    Err(Error::Problem(parse(response, MAX_ANSWER_BYTES).await?))
+}
+
+/// A body that is too long is cut short, and so is malformed.
+async fn parse<T: DeserializeOwned>(mut response: Response, max_bytes: usize) -> Result<T, Error> {
+    let mut body = Vec::new();
+    while body.len() <= max_bytes
+        && let Some(chunk) = response.chunk().await?
+    {
+        body.extend_from_slice(&chunk);
+    }
+    Ok(serde_json::from_slice(&body)?)
 }
 
 fn found<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {

@@ -1,106 +1,131 @@
-//! The client against scripted gateways. Only counts and least times are asserted, which no busy machine can break.
+//! The client against scripted gateways. Only counts are asserted, which no busy machine can break.
 
-use std::{
-    future::pending,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::future::pending;
 
-use axum::{Router, routing::get};
-use futures::future::join_all;
-use tokio::{net::TcpListener, time::sleep};
+use axum::{Json, Router, body::Body, response::IntoResponse, routing::any};
+use federation::{Amount, Sequence, withdrawals::*};
+use futures::{future::join_all, stream};
+use tokio::{net::TcpListener, time::timeout};
 
 use super::*;
 use crate::problem::Fault;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A gateway that answers only probes, and each after this long.
-async fn gateway(probe_takes: Duration) -> String {
+#[derive(Clone, Copy, Debug)]
+enum Reply {
+    Accept,
+    Fail(fn() -> Fault),
+    Silence,
+    EndlessBody,
+}
+
+const OVERLOADED: Reply = Reply::Fail(|| Fault::Deferred(Deferral::Overloaded));
+const DUST: Reply = Reply::Fail(|| Fault::Refused(Refusal::Dust));
+const UNKNOWN: Reply = Reply::Fail(|| Fault::UnknownAccount);
+const UNDECIDED: Reply = Reply::Fail(|| Fault::Undecided);
+
+fn request() -> SignedRequest {
+    let json = serde_json::json!({
+        "account": "11".repeat(32), "id": RequestId::new(Default::default(), [0; 10]), "address": "",
+        "amount": Amount::ONE_SAT, "signature": "22".repeat(64),
+    });
+    serde_json::from_str(&json.to_string()).unwrap()
+}
+
+/// A gateway that gives these replies, and then the last for ever. It counts its calls.
+async fn gateway(replies: &[Reply]) -> (String, Arc<AtomicUsize>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let router = Router::new().route("/readyz", get(move || sleep(probe_takes)));
-    tokio::spawn(async { axum::serve(listener, router).await });
-    url
+    let (url, calls) = (format!("http://{}", listener.local_addr().unwrap()), Arc::new(AtomicUsize::new(0)));
+    let (replies, counter) = (replies.to_vec(), Arc::clone(&calls));
+    let reply = async move || {
+        let (SignedRequest { account, id, .. }, position) = (request(), Position(1));
+        let (status, sequence) = (WithdrawalStatus::Accepted, Sequence(0));
+        match replies[counter.fetch_add(1, Relaxed).min(replies.len() - 1)] {
+            Reply::Accept => Json(Accepted { status, sequence, account, id, position }).into_response(),
+            Reply::Fail(fault) => fault().at(position).into_response(),
+            Reply::Silence => pending().await,
+            Reply::EndlessBody => {
+                Body::from_stream(stream::repeat(Ok::<_, String>(" ".repeat(1_000)))).into_response()
+            }
+        }
+    };
+    tokio::spawn(async { axum::serve(listener, Router::new().route("/v1/{path}", any(reply))).await });
+    (url, calls)
 }
 
-async fn client_of_two() -> Client {
-    Client::new([gateway(Duration::ZERO).await, gateway(Duration::ZERO).await])
+async fn client_of(replies: &[Reply]) -> Client {
+    let gateways = join_all(replies.iter().map(|reply| gateway(std::slice::from_ref(reply)))).await;
+    Client::new(gateways.iter().map(|(url, _)| url))
 }
 
-fn undecided<T>(fault: Fault, retry_after_s: Option<u32>) -> Result<T, Error> {
-    Err(Problem { retry_after_s, ..fault.at(Position(1)) }.into())
-}
-
-/// Calls until a call goes to this gateway first.
-async fn await_choice(client: &Client, expected: usize) {
-    let start = Instant::now();
-    while client.persist(PATIENCE, async |gateway| Ok(gateway)).await.unwrap() != expected {
-        assert!(start.elapsed() < PATIENCE, "gateway {expected} is never chosen");
-        sleep(Duration::from_millis(10)).await;
+#[tokio::test]
+async fn an_honest_gateway_is_called_until_it_accepts_whatever_another_answers() {
+    let conflict = Reply::Fail(|| Fault::Conflict);
+    for lie in [Reply::Accept, OVERLOADED, UNKNOWN, conflict, DUST, Reply::Silence, Reply::EndlessBody] {
+        let ((liar, _), (honest, calls)) =
+            (gateway(&[lie]).await, gateway(&[UNDECIDED, UNDECIDED, Reply::Accept]).await);
+        let client = Client::new([liar, honest]);
+        client.withdraw(&request(), PATIENCE).await.unwrap_or_else(|error| panic!("{lie:?}: {error}"));
+        if matches!(lie, Reply::Accept) {
+            client.delivered().await;
+        }
+        assert_eq!(calls.load(Relaxed), 3, "{lie:?}");
     }
 }
 
 #[tokio::test]
-async fn calls_go_to_the_nearest_gateway_that_passes_its_probes() {
-    let (stalled, far) = (gateway(PATIENCE).await, gateway(Duration::from_millis(200)).await);
-    await_choice(&Client::new([&far, &stalled, &gateway(Duration::ZERO).await]), 2).await;
-    await_choice(&Client::new([&stalled, &far]), 1).await;
+async fn a_refusal_counts_only_if_every_gateway_refuses_and_then_the_weakest_does() {
+    let error =
+        async |replies| client_of(replies).await.withdraw(&request(), Duration::ZERO).await.unwrap_err();
+    assert_eq!(error(&[DUST, DUST]).await.problem().unwrap().status, 422);
+    assert_eq!(error(&[DUST, UNKNOWN]).await.problem().unwrap().status, 400);
+    assert!(error(&[DUST, OVERLOADED]).await.is_undecided());
+    assert!(matches!(error(&[Reply::EndlessBody]).await, Error::Malformed(_)));
 }
 
 #[tokio::test]
-async fn a_gateway_that_sits_on_a_request_loses_it_and_the_next_one() {
-    let client = Client::new([gateway(Duration::ZERO).await, gateway(Duration::from_millis(200)).await]);
-    let send = async |gateway| if gateway == 0 { pending().await } else { Ok(gateway) };
-    assert_eq!(client.persist(PATIENCE, send).await.unwrap(), 1);
-    assert_eq!(client.best(), 1);
+async fn a_read_goes_past_gateways_that_fail_and_then_keeps_to_the_one_that_works() {
+    let client = client_of(&[Reply::Silence, UNKNOWN, Reply::Accept]).await;
+    client.get::<Accepted>("anything", &()).await.unwrap();
+    assert_eq!(client.shared.read_from.load(Relaxed), 2);
 }
 
 #[tokio::test]
-async fn a_slow_log_does_not_double_the_load() {
-    const REQUESTS: usize = 5_000;
-    let (client, sent) = (client_of_two().await, AtomicUsize::new(0));
-    let send = async |_| {
-        sent.fetch_add(1, Relaxed);
-        sleep(Duration::from_secs(1)).await;
-        Ok(())
+async fn repeats_grow_rarer_and_end_with_the_last_error() {
+    // Pauses of at least 50, 100, 200, 400 and 800 ms lie between six calls. A full gateway gets a second at least.
+    for (reply, patience_ms, most) in [(UNDECIDED, 1_000, 5), (UNDECIDED, 0, 1), (OVERLOADED, 999, 1)] {
+        let (url, calls) = gateway(&[reply]).await;
+        let answer = Client::new([url]).withdraw(&request(), Duration::from_millis(patience_ms)).await;
+        assert!(answer.unwrap_err().problem().is_some_and(|problem| problem.status == 503));
+        assert!((1..=most).contains(&calls.load(Relaxed)));
+    }
+}
+
+/// Starts twice a window of requests. Gateway 0 never decides any, and gateway 1 takes them all. Gives how many
+/// reached gateway 0, once that is at least `expected`.
+async fn reaching_a_gateway_that_says(fault: fn() -> Fault, expected: usize) -> usize {
+    let (client, reached) = (Client::new(["", ""]), watch::Sender::new(0));
+    let deliver = |_| {
+        let (reached, once) = (reached.clone(), std::sync::Once::new());
+        client.deliver(PATIENCE, move |gateway| {
+            if gateway == 0 {
+                once.call_once(|| reached.send_modify(|count| *count += 1));
+            }
+            std::future::ready(if gateway == 0 { Err(fault().at(Position(1)).into()) } else { Ok(()) })
+        })
     };
-    join_all((0..REQUESTS).map(|_| client.persist(PATIENCE, &send))).await;
-    assert!(sent.load(Relaxed) < REQUESTS * 5 / 4, "{sent:?}");
+    assert!(join_all((0..2 * deliver::WINDOW).map(deliver)).await.iter().all(Result::is_ok));
+    let mut counts = reached.subscribe();
+    *timeout(PATIENCE, counts.wait_for(|count| *count >= expected)).await.unwrap().unwrap()
 }
 
 #[tokio::test]
-async fn a_request_that_is_shed_tries_the_other_gateway_once_and_then_waits_for_its_turn() {
-    let (client, start, calls) = (client_of_two().await, Instant::now(), Mutex::new(Vec::new()));
-    let send = async |gateway| {
-        calls.lock().push((gateway, start.elapsed()));
-        if calls.lock().len() <= 2 { undecided(Fault::Busy, Some(1)) } else { Ok(()) }
-    };
-    client.persist(PATIENCE, send).await.unwrap();
-    let [(0, _), (1, shed_at), (_, back_at)] = calls.lock()[..] else { panic!("{calls:?}") };
-    assert!(back_at - shed_at >= Duration::from_secs(1), "{calls:?}");
+async fn a_gateway_in_trouble_is_called_about_one_window_of_requests_and_holds_up_no_other_gateway() {
+    assert_eq!(reaching_a_gateway_that_says(|| Fault::CatchingUp, deliver::WINDOW).await, deliver::WINDOW);
 }
 
 #[tokio::test]
-async fn rounds_of_failures_grow_rarer_and_end_with_the_last_error() {
-    let (client, sent) = (client_of_two().await, AtomicUsize::new(0));
-    let send = async |_| {
-        sent.fetch_add(1, Relaxed);
-        undecided::<()>(Fault::CatchingUp, None)
-    };
-    assert!(client.persist(Duration::from_secs(1), &send).await.unwrap_err().is_undecided());
-    // Pauses of at least 50, 100, 200, 400 and 800 ms lie between six rounds.
-    assert!((2..=12).contains(&sent.swap(0, Relaxed)));
-    client.persist(Duration::ZERO, &send).await.unwrap_err();
-    assert_eq!(sent.load(Relaxed), 2);
-}
-
-#[tokio::test]
-async fn a_turn_that_lies_beyond_the_callers_patience_is_not_waited_for() {
-    let (client, sent) = (Client::new([gateway(Duration::ZERO).await]), AtomicUsize::new(0));
-    let send = async |_| {
-        sent.fetch_add(1, Relaxed);
-        undecided::<()>(Fault::Busy, Some(5))
-    };
-    client.persist(Duration::from_secs(4), &send).await.unwrap_err();
-    assert_eq!(sent.load(Relaxed), 1);
+async fn requests_that_wait_for_coins_hold_up_no_others() {
+    reaching_a_gateway_that_says(|| Fault::Deferred(Deferral::CoinsInFlight), 2 * deliver::WINDOW).await;
 }

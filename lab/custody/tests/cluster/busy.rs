@@ -1,15 +1,18 @@
-//! A gateway that has no room says 503 `busy`, says when to come back, and has room again afterwards.
+//! A gateway that has no room says 503 `busy`, says when to come back, and has room again afterwards. No account
+//! can take all the room.
 
 use std::{
     collections::HashSet,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use anyhow::Result;
 use bitcoin::Amount;
+use federation::Key;
 use futures::future::try_join_all;
 use gateway::api::{Problem, SignedRequest};
-use harness::{Devnet, Options, PATIENCE, Role, eventually};
+use harness::{Devnet, Options, PATIENCE, Role, eventually, patiently};
 use reqwest::{Client, RequestBuilder, Response};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -86,6 +89,66 @@ async fn one_undecided_request_too_many_is_turned_away_and_served_later() -> Res
     };
     tokio::try_join!(try_join_all([(); MAX_IN_FLIGHT].map(|()| accepted(request()))), turned_away)?;
     accepted(extra).await.map(drop)
+}
+
+/// Keeps one account's requests from the log, and counts them.
+#[derive(Clone)]
+struct Sieve {
+    account: Key,
+    kept: Arc<Mutex<HashSet<Frame>>>,
+}
+
+impl Tamper for Sieve {
+    fn intercept(&mut self, request: &Frame) -> Option<Vec<Frame>> {
+        let is_kept = request[0] == APPEND && request.windows(32).any(|bytes| bytes == self.account.0);
+        is_kept.then(|| self.kept.lock().unwrap().insert(request.clone())).map(|_| Vec::new())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_whose_requests_are_never_decided_leaves_room_for_the_others() -> Result<()> {
+    const PLACES: usize = 8;
+    let devnet = Devnet::scratch(CUSTODY, &Options::quick())?;
+    let sieve = Sieve { account: devnet.depositors()?.account(0), kept: Arc::default() };
+    let sift = |name: &String| {
+        let sieve = sieve.clone();
+        Proxy::start(&devnet, name, move || sieve.clone())
+    };
+    let proxies = devnet.names(Role::Bulletin).iter().map(sift).collect::<Result<Vec<_>>>()?;
+    proxy::divert(&devnet, "g1", &proxies)?;
+    devnet.configure("g1", |config| {
+        config.insert("max_in_flight".into(), (PLACES as i64).into());
+        config.insert("decision_timeout_ms".into(), (10 * PATIENCE.as_millis() as i64).into());
+        Ok(())
+    })?;
+    devnet.up().await?;
+
+    let (federation, depositors) = (devnet.federation().genesis.id, devnet.depositors()?);
+    let request = |depositor| {
+        let (secret, amount) = (depositors.secret(depositor), Amount::from_sat(10_000));
+        SignedRequest::new(&federation, &secret, &chain::sim::nobody(), amount)
+    };
+    let (http, url) =
+        (Client::builder().no_proxy().build()?, format!("{}/v1/withdrawals", devnet.node("g1")?.url()));
+    // Each call either holds its place for good, or is turned away and makes way for a new request.
+    let (is_turned_away, mut turned_away) = tokio::sync::watch::channel(false);
+    let hog = async || -> Result<()> {
+        loop {
+            let problem: Problem = http.post(&url).json(&request(0)).send().await?.json().await?;
+            is_turned_away.send_modify(|is| *is |= problem.code == "busy");
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        }
+    };
+    let other = async {
+        turned_away.wait_for(|is| *is).await?;
+        Ok(devnet.gateway(0).withdraw(&request(1), PATIENCE).await?)
+    };
+    tokio::select! {
+        Err(error) = try_join_all((0..2 * PLACES).map(|_| hog())) => return Err(error),
+        accepted = patiently("the other account's withdrawal", other) => accepted?,
+    };
+    assert!(!sieve.kept.lock().unwrap().is_empty());
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -54,7 +54,7 @@ impl Bank {
     }
 
     pub async fn ask_once(&self, gateway: usize, request: &SignedRequest) -> Answer {
-        self.gateways[gateway].withdraw_once(request).await.map_err(problem)
+        self.gateways[gateway].withdraw_at(0, request).await.map_err(problem)
     }
 
     /// Waits until the gateway has all that is on the log now.

@@ -1,13 +1,17 @@
 //! More requests, or more connections, than there is room for.
 
-use std::time::{Duration, Instant};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use gateway::api::SignedRequest;
-use harness::{Options, Role, patiently};
+use harness::{Devnet, Options, PATIENCE, Role, patiently};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
 };
 
 use crate::bank::*;
@@ -36,37 +40,77 @@ async fn while_payouts_are_behind_new_requests_are_turned_away_unchecked_and_old
     bank.close(accepted).await
 }
 
+const CALL: &str = "GET /healthz HTTP/1.1\r\nhost: gateway\r\n\r\n";
+
+/// A gateway with limits of its own, which nobody else calls.
+struct Door {
+    address: SocketAddr,
+    _devnet: Devnet,
+}
+
+impl Door {
+    async fn open(connections: i64, idle: Duration) -> Result<Self> {
+        let Bank { devnet, recorder, .. } = Bank::open(Options::quick()).await?;
+        drop(recorder);
+        devnet.kill("g2").await?;
+        devnet.configure("g2", |config| {
+            config.insert("max_connections".into(), connections.into());
+            config.insert("idle_timeout_ms".into(), (idle.as_millis() as i64).into());
+            Ok(())
+        })?;
+        devnet.start("g2").await?;
+        let node = devnet.node("g2")?;
+        let address = node.address(node.ports[0]).parse()?;
+        drop(eventually("the gateway to listen", async || TcpStream::connect(address).await.ok()).await?);
+        Ok(Self { address, _devnet: devnet })
+    }
+
+    async fn say(&self, from: Ipv4Addr, words: &str) -> Result<TcpStream> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((from, 0).into())?;
+        let mut stream = socket.connect(self.address).await?;
+        stream.write_all(words.as_bytes()).await?;
+        Ok(stream)
+    }
+
+    /// The connection, if a call on it was answered.
+    async fn call(&self, from: Ipv4Addr) -> Option<TcpStream> {
+        let (mut stream, mut status) = (self.say(from, CALL).await.ok()?, [0; 12]);
+        stream.read_exact(&mut status).await.ok()?;
+        assert_eq!(&status, b"HTTP/1.1 200");
+        Some(stream)
+    }
+}
+
+async fn await_hang_up(mut stream: TcpStream) -> Result<()> {
+    patiently("the gateway to hang up", async { Ok(drop(stream.read_to_end(&mut Vec::new()).await?)) }).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn connections_are_counted_and_those_that_idle_or_stall_are_closed() -> Result<()> {
     const IDLE: Duration = Duration::from_secs(2);
-    const CALL: &str = "GET /healthz HTTP/1.1\r\nhost: gateway\r\n\r\n";
-    let Bank { devnet, recorder, .. } = Bank::open(Options::quick()).await?;
-    drop(recorder);
-    devnet.kill("g2").await?;
-    devnet.configure("g2", |config| {
-        config.insert("max_connections".into(), 3.into());
-        config.insert("idle_timeout_ms".into(), (IDLE.as_millis() as i64).into());
-        Ok(())
-    })?;
-    devnet.start("g2").await?;
-    let node = devnet.nodes().iter().find(|node| node.name == "g2").expect("there are two gateways");
-    let say = async |words: &str| {
-        let mut stream = TcpStream::connect((node.host.as_str(), node.ports[0])).await.ok()?;
-        stream.write_all(words.as_bytes()).await.ok().map(|()| stream)
-    };
-    drop(eventually("the gateway to listen", async || say("").await).await?);
+    let (door, from) = (Door::open(3, IDLE).await?, Ipv4Addr::LOCALHOST);
+    let holders =
+        [door.say(from, "").await?, door.say(from, &CALL[..30]).await?, door.say(from, CALL).await?];
+    try_join_all(holders.map(await_hang_up)).await?;
 
-    let started = Instant::now();
-    let holders = [say("").await, say(&CALL[..30]).await, say(CALL).await];
-    let (mut fourth, mut status) = (say(CALL).await.expect("the kernel queues it"), [0; 12]);
-    patiently("a seat", async { Ok(fourth.read_exact(&mut status).await?) }).await?;
-    assert_eq!(&status, b"HTTP/1.1 200");
-    assert!(started.elapsed() >= IDLE, "a fourth connection was served beside three");
-    for holder in holders {
-        let mut holder = holder.expect("the gateway listens");
-        patiently("the gateway to hang up", async { Ok(holder.read_to_end(&mut Vec::new()).await?) }).await?;
+    let (started, mut served) = (Instant::now(), Vec::new());
+    while served.len() < 4 {
+        served.push(eventually("a seat", async || door.call(from).await).await?);
     }
+    assert!(started.elapsed() >= IDLE, "a fourth connection was served beside three");
     Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn one_address_cannot_keep_all_the_connections() -> Result<()> {
+    let (door, mut held) = (Door::open(16, 10 * PATIENCE).await?, Vec::new());
+    while held.len() < 16 {
+        held.push(eventually("a seat", async || door.call(Ipv4Addr::new(127, 0, 0, 2)).await).await?);
+    }
+    eventually("a seat for another address", async || door.call(Ipv4Addr::LOCALHOST).await).await?;
+    await_hang_up(held.remove(0)).await
 }
 
 /// The body is more than the sockets' buffers hold, so it can be sent only if the gateway reads it.

@@ -158,7 +158,7 @@ impl World {
             self.fund_pinner().await?;
         }
         let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
-        // Clients that ignore their turns can keep a gateway on a thin link from catching up, as SECURITY.md says.
+        // Clients that hardly back off can fill a thin link, and so keep its gateway from catching up, as SECURITY.md says.
         let on_503 = if plan.profile == FaultProfile::ThinLinks { On503::Retry } else { On503::Insist };
         let load = self.recorder.load_with(profile, Habits { on_503, ..Habits::default() }).await?;
         tokio::time::sleep(WARM_UP).await;

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Mutex, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
@@ -25,18 +25,18 @@ const QUEUEING_REPEATS: usize = 16;
 /// How the load's clients behave.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Habits {
-    /// Which gateway they call first.
+    /// Whether they act together.
     pub choice: GatewayChoice,
     /// What they do when no gateway decides.
     pub on_503: On503,
 }
 
-/// Which gateway a request goes to first.
+/// Whose client sends a request to the gateways.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum GatewayChoice {
-    /// The nearest that works, as one long-lived client finds it.
+    /// One long-lived client, as at an exchange. The nearest gateway that works is the first to answer it.
     Nearest,
-    /// Each in turn, dead or not, as for depositors who know nothing of one another's luck.
+    /// A new client for each request, as for depositors who know nothing of one another.
     #[default]
     InTurn,
 }
@@ -47,21 +47,34 @@ pub enum GatewayChoice {
 pub enum On503 {
     /// It sends the request again, and all that time is part of its wait.
     Retry,
-    /// The same, but it ignores the turn that it is given, and pauses for 2 s at most. Fault tests do this, as the harder load.
+    /// The same, but it calls one gateway after another, and pauses for 2 s at most. Fault tests do this, as the harder load.
     #[default]
     Insist,
-    /// It goes away after one round of the gateways, and the request counts as refused.
+    /// It goes away after one call to each gateway, and the request counts as refused.
     GiveUp,
 }
 
 pub(crate) struct Clients {
     urls: Vec<String>,
     client: gateway::Client,
+    slots: Arc<Slots>,
+    requests: AtomicUsize,
+}
+
+struct Slots {
     /// One for each call that may be open. A request that is pausing holds none.
-    slots: Semaphore,
+    open: Semaphore,
     /// Only so many repeats queue for a slot at once, so that a backlog does not make new requests late.
     queueing_repeats: Semaphore,
-    turn: AtomicUsize,
+}
+
+/// One request, and what has happened to it.
+struct Record {
+    client: gateway::Client,
+    slots: Arc<Slots>,
+    request: SignedRequest,
+    sent_us: OnceLock<u64>,
+    answers: Mutex<Vec<Answer>>,
 }
 
 impl Clients {
@@ -69,47 +82,67 @@ impl Clients {
         // Connections stay open to every gateway, and the rest of the process needs descriptors too.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let slots = (descriptors / urls.len().max(1) as u64).clamp(1, MAX_OPEN_CALLS);
+        let slots = Slots {
+            open: Semaphore::new(slots as usize),
+            queueing_repeats: Semaphore::new(QUEUEING_REPEATS),
+        };
         Self {
             urls: urls.to_vec(),
             client: gateway::Client::new(urls),
-            slots: Semaphore::new(slots as usize),
-            queueing_repeats: Semaphore::new(QUEUEING_REPEATS),
-            turn: AtomicUsize::new(0),
+            slots: Arc::new(slots),
+            requests: AtomicUsize::new(0),
         }
     }
 
     /// A client of each gateway alone.
     pub(crate) fn gateways(&self) -> impl Iterator<Item = gateway::Client> {
-        self.urls.iter().map(|url| gateway::Client::new([url]))
+        self.client.each()
     }
 
-    async fn slot(&self, is_repeat: bool) -> SemaphorePermit<'_> {
-        let _in_the_queue = if is_repeat { Some(self.queueing_repeats.acquire().await) } else { None };
-        self.slots.acquire().await.expect("the semaphore is never closed")
-    }
-
-    /// When the request was first sent, and every answer up to the first final one.
+    /// When the request was first sent, and every answer until the client returned. The last is its result.
     pub(crate) async fn withdraw(&self, request: &SignedRequest, habits: Habits) -> (u64, Vec<Answer>) {
-        let turn = self.turn.fetch_add(1, Ordering::Relaxed);
+        let number = self.requests.fetch_add(1, Ordering::Relaxed);
         let client = match habits.choice {
             GatewayChoice::Nearest => self.client.clone(),
-            GatewayChoice::InTurn => self.client.in_order_from(turn),
+            GatewayChoice::InTurn => self.client.of(&self.urls),
         };
-        let (sent_us, answers) = (OnceLock::new(), Mutex::new(Vec::new()));
-        let send = async |gateway| {
-            let _slot = self.slot(sent_us.get().is_some()).await;
-            sent_us.get_or_init(service::now_us);
-            let answer = client.withdraw_at(gateway, request).await;
-            lock(&answers).push(describe(&answer));
-            answer
+        let record = Arc::new(Record {
+            client: client.clone(),
+            slots: Arc::clone(&self.slots),
+            request: request.clone(),
+            sent_us: OnceLock::new(),
+            answers: Mutex::default(),
+        });
+        let sender = Arc::clone(&record);
+        let send = move |gateway| Arc::clone(&sender).send(gateway);
+        let result = match habits.on_503 {
+            On503::Retry => Some(client.deliver(PATIENCE, send).await),
+            On503::GiveUp => Some(client.deliver(Duration::ZERO, send).await),
+            On503::Insist => {
+                insist(number, self.urls.len(), send).await;
+                None
+            }
         };
-        // The outcome is among the answers.
-        match habits.on_503 {
-            On503::Retry => drop(client.persist(PATIENCE, &send).await),
-            On503::GiveUp => drop(client.persist(Duration::ZERO, &send).await),
-            On503::Insist => insist(turn, self.urls.len(), &send).await,
-        }
-        (*sent_us.wait(), std::mem::take(&mut lock(&answers)))
+        let mut answers = std::mem::take(&mut *lock(&record.answers));
+        answers.extend(result.as_ref().map(describe).filter(|result| answers.last() != Some(result)));
+        (*record.sent_us.get_or_init(service::now_us), answers)
+    }
+}
+
+impl Slots {
+    async fn take(&self, is_repeat: bool) -> SemaphorePermit<'_> {
+        let _in_the_queue = if is_repeat { Some(self.queueing_repeats.acquire().await) } else { None };
+        self.open.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
+impl Record {
+    async fn send(self: Arc<Self>, gateway: usize) -> Result<Accepted, Error> {
+        let _slot = self.slots.take(self.sent_us.get().is_some()).await;
+        self.sent_us.get_or_init(service::now_us);
+        let answer = self.client.withdraw_at(gateway, &self.request).await;
+        lock(&self.answers).push(describe(&answer));
+        answer
     }
 }
 

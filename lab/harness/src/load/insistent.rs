@@ -1,4 +1,4 @@
-//! A client that nobody has told about turns or budgets. The promises must hold for such clients too, and fault tests
+//! A client that hardly backs off. The promises must hold for such clients too, and fault tests
 //! keep to this one, so that their load does not grow gentler when [`gateway::Client`] does.
 
 use std::time::Duration;
@@ -16,8 +16,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// The least pause once a gateway has shed the request.
 const SHED_PAUSE: Duration = Duration::from_secs(1);
 
-/// Has `send` call one of the `gateways` after another, from `turn` on, until one gives a definite answer.
-pub(super) async fn insist<T, F>(mut turn: usize, gateways: usize, send: impl Fn(usize) -> F)
+/// Has `send` call one of the `gateways` after another, from `next` on, until one gives a definite answer.
+pub(super) async fn insist<T, F>(mut next: usize, gateways: usize, send: impl Fn(usize) -> F)
 where
     F: Future<Output = Result<T, Error>>,
 {
@@ -26,8 +26,8 @@ where
     while start.elapsed() < PATIENCE {
         tokio::select! {
             () = sleep_until(next_send), if open.len() < gateways => {
-                open.push(send(turn % gateways));
-                turn += 1;
+                open.push(send(next % gateways));
+                next += 1;
                 next_send = Instant::now() + SILENCE;
             }
             Some(answer) = open.next() => {

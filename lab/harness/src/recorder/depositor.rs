@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::{
     Answer,
     history::Exchange,
-    load::{GatewayChoice, Habits, Order, client::Clients},
+    load::{Habits, Order, client::Clients},
     lock,
 };
 
@@ -47,10 +47,8 @@ impl Depositor {
     ) -> Answer {
         let (sent_us, mut answers) = self.clients.withdraw(signed, habits).await;
         if repeat {
-            // In turn, so that the checker gets to compare the answers of different gateways.
-            answers.extend(
-                self.clients.withdraw(signed, Habits { choice: GatewayChoice::InTurn, ..habits }).await.1,
-            );
+            // The insistent client starts at the next gateway, so the checker gets to compare their answers.
+            answers.extend(self.clients.withdraw(signed, habits).await.1);
         }
         let last = answers.last().cloned().unwrap_or(Answer::None);
         lock(&self.exchanges).push(Exchange { request, scheduled_us, sent_us, answers });

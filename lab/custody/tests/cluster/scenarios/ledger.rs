@@ -158,7 +158,7 @@ async fn a_deep_reorganisation_halts_until_a_vote_and_nothing_counts_twice() -> 
     scenario.await_alarm("halted").await?;
     let second = scenario.deposit(0, Memo::Account(account)).await?;
     scenario.ledger().mine(4).await?;
-    let refusal = scenario.api.withdraw_once(&scenario.request(&nobody())).await.unwrap_err();
+    let refusal = scenario.api.withdraw_at(0, &scenario.request(&nobody())).await.unwrap_err();
     assert!(refusal.is_undecided(), "{refusal}");
     let still = scenario.await_status("the new branch to be seen", |status| status.tip == fork + 9).await?;
     assert_eq!((still.settled_height, still.next_sequence), (halted.settled_height, halted.next_sequence));

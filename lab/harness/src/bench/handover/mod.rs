@@ -50,7 +50,7 @@ pub struct Plan {
     /// What a client does when it is told 503 [default: give-up with --surge, or else retry].
     #[arg(long = "on-503", value_enum, value_name = "CHOICE")]
     pub on_503: Option<On503>,
-    /// Which gateway a request goes to first.
+    /// Whether one client sends all the requests, or each has its own.
     #[arg(long, value_enum, value_name = "CHOICE", default_value = "nearest")]
     pub gateway_choice: GatewayChoice,
     /// Load before the first rotation. Meanwhile the signers, who have only just been funded, make their nonces.
