@@ -63,9 +63,12 @@ enum Command {
     Withdraw {
         #[command(flatten)]
         payment: Payment,
-        /// The highest price to pay, in satoshis. By default it is the bound that the gateway quotes.
+        /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes.
         #[arg(long, value_name = "SAT")]
         max_fee: Option<u64>,
+        /// Sign for the federation with this genesis file. Without it, all gateways that answer must name the same one.
+        #[arg(long, value_name = "FILE")]
+        genesis: Option<PathBuf>,
         /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
         #[arg(long, value_name = "FILE")]
         request: PathBuf,
@@ -145,9 +148,22 @@ pub fn run(Args { command, gateways, passphrase, format }: Args) -> Result<()> {
                 let quote = gateway.quote(to.assume_checked_ref(), Amount::from_sat(amount)).await?;
                 format.print_as(&quote, depositor::describe_price(&quote))
             }
-            Command::Withdraw { payment: Payment { to, amount }, max_fee, request, key, patience } => {
-                let order =
-                    Order { to, amount: Amount::from_sat(amount), max_fee: max_fee.map(Amount::from_sat) };
+            Command::Withdraw {
+                payment: Payment { to, amount },
+                max_fee,
+                genesis,
+                request,
+                key,
+                patience,
+            } => {
+                let federation =
+                    genesis.as_deref().map(Federation::load).transpose()?.map(|it| it.genesis.id);
+                let order = Order {
+                    to,
+                    amount: Amount::from_sat(amount),
+                    max_fee: max_fee.map(Amount::from_sat),
+                    federation,
+                };
                 let tell = |quote: &_| eprintln!("{}", depositor::describe_price(quote));
                 let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
                 send(&gateway, &request, patience, Until::Accepted, format).await

@@ -60,7 +60,13 @@ mod tests {
     #[test]
     fn copies_share_their_news_but_a_resent_request_does_not_hear_the_old_deferral() {
         let id = RequestId::new(Timestamp(1), [0; 10]);
-        let request = Request { account: Key([1; 32]), id, amount: Amount::ZERO, max_fee: None, script: Default::default() };
+        let request = Request {
+            account: Key([1; 32]),
+            id,
+            amount: Amount::ZERO,
+            max_fee: None,
+            script: Default::default(),
+        };
         let waiters = Waiters::default();
         let (first, copy) = (waiters.join(&request), waiters.join(&request));
         waiters.tell(&request, News::Deferred(Deferral::Overloaded));

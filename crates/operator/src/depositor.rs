@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Address, ScriptBuf, address::NetworkUnchecked};
 use federation::settlement::Memo;
-use federation::{Amount, Epoch, Key, Params};
+use federation::{Amount, Digest, Epoch, Key, Params};
+use futures::future::join_all;
 use gateway::Client;
 use gateway::api::{Accepted, Quote, SignedRequest, Withdrawal, WithdrawalStatus};
 use keys::AccountKey;
@@ -75,8 +76,10 @@ pub struct Order {
     pub to: Address<NetworkUnchecked>,
     /// What the recipient gets.
     pub amount: Amount,
-    /// The highest price to pay, if not the bound that the gateway quotes.
+    /// The highest price to pay, if not the highest bound that a gateway quotes.
     pub max_fee: Option<Amount>,
+    /// The federation to sign for, if not the one that all the gateways name.
+    pub federation: Option<Digest>,
 }
 
 impl Order {
@@ -90,7 +93,7 @@ impl Order {
         file: &Path,
         tell: impl Fn(&Quote),
     ) -> Result<SignedRequest> {
-        let Self { to, amount, max_fee } = self;
+        let Self { to, amount, max_fee, federation } = self;
         if file.try_exists()? {
             let request = read_request(file)?;
             let same = (request.account, request.amount) == (Key::from(key.0.public()), amount)
@@ -98,15 +101,12 @@ impl Order {
             ensure!(same, "{} holds another withdrawal; use a new file for each", file.display());
             return Ok(request);
         }
-        let status = gateway.status().await?;
-        let network = status.network;
-        let to =
-            to.require_network(network).ok().with_context(|| format!("that is no address on {network}"))?;
-        let quote = gateway.quote(&to, amount).await?;
+        let offers = join_all(gateway.each().map(|gateway| offer(gateway, &to, amount))).await;
+        let (federation, quote) = reconcile(offers, federation)?;
         let (fee, max_fee) = (quote.fee, max_fee.unwrap_or(quote.max_fee));
         ensure!(fee <= max_fee, "the price is {} now, which is more than `--max-fee`", sat(fee.to_sat()));
         tell(&Quote { max_fee, ..quote });
-        let request = SignedRequest::new(&status.federation_id, &key.0, &to, amount, Some(max_fee));
+        let request = SignedRequest::new(&federation, &key.0, to.assume_checked_ref(), amount, Some(max_fee));
         files::write(
             file,
             "A signed withdrawal. However often it is sent, it is paid at most once.",
@@ -114,6 +114,31 @@ impl Order {
         )?;
         Ok(request)
     }
+}
+
+/// What one gateway would have us sign: for which federation, and at what price.
+type Offer = (Digest, Quote);
+
+async fn offer(gateway: Client, to: &Address<NetworkUnchecked>, amount: Amount) -> Result<Offer> {
+    let status = gateway.status().await?;
+    ensure!(to.is_valid_for_network(status.network), "that is no address on {}", status.network);
+    Ok((status.federation_id, gateway.quote(to.assume_checked_ref(), amount).await?))
+}
+
+/// Terms that the log accepts if any one offer is true. A bound that is too high is harmless: the log sets the price.
+fn reconcile(offers: Vec<Result<Offer>>, federation: Option<Digest>) -> Result<Offer> {
+    let check = |offer: Offer| {
+        ensure!(federation.is_none_or(|ours| ours == offer.0), "the gateway serves another federation");
+        Ok(offer)
+    };
+    let mut offers: Vec<_> = offers.into_iter().map(|offer| check(offer?)).collect();
+    offers.sort_by_key(Result::is_err);
+    let (federation, mut quote) = offers.remove(0)?;
+    for (named, other) in offers.into_iter().flatten() {
+        ensure!(named == federation, "the gateways name different federations; give `--genesis`");
+        (quote.fee, quote.max_fee) = (quote.fee.min(other.fee), quote.max_fee.max(other.max_fee));
+    }
+    Ok((federation, quote))
 }
 
 /// Reads a request that [`Order::request`] wrote.
@@ -192,4 +217,24 @@ pub fn describe(withdrawal: &Withdrawal) -> String {
         }
     };
     format!("Withdrawal {id} of {} is {state}{}", sat(amount.to_sat()), output.unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offer(federation: u8, fee: u64) -> Offer {
+        let (fee, max_fee) = (Amount::from_sat(fee), Amount::from_sat(2 * fee));
+        (Digest([federation; 32]), Quote { position: Default::default(), fee, max_fee })
+    }
+
+    #[test]
+    fn no_lying_gateway_has_a_request_signed_that_the_log_would_refuse() {
+        let truth = offer(1, 100);
+        for lie in [Ok(offer(1, 0)), Ok(offer(1, 9_000)), Ok(offer(2, 100)), Err(anyhow::anyhow!("no"))] {
+            let (federation, quote) = reconcile(vec![lie, Ok(truth)], Some(truth.0)).unwrap();
+            assert!(federation == truth.0 && quote.fee <= truth.1.fee && quote.max_fee >= truth.1.max_fee);
+        }
+        assert!(reconcile(vec![Ok(offer(2, 100)), Ok(truth)], None).is_err());
+    }
 }
