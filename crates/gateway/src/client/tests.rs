@@ -42,7 +42,9 @@ async fn gateway(replies: &[Reply]) -> (String, Arc<AtomicUsize>) {
         let (SignedRequest { account, id, .. }, position) = (request(), Position(1));
         let (status, sequence) = (WithdrawalStatus::Accepted, Sequence(0));
         match replies[counter.fetch_add(1, Relaxed).min(replies.len() - 1)] {
-            Reply::Accept => Json(Accepted { status, sequence, account, id, fee: Amount::ZERO, position }).into_response(),
+            Reply::Accept => {
+                Json(Accepted { status, sequence, account, id, fee: Amount::ZERO, position }).into_response()
+            }
             Reply::Fail(fault) => fault().at(position).into_response(),
             Reply::Silence => pending().await,
             Reply::EndlessBody => {

@@ -126,7 +126,7 @@ async fn an_account_whose_requests_are_never_decided_leaves_room_for_the_others(
     let (federation, depositors) = (devnet.federation().genesis.id, devnet.depositors()?);
     let request = |depositor| {
         let (secret, amount) = (depositors.secret(depositor), Amount::from_sat(10_000));
-        SignedRequest::new(&federation, &secret, &chain::sim::nobody(), amount)
+        SignedRequest::new(&federation, &secret, &ledger::sim::nobody(), amount, None)
     };
     let (http, url) =
         (Client::builder().no_proxy().build()?, format!("{}/v1/withdrawals", devnet.node("g1")?.url()));

@@ -83,7 +83,8 @@ impl Door {
 }
 
 async fn await_hang_up(mut stream: TcpStream) -> Result<()> {
-    patiently("the gateway to hang up", async { Ok(drop(stream.read_to_end(&mut Vec::new()).await?)) }).await
+    patiently("the gateway to hang up", async { Ok(stream.read_to_end(&mut Vec::new()).await?) }).await?;
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
