@@ -8,7 +8,7 @@ use federation::{
     Request, Timestamp,
     withdrawals::{Deferral, MAX_CLOCK_LEAD_MS},
 };
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     api::{Accepted, Problem, SignedRequest, WithdrawalStatus},
@@ -23,6 +23,7 @@ type Answer = Result<Accepted, Problem>;
 
 /// How long a request waits for a place. With the wait for its decision, that is less than a client waits for an answer.
 const PLACE_TIMEOUT: Duration = Duration::from_millis(1_500);
+const APPEND_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl Gateway {
     pub async fn submit(self: &Arc<Self>, signed: &SignedRequest) -> Answer {
@@ -131,12 +132,13 @@ impl Gateway {
 
     /// Returns once the replicas have refused the entry, or this gateway has read its block.
     async fn append(&self, entry: Vec<u8>) {
-        // A client's retry joins the append of its last try, unless that has an outcome. It may have been deferred in
-        // a block that we had `seen` already, and then no news would come.
+        // Replicas take a prompt retry for a copy of the last try. That may have been deferred in a block that we had
+        // `seen` already, and then no news would come.
         let seen = self.view().state.position();
         let mut outcome = self.writer.append(entry.clone()).await;
-        if outcome.as_ref().is_ok_and(|height| *height <= seen.0) {
-            outcome = self.writer.append(entry).await;
+        while outcome.as_ref().is_ok_and(|height| *height <= seen.0) {
+            sleep(APPEND_AGAIN_AFTER).await;
+            outcome = self.writer.append(entry.clone()).await;
         }
         match outcome {
             Ok(height) => {
