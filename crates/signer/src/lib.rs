@@ -25,7 +25,7 @@ pub use contract::{
     job::{Done, Job},
     ledger,
     link::{Lane, LinkId},
-    message::{Call, Refusal, Reply, SessionId, Subject},
+    message::{Call, Refusal, Reply, SessionId, Subject, max_order},
     salt::Salt,
 };
 pub use mandate::Mandate;

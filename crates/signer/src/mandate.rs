@@ -27,9 +27,6 @@ impl Mandate {
     /// The mandate for a transaction that is in flight, or a key that is being proven, in this state. A state that
     /// too many members dispute gives none.
     pub fn find(state: &State, subject: Subject) -> Result<Self, Refusal> {
-        if state.is_disputed() {
-            return Err(Refusal::NoMandate);
-        }
         let (ceremony, planned) = match subject {
             Subject::Proof(id) if id.0 >= state.watched_keys().len() as u64 => return Err(Refusal::Behind),
             Subject::Proof(id) => {
@@ -47,7 +44,7 @@ impl Mandate {
                 (state.epoch(planned.signer).and_then(|epoch| state.ceremony(epoch.ceremony)), Some(planned))
             }
         };
-        let ceremony = Arc::clone(ceremony.ok_or(Refusal::NoMandate)?);
+        let ceremony = Arc::clone(ceremony.filter(|_| !state.is_disputed()).ok_or(Refusal::NoMandate)?);
         let key = Arc::clone(ceremony.key().ok_or(Refusal::NoMandate)?);
         let part = 0..planned.as_ref().map_or(1, |planned| planned.inputs.len());
         Ok(Self { ceremony, key, planned, part })

@@ -75,7 +75,7 @@ impl Signer {
         let mut duties = Duties::default();
         duties.add_keys(encryption_keys);
         for lane in Lane::ALL {
-            duties.coordinator.peers.dialled(Time::ZERO, LinkId::loopback(lane), identity, lane);
+            duties.peers.dialled(Time::ZERO, LinkId::loopback(lane), identity, lane);
             duties.signing.accept(LinkId::loopback(lane), identity, lane);
         }
         Self { view: View { me: identity, state: None, caught_up: false }, duties, wake_at: Time::ZERO }
@@ -135,17 +135,17 @@ impl Signer {
         match (input, view.step(now, actions)) {
             (Input::Log { .. }, Some(mut step)) => duties.follow(&mut step),
             (Input::Keys(keys), _) => duties.add_keys(keys),
-            (Input::Dialled { link, peer, lane }, _) => {
-                duties.coordinator.peers.dialled(now, link, peer, lane)
-            }
+            (Input::Dialled { link, peer, lane }, _) => duties.peers.dialled(now, link, peer, lane),
             (Input::Accepted { link, peer, lane }, _) => duties.signing.accept(link, peer, lane),
             (Input::Closed(link), _) => {
-                duties.coordinator.peers.closed(now, link);
+                duties.peers.closed(now, link);
                 duties.signing.close(link);
             }
             (Input::Call(link, call), _) => duties.signing.called(now, link, call, actions),
             (Input::Ledger(answer), _) => duties.take_answer(now, answer),
-            (Input::Reply(link, reply), Some(mut step)) => duties.coordinator.replied(&mut step, link, reply),
+            (Input::Reply(link, reply), Some(mut step)) => {
+                duties.coordinator.replied(&mut step, &mut duties.peers, link, reply)
+            }
             (Input::Done(done), Some(mut step)) => duties.take_result(&mut step, done),
             // Without a state we have asked for nothing.
             (Input::Log { .. } | Input::Reply(..) | Input::Done(_), None) => {}
@@ -154,7 +154,8 @@ impl Signer {
 
     /// The figures for its metrics.
     pub fn status(&self) -> Status {
-        let Duties { ceremonies, watcher, signing, stockpile, coordinator, relayer, rank, .. } = &self.duties;
+        let Duties { ceremonies, watcher, signing, stockpile, peers, coordinator, relayer, rank, .. } =
+            &self.duties;
         let Some(state) = &self.view.state else { return Status::default() };
         let counts = &coordinator.sessions.counts;
         Status {
@@ -165,7 +166,7 @@ impl Signer {
             was_outrun: relayer.was_outrun,
             shares: ceremonies.shares_held(),
             stockpile: stockpile.count(),
-            peers: coordinator.peers.links_to_others(Lane::Urgent).count(),
+            peers: peers.links_to_others(Lane::Urgent).count(),
             relayed: relayer.relayed(state),
             unrelayed: relayer.tracker.open().count(),
             answers: signing.answers,

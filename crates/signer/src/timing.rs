@@ -9,11 +9,6 @@ use service::Backoff;
 /// at the clock, and see what has become due.
 pub type Time = Duration;
 
-/// Stand-bys step in by waves that double in size: rank 1, then 2 and 3, then 4 to 7.
-pub(crate) fn wave(rank: usize) -> u32 {
-    usize::BITS - rank.leading_zeros()
-}
-
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -34,7 +29,7 @@ pub(crate) const TICK_IN_SESSION: Duration = ms(5);
 pub(crate) const TICK_STANDING_BY: Duration = ms(25);
 /// A sweep has hundreds of flights, which are too many to look through at every message.
 pub(crate) const REVIEW_EVERY: Duration = ms(50);
-/// A longer gap between two steps means that we were not running, which is nothing against anyone else.
+/// A longer gap between two steps, or two blocks of the log, means that we or it stood still, which is nothing against anyone else.
 pub(crate) const MAX_STEP: Duration = ms(250);
 
 // Timeouts of signing sessions.
@@ -70,8 +65,6 @@ pub(crate) const LAZY_REPORT_GAP: Duration = ms(1_200);
 pub(crate) const CHUNK_PATIENCE: Duration = ms(300);
 /// And this much for each output that it has to post. That is twice what one takes if every link has 20 Mbit/s.
 pub(crate) const CHUNK_PATIENCE_PER_OUTPUT: Duration = Duration::from_micros(1_500);
-/// A longer gap between two blocks means that the log stood still, which is nothing against whoever was to post.
-pub(crate) const MAX_LOG_STEP: Duration = ms(500);
 
 // Stand-bys.
 
@@ -79,21 +72,12 @@ pub(crate) const MAX_LOG_STEP: Duration = ms(500);
 pub(crate) const SAME_SITE: Duration = ms(20);
 /// A key's proof is seen to be done only on the log, so each wave of stand-bys allows this much for that.
 pub(crate) const PROOF_PATIENCE: Duration = ms(300);
-/// Shorter pauses between sweeps that reach the ledger come with any handover.
-pub(crate) const SWEEP_LULL: Duration = secs(1);
-/// Each wave of stand-bys for a sweep steps in after this much more of a lull.
-pub(crate) const SWEEP_WAVE: Duration = secs(2);
-/// The same while we have work of our own, as the others then may. Liars can keep us busy, so it is not for ever.
-pub(crate) const SWEEP_WAVE_WHILE_BUSY: Duration = secs(120);
-
-// Our own backlog.
-
-/// Background jobs have piled up once there have been some for this long.
-pub(crate) const BACKLOG: Duration = ms(100);
-/// After clearing a backlog we allow other members as long again for theirs, up to this.
-pub(crate) const MAX_HEAD_START: Duration = secs(30);
-/// Nonces are made ahead only once a sweep has left the background threads alone for this long.
-pub(crate) const STOCKPILE_AFTER: Duration = secs(1);
+/// The shortest wave of stand-bys for a sweep: time to sign it across the world, and to be seen in the mempool.
+pub(crate) const MIN_SWEEP_WAVE: Duration = secs(2);
+/// The longest, however slow the other owners were.
+pub(crate) const MAX_SWEEP_WAVE: Duration = secs(30);
+/// The same while more owners are behind than can be liars. More signing would hardly help then.
+pub(crate) const CROWDED_SWEEP_WAVE: Duration = secs(120);
 
 // The ledger node.
 
@@ -114,7 +98,7 @@ pub(crate) const SUBMIT_TIMEOUT: Duration = secs(3);
 
 // Submitting a transaction again.
 
-/// By its maker and the members on call. A refusal may end with any block, and later payouts may be waiting.
+/// By its maker and the leads. A refusal may end with any block, and later payouts may be waiting.
 pub(crate) const RESUBMIT: Backoff = Backoff { first: ms(100), longest: secs(2) };
 /// By all other holders, who are many, and are needed only if those few lie.
 pub(crate) const RESUBMIT_STANDING_BY: Backoff = Backoff { first: secs(2), longest: secs(30) };

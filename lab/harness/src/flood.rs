@@ -13,10 +13,10 @@ use anyhow::{Context, Result};
 use federation::{Card, Position, State};
 use keys::{KeyFile, SignerKeys};
 use signer::{
-    Call, Lane, SessionId, Subject,
+    Call, Lane, SessionId, Subject, max_order,
     secure::{Credentials, Stream, encode},
 };
-use threshold::signing::{self, MAX_MESSAGES, Request, Session};
+use threshold::signing::{self, Request, Session};
 use tokio::{
     net::TcpStream,
     runtime::{Builder, Runtime},
@@ -46,7 +46,7 @@ pub enum Kind {
     SmallOrders,
     /// Orders for as many nonces as a call can name.
     LargeOrders,
-    /// Requests to sign the newest payout, each with a fresh nonce.
+    /// Requests to sign the newest payout of one input, each with a fresh nonce.
     Requests,
     /// False signatures for the next transactions.
     Signatures,
@@ -130,7 +130,7 @@ impl Flooder {
         let Stream { mut reader, mut writer, .. } =
             self.credentials.dial(socket, victim.identity, lane).await?;
         for round in 0.. {
-            let calls = self.calls(round);
+            let calls = self.calls(round, lane);
             for call in &calls {
                 writer.write(&encode(call)).await?;
             }
@@ -143,11 +143,11 @@ impl Flooder {
     }
 
     /// Each round ends with an order, whose reply shows that the victim has got that far.
-    fn calls(&self, round: u64) -> Vec<Call> {
+    fn calls(&self, round: u64, lane: Lane) -> Vec<Call> {
         let state = Arc::clone(&self.states.borrow());
         let mut calls = match self.kind {
             Kind::SmallOrders => return vec![Call::Order(SMALL_ORDER); CALLS_AT_ONCE],
-            Kind::LargeOrders => return vec![Call::Order(MAX_MESSAGES); 4],
+            Kind::LargeOrders => return vec![Call::Order(max_order(lane)); 4],
             Kind::Requests => return self.requests(&state, round),
             Kind::Pings => vec![Call::Ping { position: Position(0), challenge: 0 }; CALLS_AT_ONCE],
             Kind::Signatures => {
@@ -162,7 +162,12 @@ impl Flooder {
 
     /// Uses the nonces that the last round ordered.
     fn requests(&self, state: &State, round: u64) -> Vec<Call> {
-        let payout = state.vault().flights().map(|flight| &flight.planned).filter(|it| it.is_payout()).last();
+        let payout = state
+            .vault()
+            .flights()
+            .map(|flight| &flight.planned)
+            .filter(|it| it.is_payout() && it.inputs.len() == 1)
+            .last();
         let nonces = round.saturating_sub(1) * SMALL_ORDER as u64..round * SMALL_ORDER as u64;
         let request = |first_nonce| {
             let subject = payout.map(|payout| Subject::Transaction(payout.number, payout.txid))?;

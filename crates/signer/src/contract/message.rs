@@ -1,12 +1,22 @@
 //! What signers say to one another. No message carries anything to be signed, only its name.
 
 use bitcoin::{Txid, secp256k1::schnorr::Signature};
-use federation::{KeyId, PlanNumber, Planned, Position};
+use federation::{KeyId, PlanNumber, Planned, Position, planner::MAX_SWEEP_INPUTS};
 use serde::{Deserialize, Serialize};
 use threshold::signing::{Answer, PublicNonce, Request};
 
-/// The most nonces that one call can order: more than any planned transaction has inputs.
-pub(crate) const MAX_ORDER: usize = threshold::signing::MAX_MESSAGES;
+use crate::Lane;
+
+/// The most that one call can be for: more than any planned transaction has inputs.
+pub(crate) const MAX_CALL: usize = threshold::signing::MAX_MESSAGES;
+
+/// The most nonces that one call can order. Peers' jobs alternate, so a flooder's must be no larger than an honest one's.
+pub fn max_order(lane: Lane) -> usize {
+    match lane {
+        Lane::Urgent => MAX_CALL,
+        Lane::Background => MAX_SWEEP_INPUTS as usize,
+    }
+}
 
 /// The name of something to sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,7 +87,7 @@ pub enum Refusal {
     NoShare,
     /// The nonces were never made, or are used up.
     NoNonce,
-    /// Too many of this link's calls are waiting.
+    /// Too many of this peer's calls are waiting.
     Busy,
     /// The request does not fit the key or the messages.
     BadRequest,

@@ -10,7 +10,7 @@ use federation::{PlanNumber, Planned, State};
 
 use crate::{
     Call, Lane, Time,
-    contract::message::MAX_ORDER,
+    contract::message::MAX_CALL,
     duties::{relayer::Relayer, step::Step},
     mandate::lane_of,
     timing::REVIEW_EVERY,
@@ -51,7 +51,7 @@ pub(crate) fn price_of_frame(lane: Lane, bytes: usize) -> f64 {
 
 /// The price of doing what a call asks. One that asks for more than this is refused.
 pub(crate) fn price_of_work(call: &Call) -> f64 {
-    call.size().min(MAX_ORDER) as f64
+    call.size().min(MAX_CALL) as f64
 }
 
 /// Bounds on the running total of an account's spending. Both rise with what has been earned.

@@ -5,21 +5,27 @@
 //! | `ceremony` | deals, gives verdicts, derives shares and proves them |
 //! | `watcher` | follows the member's own ledger node, and reports on the log |
 //! | `signing` | holds secret nonces, and answers coordinators, for a [`Mandate`](crate::Mandate) only |
-//! | `coordinator` | gathers signatures when it is this member's turn |
+//! | `coordinator` | gathers signatures, as lead, owner or stand-by |
 //! | `relayer` | submits transactions, payouts in order, until they settle |
 //!
 //! In every `step`, each compares the latest state with what it has done, and does what is missing. So a restart, a lost
 //! message and an empty disk are all the same ordinary case.
+//!
+//! The `pace` at which `peers` answer decides our `roles`: what we do at once, and for what we stand by. Stand-bys step in
+//! by `waves`.
 
 pub(crate) mod allowance;
 mod ceremony;
 mod coordinator;
+mod pace;
+mod peers;
 mod relayer;
+mod roles;
 mod signing;
 pub(crate) mod step;
 mod stockpile;
 mod watcher;
-mod workload;
+mod waves;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,15 +35,16 @@ use std::{
 
 use allowance::Allowance;
 use ceremony::Ceremonies;
-use coordinator::{Coordinator, Turns};
+use coordinator::Coordinator;
 use federation::{CeremonyId, Key};
+use peers::Peers;
 use relayer::Relayer;
+use roles::Roles;
 use signing::Signing;
 use step::Step;
 use stockpile::Stockpile;
 use threshold::Secret;
 use watcher::Watcher;
-use workload::Workload;
 
 use crate::{Action, Done, Time, ledger::Answer};
 
@@ -53,7 +60,7 @@ pub(crate) struct Duties {
     pub signing: Signing,
     pub allowance: Allowance,
     pub stockpile: Stockpile,
-    workload: Workload,
+    pub peers: Peers,
     pub coordinator: Coordinator,
     pub relayer: Relayer,
 }
@@ -96,20 +103,20 @@ impl Duties {
         self.relayer.tracker.follow(step, &self.watcher.chain);
         self.allowance.reconcile(step, &self.relayer);
         self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
-        let turns = Turns::new(step, &self.coordinator.peers, &self.live);
-        self.rank = turns.rank();
-        self.relayer.reconcile(step, &turns);
-        self.relayer.share(step, |lane| self.coordinator.peers.links_to_others(lane));
-        // A ledger node that lags misses what others have seen mined, which is no sign of a standstill either.
+        let roles = Roles::new(step, &self.peers, &self.live);
+        self.rank = roles.rank();
+        self.relayer.reconcile(step, &roles);
+        self.relayer.share(step, |lane| self.peers.links_to_others(lane));
+        // A ledger node that lags misses what others have seen mined, which says nothing against their owners.
         let lags = self.watcher.chain.top().is_none_or(|top| top < step.state.tip());
-        let busy_until = if lags { step.now } else { self.workload.busy_until };
-        self.coordinator.reconcile(step, &turns, &self.relayer, busy_until);
-        self.note_workload(step.now);
-        self.stockpile.reconcile(step, &self.watcher.chain, self.workload.signed_at);
+        self.coordinator.reconcile(step, &mut self.peers, &roles, &self.relayer, lags);
+        if !self.coordinator.is_sweeping() {
+            self.stockpile.reconcile(step, &self.watcher.chain);
+        }
         if step.caught_up && step.state.is_serving(&step.me) {
             self.watcher.report(step, &self.relayer);
-            if let Some(turn) = turns.active() {
-                self.watcher.chunks.post(step, &self.watcher.chain, turn.place, turn.pace.patience());
+            if let Some(role) = roles.active() {
+                self.watcher.chunks.post(step, &self.watcher.chain, role.place, role.pace.patience());
             }
         }
         self.coordinator.tick()
@@ -118,14 +125,7 @@ impl Duties {
     pub fn answer_calls(&mut self, step: &mut Step) {
         if self.involved {
             self.signing.reconcile(step, &self.ceremonies, &self.relayer, &mut self.stockpile);
-            self.note_workload(step.now);
         }
-    }
-
-    fn note_workload(&mut self, now: Time) {
-        let is_signing =
-            self.signing.has_background_jobs() || self.coordinator.sessions.has_background_jobs();
-        self.workload.note(now, is_signing, self.stockpile.is_growing, self.relayer.tracker.progress_at);
     }
 
     pub fn take_result(&mut self, step: &mut Step, done: Done) {
@@ -143,14 +143,16 @@ impl Duties {
             Done::Nonces { link, secret, public } => self.signing.nonces_made(step, link, secret, public),
             Done::Stockpiled { secret, public } => self.stockpile.made(secret, public),
             Done::Signed { link, session, answer } => self.signing.signed(step, link, session, answer),
-            Done::Started { session, started } => self.coordinator.started(step, session, started),
+            Done::Started { session, started } => {
+                self.coordinator.sessions.started(step, &mut self.peers, session, started)
+            }
             Done::Finished { session, signatures } => {
-                self.coordinator.finished(step, session, signatures, &mut self.relayer);
+                self.coordinator.finished(step, &mut self.peers, session, signatures, &mut self.relayer);
             }
             Done::Verified { link, number, signatures } => {
                 self.signing.verified(link);
                 if let Some(signatures) = signatures {
-                    self.relayer.received(step.now, number, signatures);
+                    self.relayer.received(number, signatures);
                 }
             }
         }

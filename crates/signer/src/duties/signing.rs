@@ -3,32 +3,42 @@
 //! P5: a nonce is given to one link, leaves that link's stock when a request names it, and is consumed by the one
 //! job that it is moved into. A closed link takes its stock with it, and so does a restart.
 //!
+//! A peer's calls in a lane are served in order, one at a time. So only the first of them is ever looked at, however many
+//! wait, and the threads go round the peers, however much one of them asks.
+//!
 //! Only members that still serve are answered. A retired one is linked to us while a late deposit needs its signature,
 //! and anyone can make such a deposit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use federation::{Key, Position};
 use threshold::signing::{Answer, PublicNonce, SecretNonce};
 
 use crate::{
     Action, Call, Job, Lane, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time,
-    contract::message::MAX_ORDER,
+    contract::message::{MAX_CALL, max_order},
     duties::{ceremony::Ceremonies, relayer::Relayer, step::Step, stockpile::Stockpile},
     timing::LOG_WAIT,
 };
 
 /// The most secret nonces kept for one link. The oldest go first, which clears out any that were skipped.
-const MAX_STOCK: usize = 2 * MAX_ORDER;
-/// The most calls of one peer, in one lane, that wait for the log or for a thread.
+const MAX_STOCK: usize = 2 * MAX_CALL;
+/// The most calls of one peer, in one lane, that wait to be served.
 const MAX_CALLS: usize = 64;
 /// The most signatures and nonces that those calls are for.
-const MAX_LOAD: usize = 4 * MAX_ORDER;
+const MAX_LOAD: usize = 4 * MAX_CALL;
+
+/// A peer, in one lane.
+type Source = (Key, Lane);
 
 /// The signing duty.
 #[derive(Default)]
 pub(crate) struct Signing {
     callers: BTreeMap<LinkId, Caller>,
+    /// The calls that wait, each with its link and its time of arrival.
+    queues: BTreeMap<Source, VecDeque<(LinkId, Time, Call)>>,
+    /// The link of each job that is out. It may have closed since: dialling again must not buy a second job.
+    running: BTreeMap<Source, LinkId>,
     pub answers: u64,
 }
 
@@ -36,56 +46,36 @@ pub(crate) struct Signing {
 struct Caller {
     peer: Key,
     lane: Lane,
-    /// A closed link is kept while it has jobs out. Otherwise a peer could dial again and again, and fill the queue.
-    is_open: bool,
     stock: BTreeMap<u64, SecretNonce>,
     next_nonce: u64,
     /// The position that its ping waits for, and its challenge.
     ping: Option<(Position, u32)>,
-    waiting: Vec<(Time, Call)>,
-    /// The weight of each running job. We do not know which ends, so the lightest is struck off.
-    running: Vec<usize>,
 }
 
 impl Signing {
     pub fn accept(&mut self, link: LinkId, peer: Key, lane: Lane) {
-        let caller = Caller {
-            peer,
-            is_open: true,
-            lane,
-            stock: BTreeMap::new(),
-            next_nonce: 0,
-            ping: None,
-            waiting: Vec::new(),
-            running: Vec::new(),
-        };
-        self.callers.insert(link, caller);
+        self.callers.insert(link, Caller { peer, lane, stock: BTreeMap::new(), next_nonce: 0, ping: None });
     }
 
     pub fn close(&mut self, link: LinkId) {
-        let Some(caller) = self.callers.get_mut(&link) else { return };
-        (caller.is_open, caller.stock, caller.ping, caller.waiting) = Default::default();
-        if caller.running.is_empty() {
-            self.callers.remove(&link);
-        }
-    }
-
-    fn has_room_for(&self, link: LinkId, call: &Call) -> bool {
-        let Some(caller) = self.callers.get(&link) else { return false };
-        let links =
-            self.callers.values().filter(|other| (other.peer, other.lane) == (caller.peer, caller.lane));
-        let weights = links.flat_map(Caller::weights);
-        size(call) <= MAX_ORDER && weights.clone().count() < MAX_CALLS && weights.sum::<usize>() < MAX_LOAD
+        let queue =
+            self.callers.remove(&link).and_then(|caller| self.queues.get_mut(&(caller.peer, caller.lane)));
+        queue.into_iter().for_each(|queue| queue.retain(|(from, ..)| *from != link));
     }
 
     /// Queues a call. This may come before there is any state to answer from.
     pub fn called(&mut self, now: Time, link: LinkId, call: Call, actions: &mut Vec<Action>) {
-        let has_room = self.has_room_for(link, &call);
         let Some(caller) = self.callers.get_mut(&link) else { return };
-        match call {
-            Call::Ping { position, challenge } => caller.ping = Some((position, challenge)),
-            call if has_room => caller.waiting.push((now, call)),
-            call => actions.extend(refuse(link, &call, Refusal::Busy)),
+        if let Call::Ping { position, challenge } = call {
+            return caller.ping = Some((position, challenge));
+        }
+        let queue = self.queues.entry((caller.peer, caller.lane)).or_default();
+        let largest = if matches!(call, Call::Order(_)) { max_order(caller.lane) } else { MAX_CALL };
+        let load: usize = queue.iter().map(|(.., call)| size(call)).sum();
+        if size(&call) <= largest && queue.len() < MAX_CALLS && load < MAX_LOAD {
+            queue.push_back((link, now, call));
+        } else {
+            actions.extend(refuse(link, &call, Refusal::Busy));
         }
     }
 
@@ -110,22 +100,22 @@ impl Signing {
         stockpile: &mut Stockpile,
     ) {
         self.answer_pings(step);
-        for (&link, caller) in self.callers.iter_mut().filter(|(_, caller)| !caller.waiting.is_empty()) {
-            for (arrived, call) in std::mem::take(&mut caller.waiting) {
+        self.queues.retain(|source, queue| {
+            while !self.running.contains_key(source)
+                && let Some((_, arrived, first)) = queue.front()
+                && !(step.since(*arrived) < LOG_WAIT && is_early(step, ceremonies, first))
+                && let Some((link, _, call)) = queue.pop_front()
+            {
+                let caller = self.callers.get_mut(&link).expect("a link's calls end with it");
                 if !step.state.is_serving(&caller.peer) {
                     step.actions.extend(refuse(link, &call, Refusal::NoMandate));
-                } else if step.since(arrived) < LOG_WAIT && is_early(step, ceremonies, &call) {
-                    caller.waiting.push((arrived, call));
                 } else if let Some(job) = caller.serve(step, link, call, ceremonies, relayer, stockpile) {
-                    caller.running.push(job.weight());
+                    self.running.insert(*source, link);
                     step.act(Action::Run(caller.lane, job));
                 }
             }
-        }
-    }
-
-    pub fn has_background_jobs(&self) -> bool {
-        self.callers.values().any(|caller| caller.lane == Lane::Background && !caller.running.is_empty())
+            !queue.is_empty()
+        });
     }
 
     pub fn nonces_made(
@@ -157,22 +147,12 @@ impl Signing {
     }
 
     fn job_done(&mut self, link: LinkId) -> Option<&mut Caller> {
-        let caller = self.callers.get_mut(&link)?;
-        caller.running.sort_unstable();
-        caller.running.remove(0);
-        if !caller.is_open {
-            self.close(link);
-        }
-        self.callers.get_mut(&link).filter(|caller| caller.is_open)
+        self.running.retain(|_, of| *of != link);
+        self.callers.get_mut(&link)
     }
 }
 
 impl Caller {
-    /// Those of its calls that wait, for the log or for a thread.
-    fn weights(&self) -> impl Iterator<Item = usize> + Clone {
-        self.waiting.iter().map(|(_, call)| size(call)).chain(self.running.iter().copied())
-    }
-
     fn serve(
         &mut self,
         step: &mut Step,
@@ -195,7 +175,12 @@ impl Caller {
                 // The nonces go first, so that they are gone whatever comes of the request.
                 let job = self.take_nonces(first_nonce, request.message_count()).and_then(|nonces| {
                     let part = first_message..first_message.saturating_add(nonces.len());
-                    let mandate = self.mandate(step, subject)?.part(part)?;
+                    let whole = self.mandate(step, subject)?;
+                    // Any part takes a hash of all the inputs, which only the background lane's prices cover.
+                    if self.lane == Lane::Urgent && part.len() != whole.message_count() {
+                        return Err(Refusal::BadRequest);
+                    }
+                    let mandate = whole.part(part)?;
                     let share = ceremonies.share(&mandate)?;
                     Ok(Job::Sign { link, session, mandate, share, request, nonces })
                 });

@@ -9,10 +9,9 @@ use federation::epochs::EpochRecord;
 use threshold::signing::{PublicNonce, SecretNonce};
 
 use crate::{
-    Action, Job, Lane, Time,
+    Action, Job, Lane,
     contract::salt::Salts,
     duties::{step::Step, watcher::Chain},
-    timing::STOCKPILE_AFTER,
 };
 
 /// At 240 bytes each, 120 MiB. A larger vault's sweep has the rest made as it goes.
@@ -27,7 +26,7 @@ pub(crate) struct Stockpile {
     secret: Vec<SecretNonce>,
     public: Vec<PublicNonce>,
     /// Whether a batch is being made. One at a time takes one thread, at the lowest priority.
-    pub is_growing: bool,
+    is_growing: bool,
     /// For our own jobs, and for those that make what we lack.
     pub salts: Salts,
 }
@@ -37,9 +36,9 @@ impl Stockpile {
         self.secret.len()
     }
 
-    /// Begins the next batch, if one is due. `signed_at` is when the background threads last worked on a transaction.
-    pub fn reconcile(&mut self, step: &mut Step, chain: &Chain, signed_at: Time) {
-        if self.is_growing || step.since(signed_at) < STOCKPILE_AFTER {
+    /// Begins the next batch, if one is due.
+    pub fn reconcile(&mut self, step: &mut Step, chain: &Chain) {
+        if self.is_growing {
             return;
         }
         let lacking = wanted(step, chain).saturating_sub(self.count());

@@ -23,6 +23,10 @@ pub enum Vice {
     CorruptsAnswers,
     NeverCoordinates,
     NeverSubmits,
+    /// Those with this vice submit one transaction between them every 900 ms.
+    Trickles,
+    /// In each of a sweep's sessions, the first with this vice answers after 0.9 s, and each next one three times as late.
+    AnswersEverLater,
     /// It does what it can to be taken for the nearest member, and then coordinates nothing.
     ClaimsToBeNear,
     ForgesSignatures,
@@ -30,7 +34,7 @@ pub enum Vice {
     HangsUp,
     RefusesLate,
     AnswersLate,
-    /// It answers once six newer sessions have been spoilt, which is too late for a large one.
+    /// It answers once six newer sessions have been spoilt, which is too late if only six are kept.
     AnswersOnceDropped,
     /// They sign nothing, and hold back their pongs. Once a member that lags has been asked, six show up one by one.
     Lurks,
@@ -82,6 +86,8 @@ pub struct Network {
     lurking: BTreeMap<usize, (VecDeque<Input>, usize)>,
     /// The sessions that a liar has spoilt, by their coordinator.
     spoilt: BTreeSet<(usize, SessionId)>,
+    /// How many liars have delayed each session, by its coordinator.
+    delayed: BTreeMap<(usize, SessionId), u32>,
     /// For each coordinator, the answers that wait for their sessions to be dropped, oldest first.
     withheld: BTreeMap<usize, VecDeque<Input>>,
     /// Every public nonce that any node has handed out.
@@ -132,6 +138,7 @@ impl Network {
             background: BTreeSet::new(),
             lurking: BTreeMap::new(),
             spoilt: BTreeSet::new(),
+            delayed: BTreeMap::new(),
             withheld: BTreeMap::new(),
             nonces: BTreeSet::new(),
         }
@@ -179,7 +186,7 @@ impl Network {
                     self.trials.insert((link, *session));
                 }
                 self.partials_asked += request.message_count() as u64;
-                self.ambush(from, to);
+                self.ambush(link, from, to);
             }
             (Call::Ping { .. }, Some(Vice::ForgesSignatures)) => self.forge(link, to),
             _ => {}
@@ -192,8 +199,10 @@ impl Network {
     }
 
     /// Lets the next lurker show up, if this request calls for it.
-    fn ambush(&mut self, coordinator: usize, asked: usize) {
+    fn ambush(&mut self, link: LinkId, coordinator: usize, asked: usize) {
         let Some((pongs, left)) = self.lurking.get_mut(&coordinator) else { return };
+        // One that is asked already would stall nothing more by showing up.
+        pongs.make_contiguous().sort_by_key(|pong| matches!(pong, Input::Reply(of, _) if *of == link));
         if !(self.lag)(coordinator, asked).is_zero() {
             *left = 6;
         } else if self.nodes[asked].vice != Some(Vice::Lurks) || *left == 0 {
@@ -258,6 +267,14 @@ impl Network {
                     self.deliver(to, self.delay(from, to), oldest);
                 }
                 return;
+            }
+            (reply @ Reply::Answer(id, _), Some(Vice::AnswersEverLater))
+                if self.background.contains(&link) =>
+            {
+                let earlier = self.delayed.entry((to, id)).or_default();
+                let delay = Duration::from_millis(900) * 3_u32.pow(*earlier);
+                *earlier += 1;
+                return self.deliver(to, delay, Input::Reply(link, reply));
             }
             (reply, _) => reply,
         };

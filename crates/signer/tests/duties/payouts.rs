@@ -154,8 +154,8 @@ fn liars_that_take_turns_to_answer_too_late_cannot_hold_up_a_payout_for_ever() {
     assert!(worst(&world.waits_over(ms(100))) < 2_000);
 }
 
-/// Only six sessions of this size are kept. A liar that had one dropped, and then answered, owes nothing and is quicker
-/// than the honest members. Unless it is shunned it is asked again, so that eight such liars can take turns for ever.
+/// If only six sessions of this size were kept, a liar that had one dropped, and then answered, would owe nothing and be
+/// quicker than the honest members. Eight such liars could then take turns for ever.
 #[test]
 fn liars_that_have_a_large_session_dropped_are_not_asked_again() {
     let mut world = warmed_up(25);

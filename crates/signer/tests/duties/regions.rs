@@ -70,5 +70,6 @@ fn members_that_are_all_far_apart_do_not_all_lead() {
     world.run_for(ms(10_000));
     world.waits_over(ms(1_000));
     let leads = world.net.total(|s| (s.rank == Some(0)).into());
-    assert!(leads <= 8, "{leads} leads, and submissions {:?}", world.submissions.values());
+    assert!(leads <= 8, "{leads} leads");
+    assert!(world.submissions.values().all(|count| *count <= 8), "{:?}", world.submissions.values());
 }

@@ -167,6 +167,33 @@ fn a_request_from_ahead_of_the_log_waits_for_it_but_not_for_ever() {
     assert_eq!(node.give(log(&node)).map(outcome), Some(Err(Refusal::Behind)));
 }
 
+/// Were each looked at in every step, 21 liars' calls that wait would take most of the thread that pays.
+#[test]
+fn nothing_behind_a_call_that_waits_is_looked_at_and_other_peers_do_not_wait() {
+    let mut node = Cornered::new();
+    node.order(1);
+    assert_eq!(node.ask(Subject::Proof(KeyId(1 << 40)), 0), None);
+    assert_eq!(node.queue(vec![Input::Call(LINK, Call::Order(2_048))]), 0);
+    let other = LinkId(LINK.0 - 1);
+    assert_eq!(node.queue(vec![node.accepted(other, 1), Input::Call(other, Call::Order(2_048))]), 2_048);
+
+    node.world.net.now += ms(5_000);
+    assert_eq!(node.queue(vec![Input::Closed(other)]), 2_048);
+}
+
+/// The call would cost its sender three units, and the signer a hash of all the payout's inputs.
+#[test]
+fn a_payout_is_not_signed_one_input_at_a_time() {
+    let mut node = Cornered::new();
+    node.world.withdraw(2_000_000);
+    node.world.run_for(ms(200));
+    node.payout = (*node.world.planned.last().unwrap().1).clone();
+    assert!(node.payout.is_payout() && node.payout.inputs.len() >= 20);
+    node.give(Input::Log { state: node.world.state.clone(), caught_up: true });
+    node.order(1);
+    assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::BadRequest)));
+}
+
 #[test]
 fn a_coordinator_cannot_make_a_signer_hold_nonces_without_bound() {
     let mut node = Cornered::new();
@@ -184,7 +211,7 @@ fn a_peer_cannot_fill_the_job_queue_by_dialling_again_and_again() {
         queued += node.queue(vec![node.accepted(link, 1), Input::Call(link, Call::Order(2_048))]);
         node.queue(vec![Input::Closed(link)]);
     }
-    assert_eq!(queued, 8_192);
+    assert_eq!(queued, 2_048);
     assert_eq!(node.queue(vec![Input::Call(LINK, Call::Order(2_048))]), 2_048, "other peers are served");
 }
 
@@ -194,7 +221,7 @@ fn a_light_job_that_ends_does_not_free_a_heavy_jobs_room() {
     // The stockpile fills the first hundred light orders, with no job.
     let counts = (0..10).flat_map(|_| [2_048].into_iter().chain([1; 110]));
     let queued: usize = counts.map(|count| node.queue(vec![Input::Call(LINK, Call::Order(count))])).sum();
-    assert_eq!(queued, 8_192);
+    assert_eq!(queued, 2_048);
 }
 
 /// Anyone can make its old committee needed again, with a small deposit to the old address.
@@ -245,11 +272,16 @@ fn a_stuck_generator_repeats_no_nonce_within_an_order_between_orders_or_between_
         let log = Input::Log { state: world.state.clone(), caught_up: true };
         let accepted = Input::Accepted { link: LINK, peer: node.card.identity, lane: Lane::Urgent };
         let orders = [3, 3].map(|count| Input::Call(LINK, Call::Order(count)));
-        for action in signer.step(world.net.now, [log, accepted].into_iter().chain(orders)) {
-            if let Action::Run(_, job @ signer::Job::Nonces { link: LINK, .. }) = action
-                && let signer::Done::Nonces { public, .. } = job.run(&mut Stuck)
-            {
-                seen.extend(public.iter().map(|nonce| postcard::to_stdvec(nonce).unwrap()));
+        let mut actions = signer.step(world.net.now, [log, accepted].into_iter().chain(orders));
+        while let Some(action) = actions.pop() {
+            match action {
+                Action::Run(_, job @ signer::Job::Nonces { link: LINK, .. }) => {
+                    actions.extend(signer.step(world.net.now, [Input::Done(job.run(&mut Stuck))]));
+                }
+                Action::Reply(LINK, Reply::Nonces(public)) => {
+                    seen.extend(public.iter().map(|nonce| postcard::to_stdvec(nonce).unwrap()));
+                }
+                _ => {}
             }
         }
     }

@@ -65,15 +65,29 @@ fn a_sweep_gets_past_members_that_take_turns_to_refuse() {
     assert!(sweep_despite(Vice::RefusesLate) < 100_000);
 }
 
-/// If only six sessions were kept, these liars could crowd out each one that the slow member is about to finish.
-#[test]
-fn a_payout_gets_past_members_that_show_up_only_to_stall_further_sessions() {
+fn among_lurkers<const LAG_MS: u64>() -> World {
     let mut world = World::funded(43, 43, 400);
-    world.net.lag = |coordinator, member| ms(if member == 42 - coordinator / 42 { 600 } else { 0 });
+    world.net.lag = |coordinator, member| ms(if member == 42 - coordinator / 42 { LAG_MS } else { 0 });
     world.net.liars_idle = true;
     world.net.nodes[3..16].iter_mut().for_each(|node| node.vice = Some(Vice::Lurks));
     // It is quick, which keeps the timeout short.
     world.net.nodes[16].vice = Some(Vice::CorruptsAnswers);
     world.run_for(ms(11_000));
-    assert!(worst(&world.waits_over(ms(100))) < 20_000);
+    world
+}
+
+/// If only six sessions were kept, these liars could crowd out each one that the slow member is about to finish.
+#[test]
+fn a_payout_gets_past_members_that_show_up_only_to_stall_further_sessions() {
+    assert!(worst(&among_lurkers::<600>().waits_over(ms(100))) < 20_000);
+}
+
+#[test]
+fn a_payout_of_many_inputs_gets_past_them_too() {
+    let mut world = among_lurkers::<1_500>();
+    let first = world.planned.len();
+    world.withdraw(15_000_000);
+    world.run_for(ms(200));
+    assert!(world.planned[first].1.inputs.len() >= 150);
+    assert!(worst(&world.waits_from(first)) < 20_000);
 }

@@ -1,6 +1,6 @@
 //! Who signs a sweep, how often, and what payouts notice of it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use bitcoin::{Amount, TxOut};
 use federation::{Epoch, Purpose};
@@ -260,4 +260,54 @@ fn a_long_sweep_on_a_saturated_host_does_not_put_off_taking_over_from_a_hung_coo
     let took =
         world.run_until("the rest", |world| hung.iter().all(|sweep| world.taken.contains_key(&sweep.txid)));
     assert!(worst(&[took]) < 30_000, "the longest head start, which a backlog alone used to bring about");
+}
+
+/// Rotates to the same members, and gives the time from activation until the ledger has the first sweeps of `epoch`.
+fn time_sweep(world: &mut World, members: Range<usize>, epoch: Epoch) -> Duration {
+    world.rotate(members);
+    world.run_for(ms(100));
+    let planned = world.planned.iter().map(|(_, planned)| planned);
+    let sweeps = planned.filter(|it| it.purpose == Purpose::Sweep && it.signer == epoch);
+    let sweeps: Vec<_> = sweeps.map(|sweep| sweep.txid).collect();
+    assert!(!sweeps.is_empty());
+    ms(100) + world.run_until("the sweep", |world| sweeps.iter().all(|txid| world.taken.contains_key(txid)))
+}
+
+/// Epoch 0 has retired, and a late deposit to it waits for a member that has been expelled, and may still answer pings.
+fn sweep_beside_a_late_deposit(expelled_answers: bool) -> Duration {
+    let mut world = World::unfounded(4, 6, 1_000);
+    world.run_until("a key", |world| world.state.active().is_some());
+    let retired = world.state.active().unwrap().group_key.script();
+    world.rotate(2..6);
+    world.await_retirement();
+    world.fund(1_000);
+    world.net.kill(0);
+    world.net.nodes[1].vice = Some(Vice::WithholdsAnswers);
+    world.net.nodes[1].paused = !expelled_answers;
+    let late = TxOut { value: Amount::from_sat(1_500), script_pubkey: retired };
+    world.ledger.pay(world.now_us(), vec![late], world.now_us()).unwrap();
+    world.run_for(ms(400_000));
+    world.net.nodes[4].vice = Some(Vice::NeverCoordinates);
+    time_sweep(&mut world, 2..6, Epoch(1))
+}
+
+#[test]
+fn an_expelled_member_cannot_slow_the_sweep_of_a_key_that_it_never_held() {
+    let [without, with] = [false, true].map(|answers| worst(&[sweep_beside_a_late_deposit(answers)]));
+    assert!(with <= 2 * without, "{with} ms with the expelled member, and {without} ms without");
+}
+
+/// They own twelve transactions, and the ledger never goes a whole second without one.
+#[test]
+fn owners_that_deliver_a_trickle_are_taken_over() {
+    let mut world = World::funded(7, 7, 8_400);
+    [2, 3].into_iter().for_each(|node| world.net.nodes[node].vice = Some(Vice::Trickles));
+    assert!(worst(&[time_sweep(&mut world, 0..7, Epoch(0))]) < 6_000);
+}
+
+#[test]
+fn liars_that_answer_one_after_another_cannot_push_back_a_sessions_deadline() {
+    let mut world = World::funded(16, 16, 20);
+    (1..16).step_by(3).for_each(|node| world.net.nodes[node].vice = Some(Vice::AnswersEverLater));
+    assert!(worst(&[time_sweep(&mut world, 0..16, Epoch(0))]) < 8_000);
 }

@@ -51,6 +51,8 @@ pub struct World {
     pub outputs_posted: usize,
     /// While set, the log makes no block.
     pub log_stalled: bool,
+    /// What members that trickle have yet to submit.
+    held_back: Vec<Transaction>,
     depositor: Secret,
     outbox: Vec<(Time, Vec<u8>)>,
 }
@@ -94,6 +96,7 @@ impl World {
             chunk_delay: Duration::ZERO,
             outputs_posted: 0,
             log_stalled: false,
+            held_back: Vec::new(),
             outbox: Vec::new(),
             net,
             rng,
@@ -219,6 +222,11 @@ impl World {
         if now_ms.is_multiple_of(LOG_BLOCK_MS) && !self.log_stalled {
             self.append_block();
         }
+        if now_ms.is_multiple_of(900)
+            && let Some(transaction) = self.held_back.pop()
+        {
+            drop(self.submit(0, transaction, None));
+        }
         self.net.arrive();
         for index in 0..self.net.nodes.len() {
             let (now, node) = (self.net.now, &mut self.net.nodes[index]);
@@ -331,6 +339,12 @@ impl World {
         child: Option<Transaction>,
     ) -> Result<(), chain::Error> {
         if self.net.nodes[node].vice == Some(Vice::NeverSubmits) {
+            return Ok(());
+        }
+        if self.net.nodes[node].vice == Some(Vice::Trickles) {
+            if !self.held_back.contains(&transaction) {
+                self.held_back.push(transaction);
+            }
             return Ok(());
         }
         *self.submissions.entry(transaction.compute_txid()).or_default() += 1;

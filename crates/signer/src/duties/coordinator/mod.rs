@@ -1,33 +1,27 @@
 //! Gathers signatures. A coordinator holds no secret and is not trusted, so any number may work at once.
 //!
 //! Three policies decide what we should coordinate: one for a new key's `proof`, one for `payouts`, and one for
-//! `sweeps` and all else that can wait. Each goes by our `turn` in the committee concerned, and by how many `waves` of
-//! stand-bys are due. `sessions` then gets the signatures, from the `peers` that keep the best `pace`.
+//! `sweeps` and all else that can wait. Each goes by our role in the committee concerned, and by how many waves of
+//! stand-bys are due. `sessions` then gets the signatures.
 
-mod pace;
 mod payouts;
-mod peers;
 mod proof;
 mod sessions;
 mod sweeps;
-mod turn;
-mod waves;
 
 use std::time::Duration;
 
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::Statement;
 use payouts::Payouts;
-use peers::Peers;
 use proof::Proof;
 use sessions::Sessions;
 use sweeps::Sweeps;
-use threshold::signing::{self, Session};
-pub(crate) use turn::Turns;
+use threshold::signing;
 
 use crate::{
-    Action, LinkId, Reply, SessionId, Subject, Time,
-    duties::{relayer::Relayer, step::Step},
+    Action, LinkId, Reply, SessionId, Subject,
+    duties::{peers::Peers, relayer::Relayer, roles::Roles, step::Step},
     timing::{
         PING_AT_REST, PING_IN_SWEEP, PING_ON_CALL, PING_WHEN_OVERDUE, TICK_IN_SESSION, TICK_STANDING_BY,
     },
@@ -39,7 +33,6 @@ const STOCK: usize = 32;
 /// The coordinator duty.
 #[derive(Default)]
 pub(crate) struct Coordinator {
-    pub peers: Peers,
     pub sessions: Sessions,
     proof: Proof,
     payouts: Payouts,
@@ -49,23 +42,30 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     /// Drops what is done, takes up what has become ours, and moves the rest along.
     ///
-    /// Before `busy_until`, other members may still have the backlog of background work that we have just cleared.
-    pub fn reconcile(&mut self, step: &mut Step, turns: &Turns, relayer: &Relayer, busy_until: Time) {
+    /// While our ledger node `lags`, we cannot tell whose work is late.
+    pub fn reconcile(
+        &mut self,
+        step: &mut Step,
+        peers: &mut Peers,
+        roles: &Roles,
+        relayer: &Relayer,
+        lags: bool,
+    ) {
         self.sessions.drop_finished(step, relayer);
-        self.proof.reconcile(step, turns, &mut self.sessions);
-        self.payouts.reconcile(step, turns, relayer, &mut self.sessions);
-        self.sweeps.reconcile(step, turns, relayer, &mut self.sessions, busy_until);
-        self.sessions.advance(step, &mut self.peers);
-        self.peers.probe(step, step.ago(self.ping_interval(turns)));
-        if turns.needs_stock() {
-            self.peers.restock(step, STOCK);
+        self.proof.reconcile(step, roles, &mut self.sessions);
+        self.payouts.reconcile(step, roles, relayer, &mut self.sessions);
+        self.sweeps.reconcile(step, roles, relayer, &mut self.sessions, lags);
+        self.sessions.advance(step, peers);
+        peers.probe(step, step.ago(self.ping_interval(roles)));
+        if roles.needs_stock() {
+            peers.restock(step, STOCK);
         }
     }
 
-    fn ping_interval(&self, turns: &Turns) -> Duration {
+    fn ping_interval(&self, roles: &Roles) -> Duration {
         if self.proof.is_overdue() || self.payouts.is_overdue() {
             PING_WHEN_OVERDUE
-        } else if turns.is_on_call() {
+        } else if roles.is_on_call() {
             PING_ON_CALL
         } else if self.sweeps.is_waiting() {
             PING_IN_SWEEP
@@ -80,17 +80,18 @@ impl Coordinator {
         (self.proof.is_waiting() || self.payouts.is_waiting()).then_some(tick)
     }
 
-    pub fn started(&mut self, step: &mut Step, id: SessionId, started: Result<Box<Session>, signing::Error>) {
-        self.sessions.started(step, &mut self.peers, id, started);
+    /// Whether an old key's coins are waiting to be signed over.
+    pub fn is_sweeping(&self) -> bool {
+        self.sweeps.is_handing_over
     }
 
-    pub fn replied(&mut self, step: &mut Step, link: LinkId, reply: Reply) {
-        let Some((peer, lane)) = self.peers.at(link) else { return };
+    pub fn replied(&mut self, step: &mut Step, peers: &mut Peers, link: LinkId, reply: Reply) {
+        let Some((peer, lane)) = peers.at(link) else { return };
         self.sessions.wake(lane);
         match reply {
             Reply::Pong(challenge) => peer.ponged(step.now, challenge),
             Reply::Nonces(nonces) => peer.delivered(step.now, lane, nonces),
-            Reply::Answer(id, answer) => self.sessions.answered(step, &mut self.peers, link, id, answer),
+            Reply::Answer(id, answer) => self.sessions.answered(step, peers, link, id, answer),
         }
     }
 
@@ -98,11 +99,12 @@ impl Coordinator {
     pub fn finished(
         &mut self,
         step: &mut Step,
+        peers: &mut Peers,
         id: SessionId,
         result: Result<Vec<Signature>, signing::Error>,
         relayer: &mut Relayer,
     ) {
-        match self.sessions.finished(step, &mut self.peers, id, result) {
+        match self.sessions.finished(step, peers, id, result) {
             Some((Subject::Transaction(number, _), signatures)) => relayer.made(number, signatures),
             Some((Subject::Proof(_), signatures)) => {
                 let ceremony = step.state.newest_ceremony().id;

@@ -2,12 +2,14 @@
 
 use federation::PlanNumber;
 
-use super::{Sessions, Turns, waves::Waves};
+use super::sessions::Sessions;
 use crate::{
     Subject,
     duties::{
         relayer::{Relayer, Standing, Tracked},
+        roles::Roles,
         step::Step,
+        waves::Waves,
     },
     timing::WORK_PER_SIGNATURE,
 };
@@ -18,20 +20,20 @@ pub(super) struct Payouts {
 }
 
 impl Payouts {
-    pub fn reconcile(&mut self, step: &Step, turns: &Turns, relayer: &Relayer, sessions: &mut Sessions) {
+    pub fn reconcile(&mut self, step: &Step, roles: &Roles, relayer: &Relayer, sessions: &mut Sessions) {
         // One that may be on the ledger already is not signed again until we have looked.
-        let turn = |payout: &Tracked| {
-            turns.to_sign(&payout.planned).filter(|_| payout.standing != Standing::Unknown)
+        let role = |payout: &Tracked| {
+            roles.to_sign(&payout.planned).filter(|_| payout.standing != Standing::Unknown)
         };
         let waiting = relayer.unsigned_urgent().filter_map(|payout| {
             // A large payout takes even the lead a while.
             let work = WORK_PER_SIGNATURE * payout.planned.inputs.len() as u32;
-            Some((payout.planned.number, turn(payout)?.pace.patience() + work))
+            Some((payout.planned.number, role(payout)?.pace.patience() + work))
         });
         self.waves.advance(step.now, waiting);
         for payout in relayer.unsigned_urgent() {
             let is_ours =
-                turn(payout).is_some_and(|turn| self.waves.has_come(&payout.planned.number, turn.rank));
+                role(payout).is_some_and(|role| self.waves.has_come(&payout.planned.number, role.rank));
             sessions.claim(step, Subject::of(&payout.planned), is_ours.then_some(0));
         }
     }

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use federation::{KeyId, State, ceremony::Phase};
+use federation::{KeyId, State};
 
-use super::{Sessions, Turns, turn::Turn, waves::Waves};
+use super::sessions::{Sessions, unproven_key};
 use crate::{
     Subject, Time,
-    duties::step::Step,
-    timing::{ON_ITS_WAY, PROOF_PATIENCE, wave},
+    duties::{
+        roles::{Role, Roles},
+        step::Step,
+        waves::{Waves, wave},
+    },
+    timing::{ON_ITS_WAY, PROOF_PATIENCE},
 };
 
 #[derive(Default)]
@@ -19,12 +23,12 @@ pub(super) struct Proof {
 }
 
 impl Proof {
-    pub fn reconcile(&mut self, step: &Step, turns: &Turns, sessions: &mut Sessions) {
+    pub fn reconcile(&mut self, step: &Step, roles: &Roles, sessions: &mut Sessions) {
         let key = unproven_key(step.state).filter(|_| step.caught_up && step.now >= self.posted_until);
-        let waiting = key.zip(turns.next.as_ref());
-        self.waves.advance(step.now, waiting.map(|(key, turn)| (key, wave_length(step.state, turn))));
-        if let Some((key, turn)) = waiting {
-            sessions.claim(step, Subject::Proof(key), self.waves.has_come(&key, turn.rank).then_some(0));
+        let waiting = key.zip(roles.next.as_ref());
+        self.waves.advance(step.now, waiting.map(|(key, role)| (key, wave_length(step.state, role))));
+        if let Some((key, role)) = waiting {
+            sessions.claim(step, Subject::Proof(key), self.waves.has_come(&key, role.rank).then_some(0));
         }
     }
 
@@ -42,16 +46,7 @@ impl Proof {
 }
 
 /// Liars may hold the first n − t places. An honest member's wave must still come in the phase's first quarter.
-fn wave_length(state: &State, turn: &Turn) -> Duration {
-    let liars = state.newest_ceremony().committee.max_faulty();
+fn wave_length(state: &State, role: &Role) -> Duration {
     let quarter = Duration::from_millis(state.params().phase_deadline_ms) / 4;
-    (turn.pace.patience() + PROOF_PATIENCE).min(quarter / wave(liars).max(1))
-}
-
-/// The key that the running ceremony still needs a threshold signature from.
-pub(super) fn unproven_key(state: &State) -> Option<KeyId> {
-    match state.running_ceremony()?.phase {
-        Phase::Proving { key_id, signed: false, .. } => Some(key_id),
-        _ => None,
-    }
+    (role.pace.patience() + PROOF_PATIENCE).min(quarter / wave(role.max_faulty).max(1))
 }

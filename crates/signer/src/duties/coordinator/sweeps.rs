@@ -1,60 +1,83 @@
 //! Who coordinates a sweep, or any other transaction that is not a payout.
 //!
 //! They are dealt out in rotation, so that each has an *owner*. If the owner falls silent, its first stand-by takes
-//! over. An owner that answers pings and does nothing is harder to tell from one that has a backlog, and signing twice
-//! would only add to that. So further stand-bys come by waves that pass only while no sweep reaches the ledger.
+//! over. An owner that answers pings and does nothing looks like one that has a backlog, and signing twice would only
+//! add to that. So owners are measured against one another: while more are behind than can be liars, the work is slow
+//! for everyone. Once the rest have caught up, stand-bys come by waves, each a third as long as the work has taken so far.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use federation::{MemberIndex, PlanNumber};
+use federation::{Epoch, MemberIndex, PlanNumber, Purpose};
 
-use super::{Sessions, Turns, turn::Turn, waves::Waves};
+use super::sessions::Sessions;
 use crate::{
     Lane, Subject, Time,
     duties::{
         relayer::{Relayer, Standing, Tracked},
+        roles::{Role, Roles},
         step::Step,
+        waves::Waves,
     },
-    timing::{BACKGROUND_GRACE, REVIEW_EVERY, SWEEP_LULL, SWEEP_WAVE, SWEEP_WAVE_WHILE_BUSY},
+    timing::{BACKGROUND_GRACE, CROWDED_SWEEP_WAVE, MAX_SWEEP_WAVE, MIN_SWEEP_WAVE, REVIEW_EVERY},
 };
 
 #[derive(Default)]
 pub(super) struct Sweeps {
     waves: Waves<PlanNumber>,
     review_at: Time,
+    /// Whether a sweep of an old key is among what waits.
+    pub is_handing_over: bool,
+}
+
+/// One key's unsigned transactions, oldest first. Keys have different liars, so none has a say in another's waves.
+struct Backlog<'a> {
+    role: &'a Role,
+    flights: Vec<&'a Tracked>,
 }
 
 impl Sweeps {
     pub fn reconcile(
         &mut self,
         step: &Step,
-        turns: &Turns,
+        roles: &Roles,
         relayer: &Relayer,
         sessions: &mut Sessions,
-        busy_until: Time,
+        lags: bool,
     ) {
         if step.now < self.review_at {
             return;
         }
         self.review_at = step.now + REVIEW_EVERY;
-        let wave_length = if step.since(relayer.tracker.progress_at) <= SWEEP_LULL {
-            Duration::MAX
-        } else if sessions.has_background() || step.since(busy_until) <= SWEEP_LULL {
-            SWEEP_WAVE_WHILE_BUSY
-        } else {
-            SWEEP_WAVE
-        };
-        let flights = || relayer.unsigned().filter(|flight| !flight.planned.is_urgent());
-        let waiting = flights().filter(|flight| turns.to_sign(&flight.planned).is_some());
-        self.waves.advance(step.now, waiting.map(|flight| (flight.planned.number, wave_length)));
-        for flight in flights() {
-            let rank = turns.to_sign(&flight.planned).and_then(|turn| self.rank_if_due(turn, flight));
-            sessions.claim(step, Subject::of(&flight.planned), rank);
+        let mut backlogs: BTreeMap<Epoch, Backlog> = BTreeMap::new();
+        self.is_handing_over = false;
+        for flight in relayer.unsigned().filter(|flight| !flight.planned.is_urgent()) {
+            let Some(role) = roles.to_sign(&flight.planned) else {
+                sessions.claim(step, Subject::of(&flight.planned), None);
+                continue;
+            };
+            backlogs
+                .entry(flight.planned.signer)
+                .or_insert(Backlog { role, flights: Vec::new() })
+                .flights
+                .push(flight);
+            self.is_handing_over |= flight.planned.purpose == Purpose::Sweep;
+        }
+        self.waves.advance(step.now, backlogs.values().flat_map(|backlog| backlog.wave_lengths(step, lags)));
+        for backlog in backlogs.values() {
+            let late = backlog.flights.iter().filter(|flight| self.waves.has_come(&flight.planned.number, 1));
+            let late_owners = late.map(|flight| backlog.owner(flight)).collect();
+            for flight in &backlog.flights {
+                sessions.claim(
+                    step,
+                    Subject::of(&flight.planned),
+                    self.rank_if_due(backlog, flight, &late_owners),
+                );
+            }
         }
         sessions.wake(Lane::Background);
-        if !self.is_waiting() {
-            sessions.rest();
-        }
     }
 
     /// Whether a transaction that could be signed is not.
@@ -62,21 +85,61 @@ impl Sweeps {
         !self.waves.is_empty()
     }
 
-    /// Our place in line for this flight, if our turn has come: 0 for its owner, 1 for the first stand-by, and so on.
-    fn rank_if_due(&self, turn: &Turn, flight: &Tracked) -> Option<usize> {
-        let number = flight.planned.number;
-        let owner = MemberIndex((number.0 % turn.pace.members().len() as u64) as u16);
-        if owner == turn.me {
+    /// Our place in line for this flight, if our wave has come: 0 for its owner, 1 for the first stand-by, and so on.
+    /// Nobody waits for a stand-by that is late with its own work.
+    fn rank_if_due(
+        &self,
+        backlog: &Backlog,
+        flight: &Tracked,
+        late: &BTreeSet<MemberIndex>,
+    ) -> Option<usize> {
+        let (number, owner, me) = (flight.planned.number, backlog.owner(flight), backlog.role.me);
+        if owner == me {
             return (flight.standing != Standing::Unknown).then_some(0);
         }
-        let is_there = |member: &MemberIndex| !turn.pace.is_silent(*member, BACKGROUND_GRACE);
-        if flight.standing != Standing::Missing || is_there(&owner) && !self.waves.has_come(&number, 1) {
+        if flight.standing != Standing::Missing || backlog.is_there(owner) && !self.waves.has_come(&number, 1)
+        {
             return None;
         }
-        let is_before_us =
-            |member: &MemberIndex| *member == owner || lot(number, *member) < lot(number, turn.me);
-        let before_us = turn.pace.members().filter(is_before_us).filter(is_there).count();
+        let is_before_us = |member: &MemberIndex| {
+            *member == owner || lot(number, *member) < lot(number, me) && !late.contains(member)
+        };
+        let before_us = backlog
+            .role
+            .pace
+            .members()
+            .filter(is_before_us)
+            .filter(|member| backlog.is_there(*member))
+            .count();
         self.waves.has_come(&number, before_us).then_some(before_us + 1)
+    }
+}
+
+impl Backlog<'_> {
+    fn owner(&self, flight: &Tracked) -> MemberIndex {
+        MemberIndex((flight.planned.number.0 % self.role.pace.members().len() as u64) as u16)
+    }
+
+    fn is_there(&self, member: MemberIndex) -> bool {
+        !self.role.pace.is_silent(member, BACKGROUND_GRACE)
+    }
+
+    /// A transaction is compared only with those that were planned before it or with it, so that no stream of new ones
+    /// can hide it.
+    fn wave_lengths(&self, step: &Step, lags: bool) -> impl Iterator<Item = (PlanNumber, Duration)> {
+        let age =
+            |flight: &Tracked| Duration::from_millis(step.state.uptime().since(flight.planned.planned_at));
+        let mut behind = BTreeSet::new();
+        let one_too_many = self.flights.iter().find(|flight| {
+            behind.extend(Some(self.owner(flight)).filter(|owner| self.is_there(*owner)));
+            behind.len() > self.role.max_faulty
+        });
+        self.flights.iter().map(move |flight| {
+            let is_crowded =
+                lags || one_too_many.is_some_and(|other| age(flight) <= age(other) + MIN_SWEEP_WAVE);
+            let length = (age(flight) / 3).clamp(MIN_SWEEP_WAVE, MAX_SWEEP_WAVE);
+            (flight.planned.number, if is_crowded { CROWDED_SWEEP_WAVE } else { length })
+        })
     }
 }
 

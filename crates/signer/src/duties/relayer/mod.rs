@@ -1,8 +1,8 @@
 //! Gets signed transactions to the ledger, and keeps them there until they settle. It keeps P4's order.
 //!
-//! Whoever signed a transaction submits it at once, and so do the members on call for a payout. Every other holder
-//! stands by: it submits once it has found the transaction missing from its own ledger node, once for each wave of
-//! stand-bys before it. A slow ledger answers slowly, so it also brings on fewer submissions.
+//! Whoever signed a transaction submits it at once, and so does each lead for a payout. Every other holder stands by:
+//! it submits if the transaction is still missing from its own ledger node when its wave comes. A wave passes for each
+//! look in that node. A slow ledger answers slowly, so it also brings on fewer submissions.
 
 mod tracker;
 
@@ -16,10 +16,14 @@ pub(crate) use tracker::{Standing, Tracked, Tracker};
 
 use crate::{
     Action, Call, Lane, LinkId, Time,
-    duties::{coordinator::Turns, step::Step},
+    duties::{
+        roles::Roles,
+        step::Step,
+        waves::{STOPPED, Waves},
+    },
     ledger::Question,
     mandate::lane_of,
-    timing::{REPOST, RESUBMIT, RESUBMIT_STANDING_BY, wave},
+    timing::{CHECK_EVERY, REPOST, RESUBMIT, RESUBMIT_STANDING_BY},
 };
 
 /// The most submissions under way at once, besides the next payout's.
@@ -31,6 +35,7 @@ pub(crate) struct Relayer {
     pub tracker: Tracker,
     signed: BTreeMap<PlanNumber, Signed>,
     submitting: BTreeSet<PlanNumber>,
+    waves: Waves<PlanNumber>,
     /// Whether the newest payout's signatures came from another member, before any session of ours had finished.
     pub was_outrun: bool,
 }
@@ -101,10 +106,9 @@ impl Relayer {
     }
 
     /// Takes signatures that a peer has shared, once they are verified.
-    pub fn received(&mut self, now: Time, number: PlanNumber, signatures: Vec<Signature>) {
+    pub fn received(&mut self, number: PlanNumber, signatures: Vec<Signature>) {
         if !self.is_signed(number) {
             self.signed.insert(number, Signed::new(signatures));
-            self.tracker.wait_again(now, number);
             self.was_outrun |= self.is_payout(number);
         }
     }
@@ -114,26 +118,25 @@ impl Relayer {
     }
 
     /// Submits what is due.
-    pub fn reconcile(&mut self, step: &mut Step, turns: &Turns) {
-        self.excuse_blocked_payouts(step);
-        let (state, on_call) = (step.state, turns.is_on_call());
-        let misses = wave(turns.place().unwrap_or(MAX_MEMBERS)).max(1);
-        self.exchange_children(step, misses);
+    pub fn reconcile(&mut self, step: &mut Step, roles: &Roles) {
+        self.advance_waves(step);
+        let (state, place) = (step.state, roles.place().unwrap_or(MAX_MEMBERS).max(1));
+        self.exchange_children(step, place);
         let is_eager = |tracked: &Tracked| {
             self.signed
                 .get(&tracked.planned.number)
-                .is_some_and(|s| s.eager || tracked.planned.is_urgent() && on_call)
+                .is_some_and(|s| s.eager || tracked.planned.is_urgent() && roles.is_lead())
         };
         // A payout of ours may be waiting behind those that we had left to others.
         let in_order = self.tracker.open_urgent().filter(|tracked| holds_back_payouts(state, tracked));
         let waiting = in_order.skip(1).any(is_eager);
         let payout = self
             .next_payout(state)
-            .filter(|tracked| self.is_due(step, tracked, misses, waiting || is_eager(tracked)));
+            .filter(|tracked| self.is_due(step, tracked, place, waiting || is_eager(tracked)));
         let signed = self.signed.keys().filter_map(|number| self.tracker.get_open(*number));
         let others = signed.filter(|tracked| {
             !holds_back_payouts(state, tracked)
-                && self.is_due(step, tracked, misses, is_eager(tracked))
+                && self.is_due(step, tracked, place, is_eager(tracked))
                 && !self.waits_for_parent(state, &tracked.planned)
         });
         // Many that the ledger keeps refusing must not crowd out one that it would take.
@@ -153,7 +156,7 @@ impl Relayer {
 
     /// A stuck parent may get in only with its child, whose signatures have not reached those who hold the parent's: the
     /// two committees of a handover may be cut off from each other. So a child that cannot be submitted goes to the log.
-    fn exchange_children(&mut self, step: &mut Step, misses: u32) {
+    fn exchange_children(&mut self, step: &mut Step, place: usize) {
         let (state, seed) = (step.state, step.seed());
         for tracked in self.tracker.open() {
             let (number, vault) = (tracked.planned.number, state.vault());
@@ -166,7 +169,7 @@ impl Relayer {
             } else if !self.signed.contains_key(&parent)
                 && self.tracker.sighting(parent) == Sighting::Missing
                 && let Some(signed) = self.signed.get_mut(&number)
-                && (signed.eager || tracked.misses >= misses)
+                && (signed.eager || self.waves.has_come(&number, place))
                 && signed.post.is_due(step.now, REPOST, seed)
             {
                 step.act(Action::Post(Statement::Signed { number, signatures: signed.signatures.clone() }));
@@ -175,13 +178,20 @@ impl Relayer {
     }
 
     /// Nobody can submit the payouts behind one that is unsigned or refused, so their stand-bys' wait has not begun.
-    fn excuse_blocked_payouts(&mut self, step: &Step) {
-        let line = self.tracker.open_urgent().filter(|tracked| holds_back_payouts(step.state, tracked));
-        let is_clear =
-            |number: &PlanNumber| self.signed.get(number).is_some_and(|signed| !signed.was_refused);
-        let blocked: Vec<_> =
-            line.map(|tracked| tracked.planned.number).skip_while(is_clear).skip(1).collect();
-        blocked.into_iter().for_each(|number| self.tracker.wait_again(step.now, number));
+    fn advance_waves(&mut self, step: &Step) {
+        let mut line = self.tracker.open_urgent().filter(|tracked| holds_back_payouts(step.state, tracked));
+        let blocker =
+            line.find(|it| self.signed.get(&it.planned.number).is_none_or(|signed| signed.was_refused));
+        let is_blocked = |tracked: &Tracked| {
+            blocker.is_some_and(|blocker| blocker.planned.number < tracked.planned.number)
+                && holds_back_payouts(step.state, tracked)
+        };
+        let signed = self.signed.keys().filter_map(|number| self.tracker.get_open(*number));
+        let waiting = signed.filter(|tracked| tracked.standing != Standing::Unknown && !is_blocked(tracked));
+        let length = |tracked: &Tracked| {
+            if step.since(tracked.checked_at) <= CHECK_EVERY { CHECK_EVERY } else { STOPPED }
+        };
+        self.waves.advance(step.now, waiting.map(|tracked| (tracked.planned.number, length(tracked))));
     }
 
     /// Drops the signatures of every transaction that has settled.
@@ -189,12 +199,12 @@ impl Relayer {
         self.signed.retain(|number, _| state.vault().flight(*number).is_some());
     }
 
-    /// Unless we are `eager`, we must have found it missing this many times.
-    fn is_due(&self, step: &Step, tracked: &Tracked, misses: u32, eager: bool) -> bool {
+    /// Unless we are `eager`, it must be missing, and the wave of our `place` must have come.
+    fn is_due(&self, step: &Step, tracked: &Tracked, place: usize, eager: bool) -> bool {
         let number = tracked.planned.number;
         let Some(signed) = self.signed.get(&number) else { return false };
         let backoff = if eager { RESUBMIT } else { RESUBMIT_STANDING_BY };
-        (eager || tracked.misses >= misses)
+        (eager || tracked.standing == Standing::Missing && self.waves.has_come(&number, place))
             && !self.submitting.contains(&number)
             && (signed.tries == 0
                 || self.has_newer_child(step.state, number)
@@ -263,7 +273,7 @@ impl Relayer {
     }
 
     /// Payouts and children go to everyone at once. A sweep costs the others too much to verify, so they learn of
-    /// it from their ledger nodes, and are sent it only if ours turns it down and they would sign it again.
+    /// it from their ledger nodes, and are sent it only if ours roles it down and they would sign it again.
     pub fn share<L: Iterator<Item = LinkId>>(
         &mut self,
         step: &mut Step,

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use federation::{Height, PlanNumber, Planned, Purpose, settlement::Sighting};
+use federation::{Height, PlanNumber, Planned, settlement::Sighting};
 
 use crate::{
     Action, Time,
@@ -41,11 +41,8 @@ pub(crate) struct Tracked {
     pub standing: Standing,
     /// Whether our ledger node has ever had it.
     pub was_taken: bool,
-    /// Since when it has been waiting for someone to sign or submit it.
-    since: Time,
-    /// How many looks in our ledger node, begun since then, have not found it.
-    pub misses: u32,
-    checked_at: Time,
+    /// When its standing was last confirmed.
+    pub checked_at: Time,
 }
 
 #[derive(Default)]
@@ -62,8 +59,6 @@ pub(crate) struct Tracker {
     asked_at: Time,
     /// Whether any flight's standing may be unknown.
     is_in_doubt: bool,
-    /// When the ledger was last seen to take a sweep. Depositors can bring about other transactions without end.
-    pub progress_at: Time,
 }
 
 enum Check {
@@ -130,14 +125,7 @@ impl Tracker {
     fn add(&mut self, step: &Step, planned: &Arc<Planned>) -> Standing {
         let is_fresh = step.caught_up && step.state.uptime().since(planned.planned_at) <= FRESH_MS;
         let standing = if is_fresh { Standing::Fresh } else { Standing::Unknown };
-        let tracked = Tracked {
-            planned: planned.clone(),
-            standing,
-            was_taken: false,
-            since: step.now,
-            misses: 0,
-            checked_at: step.now,
-        };
+        let tracked = Tracked { planned: planned.clone(), standing, was_taken: false, checked_at: step.now };
         self.flights.insert(planned.number, tracked);
         self.set(step.now, planned.number, standing);
         tracing::trace!(number = %planned.number, payout = planned.is_payout(), log_ms = step.state.now().0, ?standing, "planned");
@@ -146,13 +134,7 @@ impl Tracker {
 
     fn set(&mut self, now: Time, number: PlanNumber, standing: Standing) {
         let Some(tracked) = self.flights.get_mut(&number) else { return };
-        if !standing.is_taken() && (tracked.standing.is_taken() || tracked.standing == Standing::Unknown) {
-            tracked.since = now;
-        }
         (tracked.standing, tracked.checked_at) = (standing, now);
-        if standing != Standing::Missing {
-            tracked.misses = 0;
-        }
         tracked.was_taken |= standing.is_taken();
         self.is_in_doubt |= standing == Standing::Unknown;
         if !standing.is_taken() {
@@ -160,15 +142,7 @@ impl Tracker {
             self.open_urgent.extend(tracked.planned.is_urgent().then_some(number));
         } else if self.open.remove(&number) {
             self.open_urgent.remove(&number);
-            if tracked.planned.purpose == Purpose::Sweep {
-                self.progress_at = now;
-            }
         }
-    }
-
-    /// Nobody could have submitted this transaction until now.
-    pub fn wait_again(&mut self, now: Time, number: PlanNumber) {
-        self.flights.entry(number).and_modify(|tracked| (tracked.since, tracked.misses) = (now, 0));
     }
 
     /// Our ledger node has just shown that it has this transaction. Whether it is mined, only blocks tell.
@@ -229,8 +203,6 @@ impl Tracker {
                 Some((Standing::Pooled, at)) if at >= self.asked_at => {}
                 Some((standing, _)) => {
                     evicted |= standing == Standing::Pooled;
-                    let tracked = self.flights.get_mut(&number).expect("it was just found");
-                    tracked.misses += u32::from(tracked.since <= self.asked_at);
                     self.set(step.now, number, Standing::Missing);
                 }
             }

@@ -14,6 +14,7 @@ use tokio::{
 use super::{HANDSHAKE_TIMEOUT, Shared, meter::Payer, tuned};
 use crate::{Input, checkup};
 
+/// For strangers, and as many again for our peers' addresses, so that no crowd of strangers can end a peer's handshake.
 /// None counts as in use, so a newcomer always gets in: the oldest from the busiest address gives way.
 const MAX_HANDSHAKES: usize = if cfg!(test) { 64 } else { 512 };
 /// A flood yields to payouts, but a sweep does not hold up new links.
@@ -39,13 +40,14 @@ pub(super) fn open(listener: TcpListener, shared: Arc<Shared>) -> io::Result<()>
 }
 
 async fn listen(listener: TcpListener, shared: &Arc<Shared>, duties: &Handle) {
-    let mut handshakes = Seats::new(MAX_HANDSHAKES);
+    let [mut peers, mut strangers] = [(); 2].map(|()| Seats::new(MAX_HANDSHAKES));
     loop {
         let Ok((socket, from)) = listener.accept().await else {
             // Most likely there are no file descriptors left just now.
             sleep(Duration::from_millis(25)).await;
             continue;
         };
+        let handshakes = if shared.table().is_a_peers(from.ip()) { &mut peers } else { &mut strangers };
         if handshakes.make_room(from.ip()).await {
             let greeting = greet(socket, Arc::clone(shared), duties.clone());
             handshakes.seat(from.ip(), |_| timeout(HANDSHAKE_TIMEOUT, greeting));
@@ -59,7 +61,9 @@ async fn greet(socket: TcpStream, shared: Arc<Shared>, duties: Handle) -> io::Re
         return checkup::answer(socket, health, &shared.credentials.identity).await;
     }
     let is_welcome = |peer: &Key| shared.table().peers.contains_key(peer);
+    let from = socket.peer_addr()?.ip();
     let stream = shared.credentials.accept(tuned(socket)?, is_welcome).await?;
+    shared.table().note_address(&stream.peer, false, from);
     if shared.meter.try_pay(Payer { peer: stream.peer, lane: stream.lane, dialled: false }, LINK_PRICE) {
         let stream = stream.move_to(&duties)?;
         duties.spawn(async move { shared.carry(stream, false, Input::Call).await });
@@ -92,7 +96,7 @@ mod tests {
     /// A checkup's question.
     const QUESTION: [u8; 33] = [0xff; 33];
 
-    fn open_port() -> (SocketAddr, impl Sized) {
+    fn open_port() -> (SocketAddr, (Links, impl Sized)) {
         let listener = service::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, (inputs, inbox)) = (listener.local_addr().unwrap(), mpsc::channel(1));
         let identity = Arc::new(Secret::generate(&mut rand::thread_rng()));
@@ -127,6 +131,22 @@ mod tests {
         let (address, _port) = open_port();
         let slow = connect([127, 0, 0, 1], address);
         let _flood: Vec<_> = (0..MAX_HANDSHAKES).map(|_| connect([127, 0, 0, 2], address)).collect();
+        assert!(is_answered(connect([127, 0, 0, 2], address), &QUESTION));
+        assert!(is_answered(slow, &QUESTION));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_flood_from_many_addresses_ends_no_handshake_from_a_peers() {
+        let (address, (links, _inbox)) = open_port();
+        let peer = service::bind(([127, 0, 0, 3], 0).into()).unwrap();
+        links.connect([(Key([1; 32]), peer.local_addr().unwrap().to_string())].into());
+        let (dialled, _) = peer.accept().await.unwrap();
+        dialled.peek(&mut [0]).await.unwrap();
+
+        let slow = connect([127, 0, 0, 3], address);
+        let _flood: Vec<_> =
+            (1..=MAX_HANDSHAKES as u8).map(|host| connect([127, 0, 1, host], address)).collect();
         assert!(is_answered(connect([127, 0, 0, 2], address), &QUESTION));
         assert!(is_answered(slow, &QUESTION));
     }

@@ -10,6 +10,7 @@ pub mod secure;
 use std::{
     collections::BTreeMap,
     io,
+    net::IpAddr,
     sync::{Arc, Mutex, MutexGuard},
 };
 
@@ -57,6 +58,8 @@ struct Table {
 
 struct Peer {
     endpoint: String,
+    /// Where we last reached it, and where its last link came from.
+    addresses: [Option<IpAddr>; 2],
     /// Wakes our diallers.
     is_back: Arc<Notify>,
     /// Dropping these ends them.
@@ -114,7 +117,7 @@ impl Links {
                     ));
                     handle
                 };
-                Peer { _diallers: Lane::ALL.map(dial), endpoint, is_back }
+                Peer { _diallers: Lane::ALL.map(dial), endpoint, addresses: [None; 2], is_back }
             });
         }
     }
@@ -155,6 +158,7 @@ impl Shared {
                 let socket =
                     timeout(CONNECT_TIMEOUT + REDIAL.pause(failures, seed), TcpStream::connect(&endpoint))
                         .await??;
+                self.table().note_address(&peer, true, socket.peer_addr()?.ip());
                 timeout(HANDSHAKE_TIMEOUT, self.credentials.dial(tuned(socket)?, peer, lane)).await?
             };
             match dial.await {
@@ -212,6 +216,16 @@ impl Shared {
 }
 
 impl Table {
+    fn note_address(&mut self, peer: &Key, dialled: bool, address: IpAddr) {
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.addresses[usize::from(!dialled)] = Some(address.to_canonical());
+        }
+    }
+
+    fn is_a_peers(&self, address: IpAddr) -> bool {
+        self.peers.values().any(|peer| peer.addresses.contains(&Some(address.to_canonical())))
+    }
+
     fn add(&mut self, outbox: Outbox) -> Option<LinkId> {
         let peer = self.peers.get(&outbox.peer)?;
         if !outbox.dialled {

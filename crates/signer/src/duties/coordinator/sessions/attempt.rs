@@ -1,28 +1,25 @@
 //! Getting one mandate signed, as in ROAST: when a session stalls, start another without the members that it waits
-//! for, and keep the first open. The first session to finish wins.
+//! for, and keep the first open. The first session to finish wins. A member holds up one session at most, so no more than
+//! n − t + 1 are ever open. None is dropped to make room, or liars could crowd out the one that is about to finish.
 //!
 //! A background session may be for only the next few messages (`stake.rs`), so the signatures can come in parts.
 
 use std::ops::Range;
 
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::MemberIndex;
+use federation::{CeremonyId, MemberIndex};
 use threshold::signing::Session;
 
 use super::team::{self, Candidate};
 use crate::{
     Action, Job, Lane, LinkId, Mandate, SessionId, Time,
-    duties::{
-        coordinator::{pace::Pace, peers::Peers},
-        step::Step,
-    },
+    contract::message::max_order,
+    duties::{pace::Pace, peers::Peers, step::Step},
     timing::{BACKGROUND_GRACE, MIN_BACKGROUND_TIMEOUT, WORK_PER_SIGNATURE, WRITE_OFF_AFTER},
 };
 
-/// ROAST keeps all its sessions, at most n − t + 1, or liars could crowd out the one that is about to finish. Large
-/// ones take too much memory for that, so beyond this many, and this many messages in all, the oldest is dropped.
-const KEPT_SESSIONS: usize = 6;
-const KEPT_MESSAGES: usize = 1_024;
+/// A member is late with background work once it has taken this many times as long as most of its team.
+const STRAGGLING: u32 = 4;
 
 pub(super) struct Attempt {
     pub mandate: Mandate,
@@ -48,7 +45,6 @@ pub(super) struct Open {
     /// None while a job has it.
     pub session: Option<Box<Session>>,
     pub asked_at: Time,
-    pub answered_at: Time,
 }
 
 /// A member that has been asked to sign in a session.
@@ -56,7 +52,7 @@ pub(super) struct Cosigner {
     pub member: MemberIndex,
     pub link: LinkId,
     pub first_nonce: u64,
-    pub has_answered: bool,
+    pub answered_at: Option<Time>,
 }
 
 /// What an attempt needs next.
@@ -71,7 +67,7 @@ pub(super) enum Need {
 
 impl Open {
     fn missing(&self) -> impl Iterator<Item = &Cosigner> {
-        self.cosigners.iter().filter(|cosigner| !cosigner.has_answered)
+        self.cosigners.iter().filter(|cosigner| cosigner.answered_at.is_none())
     }
 }
 
@@ -88,9 +84,19 @@ impl Attempt {
         }
     }
 
+    /// The key that signs, by the ceremony that made it.
+    pub fn key(&self) -> CeremonyId {
+        self.mandate.ceremony().id
+    }
+
     /// How many messages have no signature yet.
-    pub fn unsigned(&self) -> usize {
+    fn unsigned(&self) -> usize {
         self.mandate.message_count() - self.signatures.len()
+    }
+
+    /// How many of them one order of nonces can cover. That is all, for any transaction that is planned today.
+    pub fn next_part(&self) -> usize {
+        self.unsigned().min(max_order(self.mandate.lane()))
     }
 
     /// How many messages the open sessions are for, in all.
@@ -137,13 +143,13 @@ impl Attempt {
         }
         team::shortlist(&mut candidates, self.mandate.lane(), quorum);
         let (mut stocked, lacking): (Vec<_>, Vec<_>) =
-            candidates.into_iter().partition(|candidate| candidate.stock >= self.unsigned());
+            candidates.into_iter().partition(|candidate| candidate.stock >= self.next_part());
         if stocked.len() >= quorum {
             stocked.truncate(quorum);
             return Need::Session(stocked);
         }
-        let last_at = stocked.iter().map(|candidate| candidate.stocked_at).max().unwrap_or_default();
-        if self.gathering.is_some_and(|since| self.is_straggling(step, since, last_at, lacking.len())) {
+        let delivered = stocked.iter().map(|candidate| candidate.stocked_at);
+        if self.gathering.is_some_and(|since| self.is_straggling(step, since, delivered)) {
             lacking.iter().for_each(|candidate| peers.note_late(candidate.link, step.now));
             self.gathering = None;
             return Need::Nonces(Vec::new());
@@ -161,24 +167,34 @@ impl Attempt {
             }
             Lane::Background => {
                 open.missing().any(|cosigner| pace.is_silent(cosigner.member, BACKGROUND_GRACE))
-                    || self.is_straggling(step, open.asked_at, open.answered_at, open.missing().count())
+                    || self.is_straggling(
+                        step,
+                        open.asked_at,
+                        open.cosigners.iter().filter_map(|it| it.answered_at),
+                    )
             }
         }
     }
 
-    /// Whether a few members are far behind the rest. If many are, the host is busy and more work would not help.
-    fn is_straggling(&self, step: &Step, asked_at: Time, last_at: Time, missing: usize) -> bool {
-        let taken = last_at.saturating_sub(asked_at);
-        self.mandate.lane() == Lane::Background
-            && missing <= self.mandate.ceremony().committee.max_faulty()
-            && step.since(last_at.max(asked_at)) > MIN_BACKGROUND_TIMEOUT + 2 * taken
+    /// Whether a few of a team are far behind those that `delivered`. If many are, more work would not help.
+    ///
+    /// The deadline is set once all but n − t have delivered, so liars cannot push it back by delivering one by one.
+    fn is_straggling(&self, step: &Step, asked_at: Time, delivered: impl Iterator<Item = Time>) -> bool {
+        if self.mandate.lane() == Lane::Urgent {
+            return false;
+        }
+        let (committee, mut delivered) = (&self.mandate.ceremony().committee, Vec::from_iter(delivered));
+        delivered.sort_unstable();
+        delivered.get(committee.threshold().saturating_sub(committee.max_faulty() + 1)).is_some_and(|most| {
+            step.since(asked_at) > MIN_BACKGROUND_TIMEOUT + STRAGGLING * most.saturating_sub(asked_at)
+        })
     }
 
     /// Orders enough for all that is unsigned, so that each further part takes one round trip.
     pub fn order(&mut self, step: &mut Step, peers: &mut Peers, from: Vec<Candidate>) {
         for candidate in from {
             self.gathering.get_or_insert(step.now);
-            peers.line(candidate.link).expect("a candidate has a line").fill_to(step, self.unsigned());
+            peers.line(candidate.link).expect("a candidate has a line").fill_to(step, self.next_part());
         }
     }
 
@@ -193,7 +209,7 @@ impl Attempt {
     ) {
         let cosigner = |Candidate { member, link, .. }| {
             let (first_nonce, nonces) = peers.line(link).expect("a candidate has a line").take(count);
-            (Cosigner { member, link, first_nonce, has_answered: false }, (member, nonces))
+            (Cosigner { member, link, first_nonce, answered_at: None }, (member, nonces))
         };
         let (cosigners, nonces) = team.into_iter().map(cosigner).unzip();
         // Every open session has stalled, or we would need no other.
@@ -201,22 +217,9 @@ impl Attempt {
             .iter()
             .flat_map(Open::missing)
             .for_each(|cosigner| peers.note_late(cosigner.link, step.now));
-        if self.sessions.len() >= KEPT_SESSIONS && self.open_messages() + count > KEPT_MESSAGES {
-            // Whoever makes us drop a session must not be free to stall the next.
-            for cosigner in self.sessions.remove(0).missing() {
-                peers.at(cosigner.link).into_iter().for_each(|(peer, _)| peer.shun(step.now));
-            }
-        }
         let part = self.signatures.len()..self.signatures.len() + count;
         let mandate = self.mandate.part(part.clone()).expect("no more than is unsigned");
-        self.sessions.push(Open {
-            id,
-            part,
-            cosigners,
-            session: None,
-            asked_at: step.now,
-            answered_at: step.now,
-        });
+        self.sessions.push(Open { id, part, cosigners, session: None, asked_at: step.now });
         (self.is_retrying, self.gathering) = (true, None);
         step.act(Action::Run(mandate.lane(), Job::Start { session: id, mandate, nonces }));
     }

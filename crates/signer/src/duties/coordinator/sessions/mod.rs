@@ -11,14 +11,13 @@ use std::collections::BTreeMap;
 
 use attempt::{Attempt, Need, Open};
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::CeremonyId;
+use federation::{CeremonyId, KeyId, State, ceremony::Phase};
 use stake::Stake;
 use threshold::signing::{self, Answer, Session};
 
-use super::{Peers, proof::unproven_key};
 use crate::{
     Action, Call, Job, Lane, LinkId, Mandate, Refusal, SessionId, Subject,
-    duties::{relayer::Relayer, step::Step},
+    duties::{peers::Peers, relayer::Relayer, step::Step},
 };
 
 /// The most mandates of one key that have sessions open, by lane.
@@ -26,7 +25,7 @@ const MAX_URGENT: usize = 24;
 const MAX_BACKGROUND: usize = 3;
 /// About this many background sessions keep a whole committee busy. More only add to what a failure spoils.
 const BACKGROUND_SESSIONS: usize = 64;
-/// The most signatures that open sessions are for, in each lane. A session holds 128 bytes for each, for each signer.
+/// No further mandate is begun once a key's open sessions in a lane are for this many signatures. A session holds 128 bytes for each, for each signer.
 const MAX_MESSAGES: usize = 2_048;
 
 #[derive(Default)]
@@ -34,7 +33,7 @@ pub(crate) struct Sessions {
     attempts: BTreeMap<Subject, Attempt>,
     /// Whether a background attempt may have something to do. Most steps are about payouts, and pass them over.
     has_background_news: bool,
-    stake: Stake,
+    stakes: BTreeMap<CeremonyId, Stake>,
     pub counts: Counts,
 }
 
@@ -66,24 +65,9 @@ impl Sessions {
         self.in_lane(Lane::Urgent).next().is_some()
     }
 
-    pub(super) fn has_background(&self) -> bool {
-        self.in_lane(Lane::Background).next().is_some()
-    }
-
-    pub fn has_background_jobs(&self) -> bool {
-        self.in_lane(Lane::Background)
-            .flat_map(|attempt| &attempt.sessions)
-            .any(|open| open.session.is_none())
-    }
-
     /// Something has happened in this lane, so its attempts are looked at in the next [`Self::advance`].
     pub(super) fn wake(&mut self, lane: Lane) {
         self.has_background_news |= lane == Lane::Background;
-    }
-
-    /// There is no background work for anyone.
-    pub(super) fn rest(&mut self) {
-        self.stake.rest();
     }
 
     pub(super) fn drop_finished(&mut self, step: &Step, relayer: &Relayer) {
@@ -114,6 +98,11 @@ impl Sessions {
         let is_all = std::mem::take(&mut self.has_background_news);
         if is_all {
             peers.write_off_debts(step.now);
+            let at_work: Vec<_> = self.in_lane(Lane::Background).map(Attempt::key).collect();
+            self.stakes
+                .iter_mut()
+                .filter(|(key, _)| !at_work.contains(key))
+                .for_each(|(_, stake)| stake.rest());
         }
         let mut attempts: Vec<_> = self.attempts.values_mut().collect();
         attempts.retain(|attempt| is_all || attempt.mandate.lane() == Lane::Urgent);
@@ -121,7 +110,7 @@ impl Sessions {
         let mut used: BTreeMap<(Lane, CeremonyId), Used> = BTreeMap::new();
         for attempt in attempts {
             let lane = attempt.mandate.lane();
-            let used = used.entry((lane, attempt.mandate.ceremony().id)).or_default();
+            let used = used.entry((lane, attempt.key())).or_default();
             let is_spent = used.is_ordering
                 || used.signing >= max_signing(&attempt.mandate)
                 || used.messages >= MAX_MESSAGES;
@@ -134,12 +123,13 @@ impl Sessions {
                     used.is_ordering = true;
                 }
                 Need::Session(team) => {
-                    let mut count = attempt.unsigned();
+                    let mut count = attempt.next_part();
                     if lane == Lane::Background {
+                        let stake = self.stakes.entry(attempt.key()).or_default();
                         if attempt.is_retrying() {
-                            self.stake.lose();
+                            stake.lose();
                         }
-                        count = count.min(self.stake.limit());
+                        count = count.min(stake.limit());
                     }
                     self.counts.hedges += u64::from(!attempt.sessions.is_empty());
                     self.counts.asked += count as u64;
@@ -154,7 +144,7 @@ impl Sessions {
     }
 
     /// A session's nonces have been added up, so its members can be asked.
-    pub(super) fn started(
+    pub fn started(
         &mut self,
         step: &mut Step,
         peers: &mut Peers,
@@ -171,7 +161,7 @@ impl Sessions {
             let call = Call::Sign { session: id, subject, first_message, first_nonce, request };
             step.act(Action::Call(cosigner.link, call));
         }
-        (open.session, open.asked_at, open.answered_at) = (Some(session), step.now, step.now);
+        (open.session, open.asked_at) = (Some(session), step.now);
     }
 
     pub(super) fn answered(
@@ -192,7 +182,7 @@ impl Sessions {
         let (Some(cosigner), Some(session)) = (cosigner, &mut open.session) else { return };
         match answer.map(|answer| session.receive(cosigner.member, answer)) {
             Ok(Ok(())) => {
-                (cosigner.has_answered, open.answered_at) = (true, step.now);
+                cosigner.answered_at = Some(step.now);
                 if let Some(answered) = open.session.take_if(|session| session.is_complete()) {
                     step.act(Action::Run(lane, Job::Finish { session: id, answered }));
                 }
@@ -234,7 +224,7 @@ impl Sessions {
             Err(error) => unreachable!("a complete session failed: {error}"),
         };
         if is_background {
-            self.stake.win(part.len());
+            self.stakes.entry(attempt.key()).or_default().win(part.len());
         }
         let signatures = attempt.signed(first, part)?;
         self.attempts.remove(&subject);
@@ -255,4 +245,12 @@ fn find(attempts: &mut BTreeMap<Subject, Attempt>, id: SessionId) -> Option<(Sub
     attempts.iter_mut().find_map(|(subject, attempt)| {
         Some((*subject, attempt.sessions.iter_mut().find(|open| open.id == id)?))
     })
+}
+
+/// The key that the running ceremony still needs a threshold signature from.
+pub(super) fn unproven_key(state: &State) -> Option<KeyId> {
+    match state.running_ceremony()?.phase {
+        Phase::Proving { key_id, signed: false, .. } => Some(key_id),
+        _ => None,
+    }
 }

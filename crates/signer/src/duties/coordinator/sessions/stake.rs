@@ -1,4 +1,4 @@
-//! How many signatures a background session may be for.
+//! How many signatures a background session may be for. Each key has a stake of its own, since each has its own liars.
 //!
 //! One liar wastes the work of everyone else in its session, and a partial signature proves nothing to third parties,
 //! so each coordinator has to find each liar for itself. It does that with small sessions. A sweep begins with a trial
@@ -38,7 +38,7 @@ impl Stake {
         (self.limit, self.has_passed_trial) = ((2 * signatures).clamp(self.limit, MAX_STAKE), true);
     }
 
-    /// There is nothing to sign. By the next sweep, any member may have changed.
+    /// We have nothing to sign with this key. By the next time, any member may have changed.
     pub fn rest(&mut self) {
         self.has_passed_trial = false;
     }

@@ -9,10 +9,7 @@ use federation::MemberIndex;
 
 use crate::{
     Lane, LinkId, Mandate, Time,
-    duties::{
-        coordinator::{pace::Pace, peers::Peers},
-        step::Step,
-    },
+    duties::{pace::Pace, peers::Peers, step::Step},
     timing::BACKGROUND_GRACE,
 };
 
@@ -34,7 +31,7 @@ struct Rank {
     /// It has held up background work, and has still not delivered. It may never, where a silent one is only slow.
     is_overdue: bool,
     is_silent: bool,
-    /// Suspects get a turn each, or fast ones could keep a slow honest one out.
+    /// Suspects are tried in rotation, or fast ones could keep a slow honest one out.
     last_fault: Option<Time>,
     last_late: Option<Time>,
     is_unproven: bool,

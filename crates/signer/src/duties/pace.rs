@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use federation::{Card, Committee, MemberIndex};
 
-use super::Peers;
-use crate::{
-    duties::step::Step,
-    timing::{MAX_TIMEOUT, MIN_TIMEOUT, SAME_SITE},
-};
+use super::{peers::Peers, step::Step};
+use crate::timing::{MAX_TIMEOUT, MIN_TIMEOUT, SAME_SITE};
 
 /// The nearest eighth of a committee are neighbours however far they are. So if all are far apart, about this many lead.
 const LEADS: usize = 8;
@@ -28,7 +25,7 @@ pub(crate) struct Pace {
 
 impl Pace {
     /// How this committee's members are answering just now.
-    pub(super) fn measure(step: &Step, peers: &Peers, committee: &Committee) -> Self {
+    pub fn measure(step: &Step, peers: &Peers, committee: &Committee) -> Self {
         let of = |card: &Card| {
             let peer = peers.get(&card.identity);
             let (delay, distance) =
@@ -48,21 +45,21 @@ impl Pace {
         }
     }
 
-    pub(super) fn members(&self) -> impl ExactSizeIterator<Item = MemberIndex> {
+    pub fn members(&self) -> impl ExactSizeIterator<Item = MemberIndex> {
         (0..self.delays.len() as u16).map(MemberIndex)
     }
 
-    pub(super) fn delay(&self, member: MemberIndex) -> Duration {
+    pub fn delay(&self, member: MemberIndex) -> Duration {
         self.delays[usize::from(member)]
     }
 
     /// Whether a member is so near, beside the way to a quorum, that it can get a payout signed about as soon as we can.
-    pub(super) fn is_neighbour(&self, member: MemberIndex) -> bool {
+    pub fn is_neighbour(&self, member: MemberIndex) -> bool {
         self.distances[usize::from(member)] <= self.radius
     }
 
     /// Whether a member is unreachable, or later than the timeout by more than `grace`.
-    pub(super) fn is_silent(&self, member: MemberIndex, grace: Duration) -> bool {
+    pub fn is_silent(&self, member: MemberIndex, grace: Duration) -> bool {
         self.delay(member) > self.timeout + grace
     }
 

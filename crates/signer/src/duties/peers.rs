@@ -21,7 +21,7 @@ pub(crate) struct Peers {
 }
 
 #[derive(Default)]
-pub(super) struct Peer {
+pub(crate) struct Peer {
     lines: [Option<Line>; 2],
     /// How long its last pong or urgent answer took, on the present link.
     latency: Option<Duration>,
@@ -41,7 +41,7 @@ pub(super) struct Peer {
 }
 
 /// Our end of a dialled link.
-pub(super) struct Line {
+pub(crate) struct Line {
     pub link: LinkId,
     stock: VecDeque<PublicNonce>,
     /// The number of the first nonce in `stock`.
@@ -81,33 +81,33 @@ impl Peers {
         self.links.remove(&link);
     }
 
-    pub(super) fn get(&self, identity: &Key) -> Option<&Peer> {
+    pub fn get(&self, identity: &Key) -> Option<&Peer> {
         self.peers.get(identity)
     }
 
-    pub(super) fn at(&mut self, link: LinkId) -> Option<(&mut Peer, Lane)> {
+    pub fn at(&mut self, link: LinkId) -> Option<(&mut Peer, Lane)> {
         let (identity, lane) = self.links.get(&link)?;
         Some((self.peers.get_mut(identity)?, *lane))
     }
 
-    pub(super) fn line(&mut self, link: LinkId) -> Option<&mut Line> {
+    pub fn line(&mut self, link: LinkId) -> Option<&mut Line> {
         self.at(link).and_then(|(peer, lane)| peer.lines[lane as usize].as_mut())
     }
 
-    pub(super) fn shun(&mut self, identity: &Key, now: Time) {
+    pub fn shun(&mut self, identity: &Key, now: Time) {
         self.peers.entry(*identity).or_default().shun(now);
     }
 
-    pub(super) fn blame(&mut self, identity: &Key, now: Time) {
+    pub fn blame(&mut self, identity: &Key, now: Time) {
         self.peers.entry(*identity).or_default().blame(now);
     }
 
-    pub(super) fn is_open(&self, link: LinkId) -> bool {
+    pub fn is_open(&self, link: LinkId) -> bool {
         self.links.contains_key(&link)
     }
 
     /// Fills each urgent stock that is half empty.
-    pub(super) fn restock(&mut self, step: &mut Step, target: usize) {
+    pub fn restock(&mut self, step: &mut Step, target: usize) {
         for peer in self.peers.values_mut() {
             if !peer.is_shunned(step.now)
                 && let Some(line) = &mut peer.lines[Lane::Urgent as usize]
@@ -123,7 +123,7 @@ impl Peers {
     }
 
     /// Pings every peer that we have not heard from `since`, and that owes no pong already.
-    pub(super) fn probe(&mut self, step: &mut Step, since: Time) {
+    pub fn probe(&mut self, step: &mut Step, since: Time) {
         for peer in self.peers.values_mut() {
             if let Some(line) = &peer.lines[Lane::Urgent as usize]
                 && peer.pinged_at.is_none()
@@ -138,7 +138,7 @@ impl Peers {
         }
     }
 
-    pub(super) fn write_off_debts(&mut self, now: Time) {
+    pub fn write_off_debts(&mut self, now: Time) {
         for peer in self.peers.values_mut() {
             let mut defaulted = false;
             for line in peer.lines.iter_mut().flatten() {
@@ -153,7 +153,7 @@ impl Peers {
     }
 
     /// The member on this link has held up background work. A payout goes by its latency instead.
-    pub(super) fn note_late(&mut self, link: LinkId, now: Time) {
+    pub fn note_late(&mut self, link: LinkId, now: Time) {
         if let Some((peer, Lane::Background)) = self.at(link) {
             peer.late_at = Some(now);
         }

@@ -1,17 +1,22 @@
-//! The clock by which stand-bys step in.
+//! The clock by which stand-bys step in, whether to coordinate, to submit or to post.
 //!
 //! It counts waves and not seconds, and a wave lasts as long as the work should take *at that moment*. So while
-//! everyone is slow it hardly runs, and when the slowness ends nobody finds that their turn came long ago.
+//! everyone is slow it hardly runs, and when the slowness ends nobody finds that their wave came long ago.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{
-    Time,
-    timing::{MAX_STEP, wave},
-};
+use crate::{Time, timing::MAX_STEP};
+
+/// The length of a wave that does not pass.
+pub(crate) const STOPPED: Duration = Duration::MAX;
+
+/// Stand-bys step in by waves that double in size: rank 1, then 2 and 3, then 4 to 7.
+pub(crate) fn wave(rank: usize) -> u32 {
+    usize::BITS - rank.leading_zeros()
+}
 
 /// For how many waves each thing has waited.
-pub(super) struct Waves<K> {
+pub(crate) struct Waves<K> {
     waited: BTreeMap<K, f32>,
     advanced_at: Time,
 }

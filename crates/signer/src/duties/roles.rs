@@ -1,4 +1,4 @@
-//! Whose turn it is to coordinate. Nothing is elected: each member works it out from what it sees, and when two
+//! Who coordinates, and who stands by. Nothing is elected: each member works it out from what it sees, and when two
 //! disagree the worst outcome is a second set of signatures on the same transaction.
 //!
 //! A member leads if none of its neighbours comes before it. So each region has a lead, they race for every payout, and
@@ -11,91 +11,97 @@ use std::{collections::BTreeMap, time::Duration};
 
 use federation::{CeremonyId, Committee, Epoch, MemberIndex, Planned};
 
-use super::{Peers, pace::Pace};
-use crate::duties::step::Step;
+use super::{pace::Pace, peers::Peers, step::Step};
 
-/// A lead and this many stand-bys are on call: they hold nonces, and submit payouts at once.
+/// A lead and this many stand-bys are on call: they hold nonces, and keep their pings fresh.
 const STAND_BYS: usize = 1;
 
 /// Our place in one committee, at one moment.
-pub(crate) struct Turn {
+pub(crate) struct Role {
     pub me: MemberIndex,
     pub pace: Pace,
+    /// The committee's n − t.
+    pub max_faulty: usize,
     /// How many members come before us and are answering.
     pub place: usize,
     /// How many of those are our neighbours. A lead has rank 0.
     pub rank: usize,
 }
 
-impl Turn {
+impl Role {
     fn new(step: &Step, peers: &Peers, committee: &Committee) -> Option<Self> {
         let (me, pace) = (committee.member(&step.me)?, Pace::measure(step, peers, committee));
         let before_us =
             || (0..me.0).map(MemberIndex).filter(|member| !pace.is_silent(*member, Duration::ZERO));
         let (place, rank) =
             (before_us().count(), before_us().filter(|member| pace.is_neighbour(*member)).count());
-        Some(Self { me, pace, place, rank })
+        Some(Self { me, pace, max_faulty: committee.max_faulty(), place, rank })
     }
 }
 
 /// Our places in all the committees that coordinate something.
-pub(crate) struct Turns {
+pub(crate) struct Roles {
     /// In each unretired epoch that we are a member of.
-    epochs: BTreeMap<Epoch, Turn>,
+    epochs: BTreeMap<Epoch, Role>,
     active: Option<Epoch>,
     /// The retired epochs that have something in flight, and a quorum that answers us.
     retired: Vec<Epoch>,
     /// In the running ceremony.
-    pub(super) next: Option<Turn>,
+    pub next: Option<Role>,
 }
 
-impl Turns {
+impl Roles {
     /// `live` are the ceremonies whose keys may have something to sign.
     pub fn new(step: &Step, peers: &Peers, live: &[CeremonyId]) -> Self {
         let (state, mut epochs, mut retired) = (step.state, BTreeMap::new(), Vec::new());
         for record in state.epochs().filter(|record| live.contains(&record.ceremony)) {
             if record.retired_time.is_none() {
-                epochs.extend(Turn::new(step, peers, &record.committee).map(|turn| (record.epoch, turn)));
+                epochs.extend(Role::new(step, peers, &record.committee).map(|role| (record.epoch, role)));
             } else if Pace::measure(step, peers, &record.committee).has_quorum {
                 retired.push(record.epoch);
             }
         }
-        let next = state.running_ceremony().and_then(|running| Turn::new(step, peers, &running.committee));
+        let next = state.running_ceremony().and_then(|running| Role::new(step, peers, &running.committee));
         Self { epochs, active: state.active().map(|active| active.epoch), retired, next }
     }
 
     /// Our place in the active committee, if we have one.
-    pub fn active(&self) -> Option<&Turn> {
+    pub fn active(&self) -> Option<&Role> {
         self.epochs.get(&self.active?)
     }
 
     /// Our place among those who coordinate this transaction, if we have one and a quorum of its signers answers. A
     /// committee that has left may leave flights behind for ever, and they must not keep us busy.
-    pub(super) fn to_sign(&self, planned: &Planned) -> Option<&Turn> {
+    pub fn to_sign(&self, planned: &Planned) -> Option<&Role> {
         if self.retired.contains(&planned.signer) {
             return self.active();
         }
-        self.epochs.get(&planned.signer).filter(|turn| turn.pace.has_quorum)
+        self.epochs.get(&planned.signer).filter(|role| role.pace.has_quorum)
     }
 
     /// Our best rank in any epoch.
     pub fn rank(&self) -> Option<usize> {
-        self.epochs.values().map(|turn| turn.rank).min()
+        self.epochs.values().map(|role| role.rank).min()
     }
 
     /// Our best place in any epoch.
     pub fn place(&self) -> Option<usize> {
-        self.epochs.values().map(|turn| turn.place).min()
+        self.epochs.values().map(|role| role.place).min()
     }
 
     /// Whether we are on call where a quorum answers. A member that has just linked up, or whose link is full, hears
     /// nobody before it and takes itself for the lead. Nonces from everyone would only fill that link further.
-    pub(super) fn needs_stock(&self) -> bool {
-        self.epochs.values().chain(&self.next).any(|turn| turn.rank <= STAND_BYS && turn.pace.has_quorum)
+    pub fn needs_stock(&self) -> bool {
+        self.epochs.values().chain(&self.next).any(|role| role.rank <= STAND_BYS && role.pace.has_quorum)
+    }
+
+    /// Whether we lead in any epoch.
+    pub fn is_lead(&self) -> bool {
+        self.rank() == Some(0)
     }
 
     /// Whether we are a lead or one of its first stand-bys, in an epoch or in the running ceremony.
     pub fn is_on_call(&self) -> bool {
-        self.epochs.values().chain(&self.next).any(|turn| turn.rank <= STAND_BYS)
+        self.epochs.values().chain(&self.next).any(|role| role.rank <= STAND_BYS)
     }
 }
