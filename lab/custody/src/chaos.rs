@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use harness::{
     Options,
-    chaos::{Plan, Report},
+    chaos::{Attack, Plan, Report},
 };
 use tokio::runtime::Runtime;
 
@@ -41,6 +41,9 @@ pub fn run(args: Args) -> Result<()> {
     println!("{}", if args.format.json { serde_json::to_string_pretty(&report)? } else { summary(&report) });
     report.violations.iter().for_each(|violation| eprintln!("{violation}"));
     report.failures.iter().for_each(|failure| eprintln!("{failure}"));
+    if let Some(greedy) = &report.greedy {
+        eprintln!("worst_5s_p99_ms={:.1}", greedy.worst_5s_p99_ms);
+    }
     ensure!(report.ok, "the run with seed {} has failed", report.seed);
     Ok(())
 }
@@ -54,10 +57,22 @@ pub fn relay() -> Result<()> {
 fn summary(report: &Report) -> String {
     let Report { seed, handovers, sent, accepted, wait_max_ms, faults, liars, .. } = report;
     let (verdict, faults, liars) = (if report.ok { "ok" } else { "FAILED" }, faults.len(), liars.len());
+    let (evidence, harm) = match &report.greedy {
+        Some(greedy) => {
+            (greedy.attacks.iter().map(describe).collect(), format!("{} attacks", greedy.attacks.len()))
+        }
+        None => (String::new(), format!("{faults} faults, {liars} liars")),
+    };
     format!(
-        "{verdict}: seed {seed}, {faults} faults, {liars} liars, {handovers} handovers, \
+        "{evidence}{verdict}: seed {seed}, {harm}, {handovers} handovers, \
          {accepted} of {sent} withdrawals accepted, longest wait {wait_max_ms:.0} ms"
     )
+}
+
+fn describe((name, attack): (&String, &Attack)) -> String {
+    let outcomes: Vec<_> =
+        attack.outcomes.iter().map(|(outcome, count)| format!("{count} {outcome}")).collect();
+    format!("{name:<30}{:>8} sent: {}\n", attack.sent, outcomes.join("; "))
 }
 
 #[cfg(feature = "misbehave")]

@@ -63,10 +63,22 @@ pub struct Flood {
 impl Flood {
     /// Starts beside the flooders' own signers. The `kinds` are dealt round among them.
     pub fn start(devnet: &Devnet, recorder: &Recorder, flooders: &[String], kinds: &[Kind]) -> Result<Self> {
+        let mut victims = devnet.cards()?;
+        victims.retain(|card| !flooders.contains(&card.name));
+        Self::of(&victims, devnet, recorder, flooders, kinds)
+    }
+
+    /// The same, of these signers at their cards' endpoints.
+    pub(crate) fn of(
+        victims: &[Card],
+        devnet: &Devnet,
+        recorder: &Recorder,
+        flooders: &[String],
+        kinds: &[Kind],
+    ) -> Result<Self> {
         let (states, answered) = (recorder.states(), Arc::<AtomicU64>::default());
         let state = Arc::clone(&states.borrow());
-        let (request, mut victims) = (request_for_anyone(&state)?, devnet.cards()?);
-        victims.retain(|card| !flooders.contains(&card.name));
+        let request = request_for_anyone(&state)?;
         let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
         let flood = Self { answered, runtime: Some(runtime) };
         for (name, kind) in flooders.iter().zip(kinds.iter().cycle()) {

@@ -4,9 +4,11 @@
 //! two minutes from its scheduled send, and once the faults have ended every handover completes, every request is
 //! decided and every node is ready again.
 //! On a hostile ledger it must also keep the guarantees of [`hostile`].
+//! The greedy profile has no script: its parties attack throughout, and every honest request must be accepted.
 //! A seed fixes the faults, the liars and the load. It cannot fix the system's timing.
 
 mod faults;
+mod greedy;
 mod handover;
 mod machines;
 mod outsiders;
@@ -21,16 +23,19 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use federation::Epoch;
+pub use greedy::{Attack, Findings};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use report::{Blow, Report};
 pub use script::{Fault, FaultProfile, Kind, Phase};
 
-use self::{handover::Handover, machines::Machines, script::Script, world::World};
+use self::{greedy::Greed, handover::Handover, machines::Machines, script::Script, world::World};
 use crate::{
-    Devnet, Options, Recorder, Role, evidence, hostile,
+    Devnet, Options, Recorder, Role,
+    devnet::Usage,
+    evidence, hostile,
     load::{Habits, On503, Profile},
     lock,
     network::{Network, Places, Shape},
@@ -61,6 +66,12 @@ pub struct Plan {
     /// Draw only from these faults [default: all of the profile's].
     #[arg(long, value_enum, value_delimiter = ',', value_name = "KINDS")]
     pub faults: Vec<Kind>,
+    /// With the greedy profile: make only the attacks whose names start like this, such as `member` or `outsider.replays`.
+    #[arg(long, value_delimiter = ',', value_name = "ATTACKS", conflicts_with = "faults")]
+    pub only: Vec<String>,
+    /// With the greedy profile: do the same with nobody greedy, to compare the waits.
+    #[arg(long, conflicts_with_all = ["faults", "only"])]
+    pub control: bool,
     /// The lies that the signers' build can tell. If there are any, some signers lie and all trace their nonces.
     #[arg(skip)]
     pub lies: Vec<String>,
@@ -74,14 +85,27 @@ pub async fn run(
     plan: &Plan,
     say: impl Fn(String) + Send + Sync + 'static,
 ) -> Result<Report> {
+    let is_greedy = plan.profile == FaultProfile::Greedy;
+    ensure!(
+        is_greedy || !plan.control && plan.only.is_empty(),
+        Usage("--only and --control need --profile greedy".into())
+    );
+    ensure!(
+        !is_greedy || plan.faults.is_empty(),
+        Usage("the greedy profile has attacks, and no --faults".into())
+    );
     let (options, plan) = &with_profile(options, plan);
     let devnet = Devnet::scratch(binary, &with_defaults(options, plan))?;
     let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
-    let network = if plan.profile == FaultProfile::ThinLinks {
-        Network::install(binary, &devnet, thin_links(options), &devnet.names(Role::Signer))
-    } else {
-        Network::install(binary, &devnet, Shape::default(), &script.exposed)
-    }?;
+    let (greed, network) = match plan.profile {
+        FaultProfile::Greedy => {
+            Greed::install(binary, &devnet, plan).map(|(greed, network)| (Some(greed), network))?
+        }
+        FaultProfile::ThinLinks => {
+            (None, Network::install(binary, &devnet, thin_links(options), &devnet.names(Role::Signer))?)
+        }
+        _ => (None, Network::install(binary, &devnet, Shape::default(), &script.exposed)?),
+    };
     for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
         fs::write(devnet.clock_file(&node.name), 0_i64.to_le_bytes())?;
     }
@@ -92,7 +116,8 @@ pub async fn run(
     }
     say(format!("seed {}: starting {} signers, with the liars {liars:?}", plan.seed, options.signers));
     devnet.up().await?;
-    let recorder = Recorder::through(&devnet, &network.gateways).await?;
+    let gateways = greed.as_ref().map_or_else(|| network.gateways.clone(), |greed| greed.gateways(&network));
+    let recorder = Recorder::through(&devnet, &gateways).await?;
     let machines = Machines::new(devnet)?;
     let world = Arc::new(World {
         machines,
@@ -105,12 +130,18 @@ pub async fn run(
     });
 
     let mut report = Report { seed: plan.seed, liars, ..Report::default() };
+    let endure = async {
+        match &greed {
+            Some(greed) => greed.endure(&world, plan).await,
+            None => world.endure(plan, &mut script).await,
+        }
+    };
     let endured = tokio::select! {
-        endured = world.endure(plan, &mut script) => endured,
+        endured = endure => endured,
         crash = world.machines.first_crash() => Err(crash),
     };
     (world.say)("checking the promises".into());
-    let judged = world.judge(plan, &mut report, endured.is_ok()).await;
+    let judged = world.judge(plan, greed.as_ref(), &mut report, endured.is_ok()).await;
     let errors = [endured, judged, world.network.confirm()].into_iter().filter_map(Result::err);
     report.failures.extend(errors.map(|error| format!("{error:#}")));
     report.faults = lock(&world.blows).clone();
@@ -122,6 +153,9 @@ pub async fn run(
 fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
     let faults = if plan.faults.is_empty() { plan.profile.kinds() } else { plan.faults.clone() };
     let plan = Plan { faults, ..plan.clone() };
+    if plan.profile == FaultProfile::Greedy {
+        return (Options { regions: true, ..options.clone() }, Plan { lies: Vec::new(), ..plan });
+    }
     if plan.profile != FaultProfile::HostileLedger {
         let regions = options.regions || plan.profile == FaultProfile::ThinLinks;
         return (Options { regions, ..options.clone() }, plan);
@@ -172,10 +206,20 @@ impl World {
     }
 
     /// A run that did not come to its end is still judged, on what it did.
-    async fn judge(&self, plan: &Plan, report: &mut Report, is_complete: bool) -> Result<()> {
+    async fn judge(
+        &self,
+        plan: &Plan,
+        greed: Option<&Greed>,
+        report: &mut Report,
+        is_complete: bool,
+    ) -> Result<()> {
         let devnet = &self.machines.devnet;
         let history = if is_complete { self.recorder.finish().await } else { self.recorder.history().await };
-        let history = evidence::complete(history?, devnet)?;
+        let mut history = evidence::complete(history?, devnet)?;
+        if let Some((findings, failures)) = greed.map(|greed| greed.judge(&mut history)) {
+            report.greedy = Some(findings);
+            report.failures.extend(failures);
+        }
         report.judge(&history);
         if plan.profile == FaultProfile::HostileLedger {
             let breaches = hostile::judge(&history, &lock(&self.upsets_us));

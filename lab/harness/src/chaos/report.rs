@@ -60,6 +60,9 @@ pub struct Report {
     pub liars: BTreeMap<String, Vec<String>>,
     /// Every fault, in the order in which they struck.
     pub faults: Vec<Blow>,
+    /// What the greedy profile adds.
+    #[serde(flatten)]
+    pub greedy: Option<super::Findings>,
 }
 
 impl Report {

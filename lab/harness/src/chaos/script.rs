@@ -73,6 +73,8 @@ pub enum FaultProfile {
     HostileLedger,
     /// The classic faults, where every node's link has so little capacity that a handover fills it.
     ThinLinks,
+    /// One member, replica, gateway, account and outsider each take all that they can, in four regions at 100 Mbit/s.
+    Greedy,
 }
 
 /// What can go wrong.
@@ -143,6 +145,7 @@ impl FaultProfile {
                 let all = <Kind as clap::ValueEnum>::value_variants().iter().copied();
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }
+            Self::Greedy => Vec::new(),
             Self::HostileLedger => {
                 [&Kind::OUTSIDERS[..], &[Kind::Reorganisation, Kind::LostMempool]].concat()
             }

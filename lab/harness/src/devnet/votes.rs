@@ -124,12 +124,16 @@ impl Devnet {
 
     /// The keys of just enough custodians.
     fn custodian_keys(&self, committee: &Committee) -> Result<Vec<CustodianKey>> {
-        let folder = self.dir.join(CUSTODIANS);
-        let files =
-            committee.members[..committee.threshold()].par_iter().map(|card| format!("{}.key", card.name));
-        files
-            .map(|file| Ok(CustodianKey::unlock(folder.join(file), Some(&folder.join(PASSPHRASE)))?))
+        committee.members[..committee.threshold()]
+            .par_iter()
+            .map(|card| self.custodian_key(&card.name))
             .collect()
+    }
+
+    /// The key of this member's custodian.
+    pub(crate) fn custodian_key(&self, member: &str) -> Result<CustodianKey> {
+        let folder = self.dir.join(CUSTODIANS);
+        Ok(CustodianKey::unlock(folder.join(format!("{member}.key")), Some(&folder.join(PASSPHRASE)))?)
     }
 }
 

@@ -13,6 +13,7 @@ mod wiring;
 use std::{
     fs::File,
     io::{self, Read, Write},
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Mutex,
@@ -61,6 +62,7 @@ enum Order {
 pub struct Network {
     /// The URLs at which clients reach the gateways.
     pub(crate) gateways: Vec<String>,
+    approaches: wiring::Approaches,
     processes: Mutex<Vec<Child>>,
     links: Links,
     shape: Shape,
@@ -74,23 +76,46 @@ impl Network {
     /// Puts the devnet, which must not have started, on a new network of `binary`'s relays.
     /// Two signers are linked directly unless one is `exposed`.
     pub fn install(binary: &Path, devnet: &Devnet, shape: Shape, exposed: &[String]) -> Result<Self> {
+        Self::with_attackers(binary, devnet, shape, exposed, &[])
+    }
+
+    /// The same, with a way for these callers to every node. One that is no node gets a link too, in the east.
+    pub(crate) fn with_attackers(
+        binary: &Path,
+        devnet: &Devnet,
+        shape: Shape,
+        exposed: &[String],
+        attackers: &[&str],
+    ) -> Result<Self> {
+        let strangers = attackers.iter().copied().filter(|name| devnet.node(name).is_err());
+        let names: Vec<String> =
+            names(devnet).into_iter().chain(strangers.clone().map(String::from)).collect();
         // In memory if possible: a page that is being written to a disk holds up whoever changes it.
         let file = NamedTempFile::new_in("/dev/shm").or_else(|_| NamedTempFile::new())?;
-        let links = Links::map(file.as_file(), names(devnet))?;
-        for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
-            links.of(&node.name).cap(shape.link_mbit);
+        let links = Links::map(file.as_file(), names.clone())?;
+        let nodes = devnet.nodes().iter().filter(|node| node.role != Role::Ledger);
+        for name in nodes.map(|node| node.name.as_str()).chain(strangers) {
+            links.of(name).cap(shape.link_mbit);
         }
         let port = service::free_ports(1)?;
-        let (routes, gateways) = wiring::wire(devnet, shape, port.base(), exposed)?;
+        let (mut routes, gateways) = wiring::wire(devnet, shape, port.base(), exposed)?;
+        let approaches =
+            wiring::wire_attackers(devnet, shape, port.base(), (attackers, &names), &mut routes)?;
         check_descriptors(routes.len())?;
         let start =
             |_| Command::new(binary).arg("relay").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let processes = (0..PROCESSES).map(start).collect::<io::Result<_>>()?;
-        let network = Self { gateways, processes: Mutex::new(processes), links, shape, _port: port };
-        let greeting: Greeting = (file.path().into(), names(devnet));
+        let network =
+            Self { gateways, approaches, processes: Mutex::new(processes), links, shape, _port: port };
+        let greeting: Greeting = (file.path().into(), names);
         network.tell(&greeting)?;
         routes.into_iter().try_for_each(|route| network.tell(&Order::Open(route)))?;
         network.confirm().map(|()| network)
+    }
+
+    /// Where an attacker reaches a node's port, which is given by its place in the node's list.
+    pub(crate) fn address(&self, attacker: &str, node: &str, port: usize) -> SocketAddr {
+        self.approaches[&(attacker.into(), node.into(), port)]
     }
 
     /// Where the nodes are, and how thin their links.

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -72,6 +72,8 @@ pub(super) struct Route {
     pub(super) callee: String,
     pub(super) address: SocketAddr,
     pub(super) target: SocketAddr,
+    /// The address that the callee sees, if it must be able to tell callers apart.
+    pub(super) source: Option<Ipv4Addr>,
     /// One way.
     pub(super) delay: Duration,
 }
@@ -161,6 +163,9 @@ impl Relay {
             _ => None,
         });
         let far = self.socket().inspect_err(assert_descriptors_suffice)?;
+        if let Some(source) = self.route.source {
+            far.bind((source, 0).into())?;
+        }
         let mut far = far.connect(diverted.unwrap_or(*target)).await?;
         let (near, far) = (near.split(), far.split());
         let there = self.carry(caller, callee, near.0, far.1);
@@ -272,7 +277,9 @@ mod tests {
         links.of("b").cap(mbit_of_b);
         let (mut relays, address, target) =
             (Relays::new(links, None), port.address(0), server.local_addr().unwrap());
-        relays.open(Route { caller: "a".into(), callee: "b".into(), address, target, delay }).unwrap();
+        relays
+            .open(Route { caller: "a".into(), callee: "b".into(), address, target, source: None, delay })
+            .unwrap();
         (relays, TcpStream::connect(address).await.unwrap(), server.accept().await.unwrap().0)
     }
 

@@ -1,6 +1,9 @@
 //! Changes a devnet's configs, before it starts, so that its nodes reach each other only through our network.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr},
+};
 
 use anyhow::{Context, Result};
 use toml::{Table, Value};
@@ -15,6 +18,8 @@ use crate::{
 const CLIENTS: &str = "clients";
 /// Each route has a loopback address of its own, so that its relay knows who is calling.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+/// And each caller may have one, so that a node knows it too.
+const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 2, 0, 1);
 
 /// All who have a link.
 pub(crate) fn names(devnet: &Devnet) -> Vec<String> {
@@ -37,6 +42,37 @@ pub(super) fn wire(
         devnet.configure(&node.name, |config| wires.connect(node.role, config))?;
     }
     Ok((wires.routes, gateways))
+}
+
+/// The address at which an attacker reaches a node's port, by the port's place in the node's list.
+pub(super) type Approaches = BTreeMap<(String, String, usize), SocketAddr>;
+
+/// Adds routes from each attacker to every port but the ledger's. Defences tell callers apart by their addresses,
+/// so every caller in `names` then gets one of its own, except toward itself.
+pub(super) fn wire_attackers(
+    devnet: &Devnet,
+    shape: Shape,
+    port: u16,
+    (attackers, names): (&[&str], &[String]),
+    routes: &mut Vec<Route>,
+) -> Result<Approaches> {
+    let mut wires =
+        Wires { devnet, shape, exposed: &[], port, caller: CLIENTS, routes: std::mem::take(routes) };
+    let mut approaches = Approaches::new();
+    for attacker in attackers {
+        wires.caller = attacker;
+        for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
+            for place in 0..node.ports.len() {
+                approaches.insert((attacker.to_string(), node.name.clone(), place), wires.to(node, place)?);
+            }
+        }
+    }
+    *routes = wires.routes;
+    for route in routes.iter_mut().filter(|route| !attackers.is_empty() && route.caller != route.callee) {
+        let place = names.iter().position(|name| *name == route.caller).expect("every caller has a link");
+        route.source = Some(Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + place as u32));
+    }
+    Ok(approaches)
 }
 
 struct Wires<'a> {
@@ -95,6 +131,7 @@ impl Wires<'_> {
             callee: node.name.clone(),
             address,
             target,
+            source: None,
             delay,
         });
         Ok(address)

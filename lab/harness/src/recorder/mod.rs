@@ -14,7 +14,8 @@ use anyhow::{Context, Result, bail};
 use bitcoin::{Address, OutPoint};
 use bulletin::Reader;
 use federation::{
-    Amount, Event, Key, Position, Request, State, accounts::Accounts, ceremony::Phase, epochs::EpochState,
+    Amount, Event, Key, Position, Request, Sequence, State, accounts::Accounts, ceremony::Phase,
+    epochs::EpochState,
 };
 use follower::Federation;
 use futures::future::try_join_all;
@@ -230,16 +231,20 @@ impl Recorder {
     /// Waits until all that has been accepted is settled, and gives the history. The ledger must be mining.
     /// If something stays unpaid, the history shows that.
     pub async fn finish(&self) -> Result<History> {
-        let state = self.catch_up().await?;
-        let due = state.next_sequence();
+        let due = self.catch_up().await?.next_sequence();
+        let _judged_by_the_checker = self.await_settlement(due).await;
+        Ok(History { due, ..self.history().await? })
+    }
+
+    /// Waits until every withdrawal before `due` has settled.
+    pub(crate) async fn await_settlement(&self, due: Sequence) -> Result<()> {
         let settled = |state: &State| {
             let mut flights = state.vault().flights().filter(|flight| flight.holds_back_payouts());
             let batched = state.books().coins.values().any(|coins| coins.reserved.count > 0);
             (!batched || state.next_sequence() > due)
                 && flights.all(|flight| flight.planned.payments.iter().all(|it| it.sequence >= due))
         };
-        let _judged_by_the_checker = self.wait_for("payouts to settle", settled).await;
-        Ok(History { due, ..self.history().await? })
+        self.wait_for("payouts to settle", settled).await.map(drop)
     }
 
     /// The history so far, in which nothing is due yet. The ledger and the log must be up.
