@@ -25,6 +25,7 @@ mod depositors;
 pub mod devnet;
 pub mod evidence;
 pub mod flood;
+pub mod greed;
 pub mod history;
 pub mod hostile;
 pub mod load;

@@ -17,6 +17,7 @@
 //! | `chain` | the ledger node and its miner |
 //! | `people` | depositors and custodians |
 //! | `outsiders` | those who make a ledger hostile |
+//! | `greed` | a member and an account that sign all that they can |
 //! | `faults` | all that goes wrong |
 //! | `findings`, `judge` | the judge: [`harness::check`], and whether all work got done |
 #![cfg(feature = "misbehave")]

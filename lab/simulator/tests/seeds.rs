@@ -55,6 +55,11 @@ fn a_hostile_ledger_has_broken_these_seeds_before() {
     [18, 19, 161, 294, 389].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
 }
 
+#[test]
+fn a_greedy_member_is_voted_out_and_a_greedy_account_gets_nobody_refused() {
+    (0..6).into_par_iter().map(Scenario::greedy).for_each(passes);
+}
+
 fn passes(scenario: Scenario) {
     let seed = scenario.seed;
     let failures = run(scenario, Trace::Off).failures;

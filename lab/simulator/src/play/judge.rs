@@ -69,6 +69,9 @@ impl World {
             {
                 self.findings.failures.push(format!("{member} is honest, and was excluded for {reason:?}"));
             }
+            if self.scenario.is_greedy {
+                self.mind_the_honest(event);
+            }
             milestone(event).into_iter().for_each(|what| self.findings.count(what));
         }
         if !block.record.events.is_empty()

@@ -4,6 +4,7 @@
 mod capacity;
 mod chain;
 mod faults;
+mod greed;
 mod judge;
 mod links;
 mod log;
@@ -51,6 +52,7 @@ impl World {
             Due::Dial(pid) => self.dial(pid),
             Due::Deliver(link, end) => self.deliver(link, end),
             Due::Append(branch, entry) => self.append(branch, entry),
+            Due::Smuggle(entry) => self.log.branches[0].waiting.push(entry),
             Due::LogBlock => self.grow_log(),
             Due::Ask(pid, question) => self.answer(pid, *question),
             Due::TipTimeout(number) => self.time_out_tip(number),
@@ -61,6 +63,9 @@ impl World {
                 self.govern();
                 if self.scenario.is_ledger_hostile {
                     self.mind_hostile_ledger();
+                }
+                if self.scenario.is_greedy {
+                    self.be_greedy();
                 }
                 self.watch_progress();
                 self.after(ms(250), Due::Round);

@@ -1,6 +1,7 @@
 //! All that a seed fixes before a run starts.
 
 mod faults;
+mod greedy;
 mod hostile;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -52,6 +53,8 @@ pub struct Scenario {
     pub(crate) usual_fee_rate: FeeRate,
     /// Whether outsiders act, and the run is held to more than the five promises.
     pub(crate) is_ledger_hostile: bool,
+    /// Whether the one corrupt member, and one account, sign all that they can.
+    pub(crate) is_greedy: bool,
     pub(crate) withdrawals_per_s: f64,
     /// The load ends after this many withdrawals and deposits, which keeps a run with long faults cheap.
     pub(crate) max_orders: usize,
@@ -105,6 +108,7 @@ impl Scenario {
             reserve: Amount::from_sat(20_000_000),
             usual_fee_rate: FeeRate(0),
             is_ledger_hostile: false,
+            is_greedy: false,
             latency: ms(pick(rng, &[1, 1, 5, 20, 60])),
             link_kbit_per_s: None,
             log_pace: ms(pick(rng, &[25, 50, 80])),

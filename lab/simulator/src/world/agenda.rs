@@ -25,6 +25,8 @@ pub(crate) enum Due {
     /// An entry reaches a branch of the log.
     Append(usize, Vec<u8>),
     LogBlock,
+    /// A lying leader puts an entry on the log, past admission.
+    Smuggle(Vec<u8>),
     /// A question reaches the ledger node.
     Ask(Pid, Box<Question>),
     /// The question about the tip with this number has waited long enough.

@@ -76,7 +76,8 @@ impl People {
 
     /// The genesis file, and the opening balances.
     pub fn found(&self, scenario: &Scenario) -> (Genesis, Accounts) {
-        let balances = (0..DEPOSITORS).map(|index| (self.depositors.account(index), OPENING_BALANCE));
+        let accounts = DEPOSITORS + u64::from(scenario.is_greedy);
+        let balances = (0..accounts).map(|index| (self.depositors.account(index), OPENING_BALANCE));
         let (balances, file) =
             BalancesFile::encode("balances", balances.collect()).expect("they are distinct");
         let opening = Accounts::opening(&balances, &file[..]).expect("it was just encoded");
@@ -95,6 +96,11 @@ impl People {
             committee: self.committee(&scenario.committees[0]),
         };
         (Genesis::parse(&charter.to_toml()).expect("a scenario is valid"), opening)
+    }
+
+    /// The depositor after those that the load uses.
+    pub fn greedy_account(&self) -> Secret {
+        self.depositors.secret(DEPOSITORS)
     }
 
     pub fn member(&self, identity: &Key) -> Member {

@@ -1,27 +1,15 @@
 //! A depositor with one small account, whose well-signed requests cost it nothing because they are not accepted.
 
 use anyhow::Result;
-use federation::{Amount, Key, RequestId, State, Timestamp};
+use federation::{Amount, Key, Request, State, Timestamp};
 use gateway::api::SignedRequest;
 use threshold::Secret;
 
 use super::{http::Crowd, party::Party};
-use crate::Recorder;
+use crate::{Recorder, greed::Flaw};
 
 const DEPOSIT: Amount = Amount::from_sat(10_000_000);
-const SMALL: Amount = Amount::from_sat(1_000);
 const BYTES_PER_S: usize = 200_000;
-
-/// What keeps a request from being accepted.
-#[derive(Clone, Copy)]
-enum Flaw {
-    Overdraws,
-    /// It is deferred, and so can be sent for ever.
-    FromTheFuture,
-    /// It expires on its way, so no decision ever comes for the gateway that waits for one.
-    AboutToExpire,
-    None,
-}
 
 fn secret() -> Secret {
     Secret::from_bytes(&[0x67; 32]).expect("it is below the group's order")
@@ -43,7 +31,6 @@ pub(super) fn attack(party: &Party) {
         ("refused-requests", Flaw::Overdraws, Crowd { connections: 300, most_per_s: 1_000 }),
         // More than a gateway has places.
         ("expiring-requests", Flaw::AboutToExpire, Crowd { connections: 2_800, most_per_s: 900 }),
-        // In case an account that is sometimes accepted is forgiven the rest.
         ("paid-requests", Flaw::None, Crowd { connections: 2, most_per_s: 2 }),
     ];
     for (attack, flaw, crowd) in through_gateways {
@@ -54,18 +41,17 @@ pub(super) fn attack(party: &Party) {
     }
     for (attack, flaw) in [("refused-entries", Flaw::Overdraws), ("deferred-entries", Flaw::FromTheFuture)] {
         let secret = secret();
-        party.pour(attack, BYTES_PER_S, move |state| Some(super::entry_of(&request(state, &secret, flaw))));
+        party.pour(attack, BYTES_PER_S, move |state| {
+            Some(flaw.entry(state, &secret, now(), &mut rand::thread_rng()))
+        });
     }
 }
 
 fn request(state: &State, secret: &Secret, flaw: Flaw) -> SignedRequest {
-    let (now_ms, lifetime_ms) = (service::now_ms(), state.params().request_lifetime_s * 1_000);
-    let (time_ms, amount) = match flaw {
-        Flaw::Overdraws => (now_ms, DEPOSIT * 2),
-        Flaw::FromTheFuture => (now_ms + 3_600_000, SMALL),
-        Flaw::AboutToExpire => (now_ms - lifetime_ms, DEPOSIT * 2),
-        Flaw::None => (now_ms, SMALL),
-    };
-    let id = RequestId::new(Timestamp(time_ms), rand::random());
-    SignedRequest::with_id(state.id(), secret, id, &ledger::sim::nobody(), amount)
+    let Request { id, amount, .. } = flaw.request(state, secret, now(), &mut rand::thread_rng());
+    SignedRequest::with_id(state.id(), secret, id, &ledger::sim::nobody(), amount, None)
+}
+
+fn now() -> Timestamp {
+    Timestamp(service::now_ms())
 }

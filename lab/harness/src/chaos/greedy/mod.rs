@@ -15,15 +15,12 @@ mod wire;
 
 use std::{
     collections::{BTreeMap, HashMap},
-    str::FromStr,
     sync::Arc,
     time::Duration,
 };
 
-use ::gateway::api::SignedRequest;
 use anyhow::{Context, Result, ensure};
-use bitcoin::Address;
-use federation::{Event, Request};
+use federation::Event;
 pub use party::Attack;
 use serde::Serialize;
 use tokio::{
@@ -252,10 +249,4 @@ impl Drop for Attackers {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
-}
-
-/// What a gateway would append for this request.
-fn entry_of(signed: &SignedRequest) -> Vec<u8> {
-    let script = Address::from_str(&signed.address).expect("we wrote it").assume_checked().script_pubkey();
-    Request { account: signed.account, id: signed.id, amount: signed.amount, script }.seal(&signed.signature)
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bulletin::Reader;
-use federation::{Amount, Digest, Entry, Key, RequestId, State, Timestamp};
+use federation::{Amount, Digest, Entry, Key, Request, RequestId, State, Timestamp};
 use gateway::api::SignedRequest;
 use rand::Rng;
 use threshold::Secret;
@@ -67,18 +67,23 @@ impl Hoard {
 }
 
 /// A request in this account's name that only a check of its signature exposes.
-pub(super) fn forgery(account: Key) -> SignedRequest {
+fn forgery(account: Key) -> SignedRequest {
     thread_local!(static FORGED: SignedRequest = {
         let forger = Secret::generate(&mut rand::thread_rng());
-        SignedRequest::new(&Digest::default(), &forger, &ledger::sim::nobody(), Amount::from_sat(10_000))
+        SignedRequest::new(&Digest::default(), &forger, &ledger::sim::nobody(), Amount::from_sat(10_000), None)
     });
     let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
     FORGED.with(|forged| SignedRequest { account, id, ..forged.clone() })
 }
 
+pub(super) fn forged_entry(account: Key) -> Vec<u8> {
+    let SignedRequest { id, amount, max_fee, signature, .. } = forgery(account);
+    Request { account, id, amount, max_fee, script: ledger::sim::nobody().script_pubkey() }.seal(&signature)
+}
+
 /// `victim` is the busiest honest account, which a defence might blame for what is forged in its name.
 pub(super) fn attack(party: &Party, victim: Key, hoard: Hoard) {
-    party.pour("forged-entries", BYTES_PER_S, move |_| Some(super::entry_of(&forgery(victim))));
+    party.pour("forged-entries", BYTES_PER_S, move |_| Some(forged_entry(victim)));
     party.pour("empty-entries", BYTES_PER_S / 10, |_| Some(Vec::new()));
     party.attack("replays", |party, score| replay_the_log(party, score, hoard));
     let question = |_: &State| Some(wire::ask_head());

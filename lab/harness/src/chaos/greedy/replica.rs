@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{
-    outsider::{BYTES_PER_S, Hoard, forgery},
+    outsider::{BYTES_PER_S, Hoard, forged_entry},
     party::{Party, Score},
     wire::{self, APPEND, ENQUIRE, ENTRY_AT, FINAL, FOLLOW, HELD, REFUSED, TAG_END},
 };
@@ -100,9 +100,7 @@ pub(super) async fn usurp(
     party.pour("early-replays", BYTES_PER_S, move |_| hoard.any());
     let itself = Party { replicas: vec![private], ..party.clone() };
     for (attack, bytes_per_s, padding) in STUFFING_BYTES_PER_S {
-        itself.pour(attack, bytes_per_s, move |_| {
-            Some([super::entry_of(&forgery(victim)), vec![0; padding]].concat())
-        });
+        itself.pour(attack, bytes_per_s, move |_| Some([forged_entry(victim), vec![0; padding]].concat()));
     }
     Ok(Some(Usurper { _engine: engine, _port: port }))
 }
