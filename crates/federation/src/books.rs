@@ -147,6 +147,11 @@ impl State {
         Books { coins, balances, unsettled, held: owed, reserve, missing, shortfall }
     }
 
+    /// The reserve, as in the books.
+    pub fn reserve(&self) -> SignedAmount {
+        self.reserve
+    }
+
     /// Whether the running sums in the books equal every account and every coin, added up afresh.
     pub fn recount(&self) -> bool {
         self.accounts.recount() == self.accounts.total()

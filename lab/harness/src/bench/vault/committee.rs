@@ -4,19 +4,20 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use federation::{
-    Body, Card, Committee, Entry, FeeRate, Height, MemberIndex, PlanNumber, State, Statement,
+    Body, Card, Committee, Entry, Height, MemberIndex, PlanNumber, State, Statement,
     ceremony::{Ceremony, Findings, Phase},
     governance::{Action, Motion},
     settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Sighting, Summary, scan},
     vault::Flight,
 };
-use ledger::Ledger;
 use rand_chacha::ChaCha8Rng;
 use threshold::{
     Secret,
     keygen::{Dealing, Share},
     signing::{self, Session},
 };
+
+use super::miner::Miner;
 
 pub(super) struct Member {
     card: Card,
@@ -44,7 +45,7 @@ impl Member {
     }
 
     /// Its part in the ceremony's present phase.
-    pub(super) fn play(&self, state: &State, ledger: &Ledger, rng: &mut ChaCha8Rng) -> Result<Vec<Entry>> {
+    pub(super) fn play(&self, state: &State, miner: &Miner, rng: &mut ChaCha8Rng) -> Result<Vec<Entry>> {
         let ceremony = state.newest_ceremony();
         let seat = ceremony.committee.member(&self.card.identity).context("the ceremony is another's")?;
         let statements = match ceremony.phase {
@@ -56,7 +57,7 @@ impl Member {
                 let findings = Findings { good_shares: [seat].into_iter().collect(), ..Findings::default() };
                 vec![Statement::Verdict { ceremony: ceremony.id, findings, complaints: Vec::new() }]
             }
-            _ => self.prove(ceremony, seat, observe(ledger), rng)?,
+            _ => self.prove(ceremony, seat, observe(miner), rng)?,
         };
         Ok(statements.into_iter().map(|statement| self.says(statement, state)).collect())
     }
@@ -92,14 +93,13 @@ impl Member {
     }
 }
 
-fn observe(ledger: &Ledger) -> Observation {
-    let fee_rate = FeeRate(ledger.fee_estimate().0.div_ceil(1_000));
-    Observation { tip: Height(ledger.chain().height().into()), fee_rate }
+fn observe(miner: &Miner) -> Observation {
+    Observation { tip: miner.tip(), fee_rate: miner.fee_estimate() }
 }
 
 /// What every member reports now, and the chunks of the blocks that it votes on.
-pub(super) fn report(state: &State, ledger: &Ledger, relayed: PlanNumber) -> (Report, Vec<Chunk>) {
-    let observation = observe(ledger);
+pub(super) fn report(state: &State, miner: &Miner, relayed: PlanNumber) -> (Report, Vec<Chunk>) {
+    let (ledger, observation) = (&miner.ledger, observe(miner));
     let deep = (observation.tip + 1).since(Height(state.params().confirmation_depth));
     let scan_block = |height: u64| {
         // Other people's traffic pays no key of ours, and is slow to build.

@@ -22,6 +22,7 @@ pub struct Figures {
     pub violations: Vec<String>,
     pub sent: u64,
     pub refused: u64,
+    pub fee_too_low: u64,
     pub late: u64,
     pub batch_interval_ms: u64,
     pub wait_p99_ms: f64,
@@ -29,6 +30,10 @@ pub struct Figures {
     pub overhead_vbytes_per_withdrawal: f64,
     pub fees_over_market: f64,
     pub payout_fees_over_market: f64,
+    pub mean_price: u64,
+    pub reserve_at_start: i64,
+    pub reserve_least: i64,
+    pub reserve_at_end: i64,
     pub handover_blocks: u64,
     pub sweep_p99_blocks: u64,
     pub handover_vbytes: u64,
@@ -46,13 +51,19 @@ impl Figures {
         macro_rules! combine {
             ($how:expr => $($field:ident),*) => { $(self.$field = $how(self.$field, other.$field);)* };
         }
-        combine!(u64::saturating_add => sent, refused, late);
+        combine!(u64::saturating_add => sent, refused, fee_too_low, late);
         combine!(f64::max => wait_p99_ms, wait_max_ms, overhead_vbytes_per_withdrawal, fees_over_market);
         combine!(f64::max => payout_fees_over_market);
         combine!(u64::max => handover_blocks, sweep_p99_blocks, handover_vbytes, handover_overhead_vbytes);
         combine!(u64::max => handover_fees, coins_at_start, coins_at_most, coins_at_end, young_coins_at_end);
         // Fewer coins would make the handover easier.
         combine!(u64::min => coins_at_handover);
+        combine!(u64::max => mean_price);
+        combine!(i64::min => reserve_least);
+        // These two are of one play, so that they can be compared.
+        if other.reserve_at_end - other.reserve_at_start < self.reserve_at_end - self.reserve_at_start {
+            (self.reserve_at_start, self.reserve_at_end) = (other.reserve_at_start, other.reserve_at_end);
+        }
         self.correct &= other.correct;
         self.violations.extend(other.violations);
         self
@@ -77,9 +88,21 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub(super) fn new(miner: &Miner) -> Self {
-        let coins_at_start = miner.coins.len() as u64;
-        Self { figures: Figures { coins_at_start, ..Figures::default() }, ..Self::default() }
+    pub(super) fn new(miner: &Miner, state: &State) -> Self {
+        let (coins_at_start, reserve) = (miner.coins.len() as u64, state.reserve().to_sat());
+        let figures = Figures {
+            coins_at_start,
+            reserve_at_start: reserve,
+            reserve_least: reserve,
+            ..Figures::default()
+        };
+        Self { figures, ..Self::default() }
+    }
+
+    /// After each block of the log.
+    pub(super) fn read_reserve(&mut self, state: &State) {
+        self.figures.reserve_at_end = state.reserve().to_sat();
+        self.figures.reserve_least = self.figures.reserve_least.min(self.figures.reserve_at_end);
     }
 
     pub(super) fn activated(&mut self, miner: &Miner, state: &State) {
@@ -92,7 +115,8 @@ impl Meter {
     }
 
     pub(super) fn retired(&mut self, miner: &Miner) {
-        self.figures.handover_blocks = self.handover.take().map_or(0, |start| miner.tip().since(start));
+        let blocks = self.handover.take().map_or(0, |start| miner.tip().since(start));
+        self.figures.handover_blocks = self.figures.handover_blocks.max(blocks);
     }
 
     /// A child's fee counts once it is signed, as anyone may yet get it mined.
@@ -114,11 +138,17 @@ impl Meter {
     }
 
     /// After a block.
-    pub(super) fn mined(&mut self, ours: &[impl AsRef<Planned>], miner: &Miner, state: &State) {
+    pub(super) fn mined(
+        &mut self,
+        ours: &[impl AsRef<Planned>],
+        miner: &Miner,
+        state: &State,
+        clients: &Clients,
+    ) {
         if let Some(start) =
             self.handover.filter(|_| self.unswept.len() as u64 * 100 > self.figures.coins_at_handover)
         {
-            self.figures.sweep_p99_blocks = miner.tip().since(start);
+            self.figures.sweep_p99_blocks = self.figures.sweep_p99_blocks.max(miner.tip().since(start));
         }
         for planned in ours.iter().map(AsRef::as_ref) {
             if planned.is_payout() {
@@ -128,7 +158,8 @@ impl Meter {
                 self.market_fees += miner.rate.fee(planned.vbytes);
             }
             if miner.tip().since(planned.planned_tip.max(miner.last_rise)) > PROMPT_BLOCKS {
-                self.figures.late += planned.payments.len() as u64;
+                let honest = planned.payments.iter().filter(|it| !clients.hostile.contains(&it.sequence));
+                self.figures.late += honest.count() as u64;
             }
             for coin in &planned.inputs {
                 self.unswept.remove(&coin.outpoint);
@@ -144,12 +175,14 @@ impl Meter {
     }
 
     pub(super) fn figures(self, clients: &Clients) -> Figures {
-        let unpaid = (clients.waits_ms.len() as u64..clients.sent).map(|_| ENDLESS);
+        let unpaid = (clients.waits_ms.len() as u64..clients.sent - clients.fee_too_low).map(|_| ENDLESS);
         let waits = clients.waits_ms.iter().map(|wait_ms| *wait_ms as f64).chain(unpaid);
         let ratio = |part: u64, whole: u64| (100.0 * part as f64 / whole.max(1) as f64).round() / 100.0;
         Figures {
             sent: clients.sent,
             refused: clients.refused,
+            fee_too_low: clients.fee_too_low,
+            mean_price: clients.fees.to_sat() / (clients.accepted - clients.hostile.len() as u64).max(1),
             wait_p99_ms: percentile(waits.clone(), 99),
             wait_max_ms: waits.fold(0.0, f64::max),
             overhead_vbytes_per_withdrawal: ratio(self.overhead_vbytes, clients.accepted),

@@ -1,9 +1,18 @@
 //! What other people bid for block space, block by block.
 
 use ledger::model::{FeeMarket, Rate};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// Blocks in a day on Bitcoin.
-const DAY_BLOCKS: u64 = 144;
+pub(super) const DAY_BLOCKS: u64 = 144;
+/// The usual rate on some days of the year, after Bitcoin's in 2023: a quiet winter, a rush in May, and a dear end.
+#[rustfmt::skip]
+const YEAR: [(u64, f64); 27] = [
+    (0, 4.0), (30, 8.0), (45, 15.0), (80, 25.0), (100, 12.0), (118, 20.0), (123, 90.0), (127, 320.0), (131, 90.0),
+    (140, 45.0), (160, 25.0), (190, 10.0), (240, 9.0), (258, 25.0), (280, 5.0), (300, 12.0), (309, 60.0), (320, 210.0),
+    (326, 50.0), (334, 45.0), (339, 150.0), (345, 80.0), (350, 320.0), (354, 150.0), (360, 100.0), (364, 160.0), (365, 60.0),
+];
 
 /// How the fee market moves.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +30,13 @@ pub enum Market {
     Climb,
     /// Half-full blocks, whose price goes from 2 sat/vB at night to 20 by day.
     Daily,
+    /// Full blocks at the rates of 2023: a quarter less at night and more by day, and a fifth either way from
+    /// block to block. The highest is 480 sat/vB.
+    Year,
+    /// Full blocks at 10 sat/vB. In the handover that doubles twice, and later falls back. Nothing is evicted.
+    Swell,
+    /// Others take half of each block: at 5 sat/vB, or just above the best payout that the last block left behind.
+    Outbid,
 }
 
 impl Market {
@@ -32,14 +48,37 @@ impl Market {
             Self::Jump => (spike(&[(25, 100)], block), 1.0),
             Self::Climb => (spike(&[(23, 16), (24, 25), (25, 40), (26, 63), (27, 100)], block), 1.0),
             Self::Daily => (2 + (block % DAY_BLOCKS).min(DAY_BLOCKS - block % DAY_BLOCKS) / 4, 0.5),
+            Self::Year => (in_the_year(block), 1.0),
+            Self::Swell => (
+                [(56, 10), (29, 40), (25, 20), (0, 10)]
+                    .iter()
+                    .find(|step| block >= step.0)
+                    .map_or(0, |step| step.1),
+                1.0,
+            ),
+            Self::Outbid => (5, 0.5),
         };
         FeeMarket { rate: Rate(sat_per_vbyte * 1_000), share }
     }
 
     /// The mempool's floor beside these bids. In a spike it evicts and refuses all that would not be mined.
     pub(super) fn floor(self, bids: FeeMarket) -> Rate {
-        if matches!(self, Self::Spike | Self::Jump | Self::Climb) { bids.rate } else { Rate(0) }
+        match self {
+            Self::Spike | Self::Jump | Self::Climb => bids.rate,
+            Self::Year => Rate(bids.rate.0 / 5),
+            _ => Rate(0),
+        }
     }
+}
+
+fn in_the_year(block: u64) -> u64 {
+    let next = YEAR.partition_point(|(day, _)| day * DAY_BLOCKS <= block).min(YEAR.len() - 1);
+    let ((from_day, from), (to_day, to)) = (YEAR[next - 1], YEAR[next]);
+    let progress = (block - from_day * DAY_BLOCKS) as f64 / ((to_day - from_day) * DAY_BLOCKS) as f64;
+    let usual = from * (to / from).powf(progress.min(1.0));
+    let hour = (block % DAY_BLOCKS).min(DAY_BLOCKS - block % DAY_BLOCKS) as f64 / DAY_BLOCKS as f64;
+    let noise = ChaCha8Rng::seed_from_u64(block).gen_range(0.8..1.2);
+    (usual * (0.75 + hour) * noise).round() as u64
 }
 
 /// The rate at `block` of a market that starts at 10 sat/vB, takes each of these steps at its block, and falls back.

@@ -1,16 +1,22 @@
 //! The ledger, and what its blocks show of the federation. The figures and checks rest on this, not on the state.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, anyhow};
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
-use federation::{Height, Timestamp, settlement::Memo};
-use ledger::model::{Ledger, Limits, Rate};
+use federation::{FeeRate, Height, Planned, Timestamp, settlement::Memo};
+use ledger::model::{Entry, Guards, Ledger, Limits, Rate, Tx};
 
-use super::market::Market;
+use super::{Market, Scenario};
+use crate::hostile;
 
 /// With a memo for each, this many deposits make a standard transaction.
 const DEPOSITS_PER_TRANSACTION: usize = 1_000;
+/// In satoshis per vbyte. Others give up above this.
+const MOST_OUTBID: u64 = 100;
 
 pub(super) struct Miner {
     pub(super) ledger: Ledger,
@@ -20,8 +26,12 @@ pub(super) struct Miner {
     pub(super) coins: HashMap<OutPoint, Amount>,
     /// What others pay now.
     pub(super) rate: Rate,
-    /// The tip when that last rose.
+    /// What they paid as many blocks ago as the members' estimates lag.
+    estimated: Rate,
+    /// The tip when `rate` last rose.
     pub(super) last_rise: Height,
+    /// What outbids the best payout that the last block left behind, if that is worth it.
+    outbidding: Option<Rate>,
     payments: u64,
     pruned: Height,
 }
@@ -33,7 +43,9 @@ impl Miner {
             scripts: HashSet::new(),
             coins: HashMap::new(),
             rate: Rate::QUIET,
+            estimated: Rate::QUIET,
             last_rise: Height(0),
+            outbidding: None,
             payments: 0,
             pruned: Height(0),
         }
@@ -55,17 +67,46 @@ impl Miner {
             let coin =
                 |amount: &u64| TxOut { value: Amount::from_sat(*amount), script_pubkey: script.clone() };
             let memo = TxOut { value: Amount::ZERO, script_pubkey: memo.script() };
-            self.payments += 1;
-            let outputs = amounts.iter().map(coin).chain([memo]).collect();
-            let paid = self.ledger.pay(self.payments, outputs, now.0 * 1_000);
-            paid.map_err(|reason| anyhow!("the ledger refuses a deposit: {reason}"))?;
+            self.pay(amounts.iter().map(coin).chain([memo]).collect(), now)?;
         }
         Ok(())
     }
 
+    pub(super) fn pay(&mut self, outputs: Vec<TxOut>, now: Timestamp) -> Result<()> {
+        self.payments += 1;
+        let paid = self.ledger.pay(self.payments, outputs, now.0 * 1_000);
+        paid.map(drop).map_err(|reason| anyhow!("the ledger refuses a deposit: {reason}"))
+    }
+
+    /// Has a hostile recipient of this payout do what it can to keep our children out.
+    pub(super) fn pin(&mut self, payout: &Planned, now: Timestamp) {
+        let (market, floor) = (FeeRate(self.rate.0 / 1_000), self.ledger.mempool().min_rate());
+        for pin in hostile::pin(payout, market, floor) {
+            #[expect(clippy::disallowed_methods, reason = "the pinner has signed it")]
+            let package = [Tx::presumed_signed(pin)];
+            let _may_fail = self.ledger.submit_package("pinner", &package, Guards::default(), now.0 * 1_000);
+        }
+    }
+
+    /// Whether the mempool holds anything that pays the federation.
+    pub(super) fn has_pending_coins(&self) -> bool {
+        let mut outputs = self.ledger.mempool().entries().flat_map(|entry| &entry.tx.output);
+        outputs.any(|output| self.scripts.contains(&output.script_pubkey))
+    }
+
+    /// What the members' nodes answer when asked for a fee rate.
+    pub(super) fn fee_estimate(&self) -> FeeRate {
+        FeeRate(Rate::QUIET.max(self.estimated).max(self.ledger.mempool().min_rate()).0.div_ceil(1_000))
+    }
+
     /// Moves the market to where it is after this many blocks.
-    pub(super) fn move_market(&mut self, market: Market, block: u64) {
-        let bids = market.at(block);
+    pub(super) fn move_market(&mut self, &Scenario { market, estimate_lag, .. }: &Scenario, block: u64) {
+        let mut bids = market.at(block);
+        self.estimated = market.at(block.saturating_sub(estimate_lag)).rate;
+        if matches!(market, Market::Outbid) {
+            bids.rate = self.outbidding.unwrap_or(bids.rate);
+            self.estimated = bids.rate;
+        }
         self.ledger.set_fee_market(bids);
         self.ledger.set_mempool_floor(market.floor(bids));
         if std::mem::replace(&mut self.rate, bids.rate) < bids.rate {
@@ -83,13 +124,26 @@ impl Miner {
             let ours = tx.output.iter().zip(0..).filter(|(it, _)| self.scripts.contains(&it.script_pubkey));
             self.coins.extend(ours.map(|(output, vout)| (OutPoint::new(tx.txid, vout), output.value)));
         }
+        let pool = self.ledger.mempool();
+        let with_children = |payout: &Arc<Entry>| {
+            let children = pool.children(&payout.tx).into_iter().filter_map(|txid| pool.get(txid));
+            let (fee, vbytes) =
+                children.chain([payout]).fold((0, 0), |sum, it| (sum.0 + it.fee, sum.1 + it.tx.vbytes));
+            fee / vbytes
+        };
+        let payouts = pool.entries().filter(|it| it.tx.version.0 == 3 && pool.parents(&it.tx).is_empty());
+        let best = payouts.map(with_children).max().filter(|rate| *rate <= MOST_OUTBID);
+        self.outbidding = best.map(|rate| Rate((rate + 1) * 1_000));
     }
 
     /// A quarter's blocks would not fit in memory.
     pub(super) fn prune_up_to(&mut self, settled: Height) {
+        let pinner = hostile::pinner();
         while self.pruned < settled {
             self.pruned = self.pruned + 1;
-            self.ledger.prune(self.pruned.0 as u32, |script| self.scripts.contains(script));
+            self.ledger.prune(self.pruned.0 as u32, |script| {
+                self.scripts.contains(script) || script == &**pinner.script()
+            });
         }
     }
 }

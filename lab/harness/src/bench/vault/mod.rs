@@ -4,6 +4,7 @@
 //! submits at once. So what the `clients` wait for is the planner alone, and a day takes seconds. Each
 //! [`Scenario`] is played by `play` once for each seed and each start of its run, and the worst figures count.
 
+mod attackers;
 mod clients;
 mod committee;
 mod figures;
@@ -16,6 +17,7 @@ mod scenarios;
 mod tests;
 
 use anyhow::{Result, ensure};
+use bitcoin::Amount;
 pub use figures::Figures;
 pub use market::Market;
 use rayon::prelude::*;
@@ -26,7 +28,7 @@ use serde::Serialize;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Plan {
     /// Play only the scenarios whose names start with this: fast-blocks, slow-blocks, slow-deposits, full-blocks, run (run-equal-1s to
-    /// run-heavy-10m), fee-market or quarter.
+    /// run-heavy-10m), fee-market, quarter, year, hostile-clients or outbid.
     #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
     pub scenario: String,
     /// The first seed. The same seed gives the same figures.
@@ -38,6 +40,12 @@ pub struct Plan {
     /// In how many blocks a run asks for its third of the vault.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=100))]
     pub run_blocks: u64,
+    /// The reserve to start with. By default it is 10 BTC for year and hostile-clients, and 800 for the others.
+    #[arg(long, value_name = "BTC", value_parser = clap::value_parser!(u64).range(0..=4_000))]
+    pub reserve_btc: Option<u64>,
+    /// By how many blocks the members' fee estimates lag behind the market, as Bitcoin Core's do.
+    #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
+    pub estimate_lag: u64,
 }
 
 /// The benchmark's result.
@@ -52,6 +60,10 @@ pub fn run(plan: &Plan, settings: &[(String, String)], say: impl Fn(String) + Sy
     let mut scenarios = scenarios::all(plan.run_blocks);
     scenarios.retain(|scenario| scenario.name.starts_with(&plan.scenario));
     ensure!(!scenarios.is_empty(), "no scenario's name starts with `{}`; --help lists them", plan.scenario);
+    for scenario in &mut scenarios {
+        scenario.reserve = plan.reserve_btc.map(Amount::from_int_btc).or(scenario.reserve);
+        scenario.estimate_lag = plan.estimate_lag;
+    }
     let measure = |scenario: &Scenario| {
         let seeds = (0..plan.seeds).map(|index| plan.seed.wrapping_add(index));
         let plays: Vec<_> = seeds.flat_map(|seed| scenario.variants().map(move |it| (it, seed))).collect();

@@ -1,12 +1,13 @@
 //! Plays one scenario with one seed: founds and funds a federation, opens the doors, hands over, and checks the end.
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, Network, ScriptBuf};
+use bitcoin::{Amount, Network};
 use federation::{
-    Entry, Epoch, Event, Genesis, Params, PlanNumber, State, Statement, Timestamp,
+    Entry, Epoch, Event, Genesis, Key, Params, PlanNumber, State, Statement, Timestamp,
     accounts::Accounts,
     genesis::{BalancesFile, Charter, Replica},
     settlement::Memo,
+    transaction::DUST,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,6 +15,7 @@ use rand_distr::Exp1;
 
 use super::{
     Coins, Figures, Scenario,
+    attackers::{Attackers, STAKES},
     clients::{ACCOUNT, Clients},
     committee::{Member, report},
     figures::Meter,
@@ -33,11 +35,7 @@ const PATIENCE_BLOCKS: u64 = 1_000;
 impl Scenario {
     /// Plays it. `settings` override the parameters that `genesis assemble` would choose for its ledger.
     pub fn play(&self, settings: &[(String, String)], seed: u64) -> Result<Figures> {
-        let ledger = [
-            ("fee_cover_percent", 0),
-            ("block_interval_ms", self.block_interval_ms),
-            ("block_vbytes", self.block_vbytes),
-        ];
+        let ledger = [("block_interval_ms", self.block_interval_ms), ("block_vbytes", self.block_vbytes)];
         let ledger = ledger.map(|(name, value)| (name.to_owned(), value.to_string()));
         let mut world = World::new(self, Params::recommended(&[&ledger, settings].concat())?, seed)?;
         let run = self.run.map_or(String::new(), |run| format!(", run from block {}", run.start));
@@ -57,8 +55,8 @@ struct World<'a> {
     /// Draws the ledger's side. The clients have their own, so that no answer changes what the ledger does.
     rng: ChaCha8Rng,
     state: State,
-    /// The old committee and the new one.
-    members: [Member; 2],
+    /// The committee of each epoch.
+    members: Vec<Member>,
     /// What they have posted for the log's next block.
     posted: Vec<Entry>,
     /// When they report next, and how far they had relayed at the last time.
@@ -69,9 +67,11 @@ struct World<'a> {
     blocks: u64,
     relayer: Relayer,
     clients: Clients,
+    /// While the doors are open to them.
+    attackers: Option<Attackers>,
     /// When the next deposit comes, in milliseconds. Infinite while the doors are closed.
     next_deposit_ms: f64,
-    /// The opening balance and every deposit.
+    /// The opening balance and every deposit that is owed to anyone, less its fee.
     paid_in: Amount,
     meter: Meter,
 }
@@ -79,9 +79,16 @@ struct World<'a> {
 impl<'a> World<'a> {
     fn new(scenario: &'a Scenario, params: Params, seed: u64) -> Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let members = ["old", "new"].map(|name| Member::new(name, &mut rng));
-        let opening = Amount::from_sat(MEAN_COIN_SATS * scenario.coin_count as u64 / 10 * 9);
-        let (balances, file) = BalancesFile::encode("balances", vec![(ACCOUNT, opening)])?;
+        let members: Vec<_> =
+            (0..=scenario.handovers).map(|epoch| Member::new(&format!("s{epoch}"), &mut rng)).collect();
+        let vault = Amount::from_sat(MEAN_COIN_SATS * scenario.coin_count as u64);
+        let opening = vault - scenario.reserve.unwrap_or(vault / 10);
+        let stakes = STAKES.iter().filter(|_| scenario.is_attacked);
+        let mut balances: Vec<_> =
+            stakes.map(|(account, percent)| (*account, vault * *percent / 100)).collect();
+        let honest = opening.checked_sub(balances.iter().map(|(_, stake)| *stake).sum());
+        balances.push((ACCOUNT, honest.context("the reserve leaves the depositors nothing")?));
+        let (balances, file) = BalancesFile::encode("balances", balances)?;
         let accounts = Accounts::opening(&balances, &file[..])?;
         let (peer_address, client_address) = ("localhost:2".into(), "localhost:3".into());
         let replicas = vec![Replica { name: "b1".into(), key: [1; 32], peer_address, client_address }];
@@ -109,6 +116,7 @@ impl<'a> World<'a> {
             next_block: NEVER,
             blocks: 0,
             relayer: Relayer::default(),
+            attackers: None,
             next_deposit_ms: f64::INFINITY,
             paid_in: opening,
             meter: Meter::default(),
@@ -116,13 +124,13 @@ impl<'a> World<'a> {
     }
 
     fn play(&mut self) -> Result<()> {
-        let Scenario { block_interval_ms, handover_at, blocks, coin_count, .. } = *self.scenario;
+        let Scenario { block_interval_ms, handover_at, handovers, blocks, coin_count, .. } = *self.scenario;
         self.hold_ceremony(0)?;
         self.fund()?;
 
         let start = self.state.now();
         let handover = start + handover_at * block_interval_ms;
-        (self.meter, self.blocks) = (Meter::new(&self.miner), 0);
+        (self.meter, self.blocks) = (Meter::new(&self.miner, &self.state), 0);
         self.clients.start(start);
         if self.scenario.deposit_rate > 0.0 {
             self.next_deposit_ms = start.0 as f64;
@@ -136,21 +144,37 @@ impl<'a> World<'a> {
                 run.blocks * block_interval_ms,
             );
         }
-        self.run_to(handover)?;
-        self.posted.push(self.members[0].hand_over_to(&self.members[1], &self.state)?);
-        self.step()?;
-        self.hold_ceremony(1)?;
-        self.meter.activated(&self.miner, &self.state);
-        self.run_until("the old epoch to retire", |it| it.state.unretired_epochs().count() == 1)?;
-        self.meter.retired(&self.miner);
+        self.clients.plan_burst(
+            self.scenario.burst,
+            Timestamp(handover.0 - block_interval_ms),
+            block_interval_ms,
+        );
+        if self.scenario.is_attacked {
+            self.attackers = Some(Attackers::new(ChaCha8Rng::seed_from_u64(self.rng.r#gen()), start));
+        }
+        for old in 0..handovers {
+            self.run_to(handover + old * (blocks / handovers) * block_interval_ms)?;
+            self.hand_over(old as usize)?;
+        }
         self.run_to(start + blocks * block_interval_ms)?;
 
         self.meter.ended(&self.miner, &self.state);
         self.clients.stop();
+        self.attackers = None;
         self.next_deposit_ms = f64::INFINITY;
         self.run_until("every request to be paid or refused", |it| it.clients.is_done())?;
         self.come_to_rest()?;
         self.check_the_books()
+    }
+
+    fn hand_over(&mut self, old: usize) -> Result<()> {
+        self.posted.push(self.members[old].hand_over_to(&self.members[old + 1], &self.state)?);
+        self.step()?;
+        self.hold_ceremony(old + 1)?;
+        self.meter.activated(&self.miner, &self.state);
+        self.run_until("the old epoch to retire", |it| it.state.unretired_epochs().count() == 1)?;
+        self.meter.retired(&self.miner);
+        Ok(())
     }
 
     fn hold_ceremony(&mut self, epoch: usize) -> Result<()> {
@@ -158,7 +182,7 @@ impl<'a> World<'a> {
             if self.state.running_ceremony().is_none() {
                 break;
             }
-            self.posted.extend(self.members[epoch].play(&self.state, &self.miner.ledger, &mut self.rng)?);
+            self.posted.extend(self.members[epoch].play(&self.state, &self.miner, &mut self.rng)?);
             self.step()?;
         }
         let record = self.state.epoch(Epoch(epoch as u64)).context("the ceremony made no key")?;
@@ -166,8 +190,8 @@ impl<'a> World<'a> {
         Ok(())
     }
 
-    fn address(&self) -> Result<ScriptBuf> {
-        Ok(self.state.active().context("no key is active")?.group_key.script())
+    fn key(&self) -> Result<Key> {
+        Ok(self.state.active().context("no key is active")?.group_key)
     }
 
     fn fund(&mut self) -> Result<()> {
@@ -177,8 +201,8 @@ impl<'a> World<'a> {
             Coins::HeavyTailed => 2.0,
         };
         let coins = shares(&mut self.rng, MEAN_COIN_SATS * count as u64, count, sigma, 1_000);
-        self.miner.move_market(self.scenario.market, 0);
-        self.miner.deposit(&self.address()?, &coins, Memo::Reserve, now)?;
+        self.miner.move_market(self.scenario, 0);
+        self.miner.deposit(&self.key()?.script(), &coins, Memo::Reserve, now)?;
         self.next_block = now;
         self.come_to_rest()
     }
@@ -186,16 +210,21 @@ impl<'a> World<'a> {
     /// Runs until all that anyone has sent is settled and free to spend, and nothing more is planned.
     fn come_to_rest(&mut self) -> Result<()> {
         self.run_until("the vault to come to rest", |it| {
-            let free: u64 = it.state.vault().pools().map(|(_, pool)| pool.count()).sum();
-            let is_quiet = it.miner.ledger.mempool().count() == 0 && !it.state.is_urgent();
-            is_quiet && it.state.vault().flights().next().is_none() && it.miner.coins.len() as u64 == free
+            let World { state, miner, .. } = it;
+            let at_rest =
+                || state.books().coins.values().map(|of| of.free.count + of.held.count).sum::<u64>();
+            let is_quiet = !state.is_urgent() && state.vault().flights().next().is_none();
+            is_quiet
+                && state.young_tallies().is_empty()
+                && !miner.has_pending_coins()
+                && miner.coins.len() as u64 == at_rest()
         })
     }
 
     fn check_the_books(&self) -> Result<()> {
-        let (books, fee) = (self.state.books(), self.state.params().withdrawal_fee);
+        let books = self.state.books();
         ensure!(books.is_balanced() && self.state.recount(), "the books do not balance: {books:?}");
-        let owed = self.paid_in - self.clients.withdrawn - fee * self.clients.accepted;
+        let owed = self.paid_in - self.clients.withdrawn;
         ensure!(books.liabilities() == owed, "the books owe {}, and not {owed}", books.liabilities());
         let held: Amount = self.miner.coins.values().copied().sum();
         ensure!(books.assets() == held, "the books have {}, and the ledger {held}", books.assets());
@@ -236,23 +265,26 @@ impl<'a> World<'a> {
         }
         let relayed = self.relayer.relayed(&self.state);
         if self.next_report.0 <= now || self.next_report.1 != relayed {
-            let (report, chunks) = report(&self.state, &self.miner.ledger, relayed);
+            let (report, chunks) = report(&self.state, &self.miner, relayed);
             let (members, state) = (&self.members, &self.state);
             let post = |statement| members.iter().filter_map(move |it| it.post(&statement, state));
             entries.extend(post(Statement::Report(report)));
             self.posted.extend(chunks.into_iter().filter_map(|chunk| post(Statement::Chunk(chunk)).next()));
             self.next_report = (now + self.state.params().presence_ms / 3, relayed);
         }
-        self.clients.send(now, &self.state, &mut entries);
+        let hostile = self.attackers.as_mut().map_or(Vec::new(), |it| it.requests(now, &self.state));
+        self.clients.send(now, &self.state, hostile, &mut entries);
 
         let events = self.state.apply(&[0; 32], now, &entries);
         self.clients.hear(&events, now)?;
+        self.meter.read_reserve(&self.state);
         for event in &events {
             match event {
                 Event::Planned { transaction } => {
                     self.meter.planned(transaction);
                     self.relayer.sign(transaction);
                 }
+                Event::DepositCredited { deposit } => self.paid_in -= deposit.fee,
                 Event::BlockSettled { height, .. } => self.miner.prune_up_to(*height),
                 // It is no longer ours.
                 Event::CoinLeft { coin, .. } => drop(self.miner.coins.remove(&coin.outpoint)),
@@ -261,6 +293,9 @@ impl<'a> World<'a> {
         }
         for payout in self.relayer.relay(&mut self.miner.ledger, &self.state, now) {
             self.clients.receive(&payout, now)?;
+            if self.attackers.is_some() {
+                self.miner.pin(&payout, now);
+            }
         }
         Ok(())
     }
@@ -275,17 +310,40 @@ impl<'a> World<'a> {
             deposits.push(self.state.params().min_deposit.to_sat() + sats);
         }
         self.paid_in += Amount::from_sat(deposits.iter().sum());
-        self.miner.deposit(&self.address()?, &deposits, Memo::Account(ACCOUNT), now)?;
+        self.miner.deposit(&self.key()?.script(), &deposits, Memo::Account(ACCOUNT), now)?;
+        self.send_hostile_coins(now)?;
+        self.clients.note_block(&self.state, now);
 
         // The worst moment for a rise is just before a block: all that has waited for it pays too little.
         let is_open = self.clients.sent > 0;
-        self.miner.move_market(self.scenario.market, if is_open { self.blocks } else { 0 });
+        self.miner.move_market(self.scenario, if is_open { self.blocks } else { 0 });
         self.miner.mine(now);
-        self.meter.mined(&self.relayer.take_mined(&self.miner.ledger), &self.miner, &self.state);
+        self.meter.mined(
+            &self.relayer.take_mined(&self.miner.ledger),
+            &self.miner,
+            &self.state,
+            &self.clients,
+        );
         self.blocks += 1;
         let gap = if random_blocks { self.rng.sample(Exp1) } else { 1.0 };
         self.next_block = self.next_block + (gap * block_interval_ms as f64) as u64;
         self.next_report.0 = now;
+        Ok(())
+    }
+
+    /// The attackers pay back in what they have been paid, and send dust.
+    fn send_hostile_coins(&mut self, now: Timestamp) -> Result<()> {
+        let (key, loot) = (self.key()?, std::mem::take(&mut self.clients.loot));
+        let Some(attackers) = &mut self.attackers else { return Ok(()) };
+        let dust = attackers.dust(&key, &self.state);
+        if dust.iter().all(|output| output.script_pubkey != Memo::Reserve.script()) {
+            self.paid_in += dust.iter().map(|output| output.value).sum();
+        }
+        self.miner.pay(dust, now)?;
+        for (account, sats) in loot.into_iter().filter(|(_, sats)| *sats >= DUST.to_sat()) {
+            self.paid_in += Amount::from_sat(sats);
+            self.miner.deposit(&key.script(), &[sats], Memo::Account(account), now)?;
+        }
         Ok(())
     }
 }

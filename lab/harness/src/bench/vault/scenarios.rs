@@ -1,9 +1,10 @@
-//! The scenarios. Each starts with a funded vault at rest, and has one handover.
+//! The scenarios. Each starts with a funded vault at rest, and has a handover or several.
 
+use bitcoin::Amount;
 use rand::Rng;
 use rand_distr::StandardNormal;
 
-use super::market::Market;
+use super::market::{DAY_BLOCKS, Market};
 
 const SECOND_MS: u64 = 1_000;
 const TEN_MINUTES_MS: u64 = 600_000;
@@ -25,6 +26,10 @@ pub struct Scenario {
     pub block_vbytes: u64,
     /// Other people's traffic.
     pub market: Market,
+    /// By how many blocks the members' estimates lag behind it.
+    pub estimate_lag: u64,
+    /// The part of the vault that is owed to nobody, if not a tenth.
+    pub reserve: Option<Amount>,
     /// How many coins the vault starts with. They are worth 0.2 BTC on average, as a devnet's are.
     pub coin_count: usize,
     /// How their values are spread.
@@ -41,6 +46,12 @@ pub struct Scenario {
     pub blocks: u64,
     /// After how many block intervals the new key activates.
     pub handover_at: u64,
+    /// How many handovers there are. Further ones follow `blocks / handovers` apart.
+    pub handovers: u64,
+    /// This many more withdrawals come in the block interval before the first.
+    pub burst: usize,
+    /// Whether hostile clients own nearly half of the vault. The figures count only the honest clients' requests.
+    pub is_attacked: bool,
     /// A run on the bridge, on top of the usual withdrawals.
     pub run: Option<Run>,
 }
@@ -72,6 +83,8 @@ impl Scenario {
             random_blocks: false,
             block_vbytes: 1_000_000,
             market: Market::Flat { share: 0.0 },
+            estimate_lag: 0,
+            reserve: None,
             coin_count: 40_000,
             coins: Coins::HeavyTailed,
             withdrawal_rate: 50.0,
@@ -80,6 +93,9 @@ impl Scenario {
             median_deposit: 1_000_000.0,
             blocks: 40,
             handover_at: 12,
+            handovers: 1,
+            burst: 0,
+            is_attacked: false,
             run: None,
         }
     }
@@ -139,6 +155,34 @@ pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {
         blocks: 90 * 144,
         handover_at: 45 * 144,
         ..bitcoin("quarter")
+    });
+    let reserve = Some(Amount::from_int_btc(10));
+    all.push(Scenario {
+        reserve,
+        withdrawal_rate: 0.05,
+        median_withdrawal: 1_000_000.0,
+        deposit_rate: 0.05,
+        market: Market::Year,
+        blocks: 365 * DAY_BLOCKS,
+        handover_at: 42 * DAY_BLOCKS,
+        handovers: 4,
+        ..bitcoin("year")
+    });
+    // It lasts long enough for what the whales pay back in to season, and be taken out again.
+    all.push(Scenario {
+        reserve,
+        is_attacked: true,
+        withdrawal_rate: 0.5,
+        deposit_rate: 0.05,
+        market: Market::Swell,
+        blocks: 2 * DAY_BLOCKS,
+        ..fourteen_hours("hostile-clients")
+    });
+    all.push(Scenario {
+        market: Market::Outbid,
+        withdrawal_rate: 10.0,
+        burst: 100_000,
+        ..fourteen_hours("outbid")
     });
     all
 }

@@ -2,10 +2,14 @@
 
 use super::{Coins, Figures, Run, Scenario};
 
+fn play_flat(scenario: &Scenario, settings: &[(&str, u64)], seed: u64) -> Figures {
+    let settings = [("fee_cover_percent", 0)].iter().chain(settings);
+    let settings: Vec<_> = settings.map(|(name, value)| (name.to_string(), value.to_string())).collect();
+    scenario.play(&settings, seed).unwrap()
+}
+
 fn play(scenario: &Scenario, settings: &[(&str, u64)]) -> Figures {
-    let settings: Vec<_> =
-        settings.iter().map(|(name, value)| (name.to_string(), value.to_string())).collect();
-    let figures = scenario.play(&settings, 1).unwrap();
+    let figures = play_flat(scenario, settings, 1);
     assert!(figures.correct, "{figures:#?}");
     figures
 }
@@ -43,7 +47,7 @@ fn the_float_lasts_through_a_run_that_comes_all_at_once() {
 #[test]
 fn a_heavy_tailed_vault_keeps_its_float_in_less_than_one_coin_in_a_hundred() {
     for seed in 1..=4 {
-        let figures = Scenario::ledgerline("test", 1_000).play(&[], seed).unwrap();
+        let figures = play_flat(&Scenario::ledgerline("test", 1_000), &[], seed);
         assert!(figures.correct && figures.sweep_p99_blocks <= 3, "{figures:#?}");
         assert!(figures.handover_overhead_vbytes < 30_000, "{figures:#?}");
     }
@@ -58,8 +62,7 @@ fn deposits_do_not_pile_up() {
 
 #[test]
 fn a_vault_that_cannot_pay_shows_in_the_figures() {
-    let floor = [("reserve_floor".to_owned(), "10000000000".to_owned())];
-    let figures = small(1_000).play(&floor, 1).unwrap();
+    let figures = play_flat(&small(1_000), &[("reserve_floor", 10_000_000_000)], 1);
     assert!(figures.refused == figures.sent && figures.wait_p99_ms > 1e12, "{figures:#?}");
     assert!(!figures.correct, "without a reserve the small coins are never swept");
 }
