@@ -106,8 +106,8 @@ groups:
           summary: "The reserve cannot pay for a handover at today's fees."
           runbook: docs/runbook.md#stuck-fees
       - alert: CustodyReserveDraining
-        expr: min without (instance) (predict_linear(federation_reserve_sats[6h], 3 * 86400) - federation_reserve_floor_sats) < 0
-        for: 30m
+        expr: max without (instance) (federation_alarm{code="reserve_draining"}) == 1
+        for: 1m
         labels: { severity: warning }
         annotations:
           summary: "At this rate, ledger fees take the reserve to its floor within three days."

@@ -159,12 +159,11 @@ tests:
   - name: CustodyReserveDraining
     interval: 1m
     input_series:
-      - { series: federation_position, values: 1x120 }
-      - { series: 'federation_reserve_sats{job="custody-x",instance="a"}', values: 5400-1x120 }
-      - { series: 'federation_reserve_floor_sats{job="custody-x",instance="a"}', values: 1000x120 }
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="reserve_draining",job="custody-x",instance="a"}', values: 0x9 1x2 }
     promql_expr_test:
-      - { expr: *firing, eval_time: 105m, exp_samples: [] }
-      - { expr: *firing, eval_time: 115m, exp_samples: [{ labels: '{alertname="CustodyReserveDraining"}', value: 1 }] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyReserveDraining"}', value: 1 }] }
 
   - name: CustodyMemberAbsent
     interval: 1m

@@ -24,6 +24,7 @@ pub mod coin;
 pub mod committee;
 mod decided;
 pub mod deposits;
+pub mod drain;
 mod dust;
 pub mod endorsement;
 pub mod entry;

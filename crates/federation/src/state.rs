@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Basis, Body, Digest, Entry, Event, Genesis, Key, Params, Position, Rules, Statement, Timestamp, Uptime,
     accounts::Accounts, attestation::Attestations, basis::RecentBlocks, books::signed, ceremony::Ceremony,
-    checkpoints::Checkpoints, deposits::HeldDeposits, entry::Kind, epochs::Epochs, governance::Motions,
-    planner::Planner, seasoning::YoungCoins, settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
+    checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs, entry::Kind, epochs::Epochs,
+    governance::Motions, planner::Planner, seasoning::YoungCoins, settlement::Settlement, vault::Vault,
+    withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -44,6 +45,7 @@ pub struct State {
     /// Our coins less all that we owe. It starts below zero, until the opening balances are covered.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     pub(crate) reserve: SignedAmount,
+    pub(crate) highs: Highs,
     /// Empty between blocks.
     #[serde(skip)]
     events: Vec<Event>,
@@ -72,6 +74,7 @@ impl State {
             epochs: Epochs::default(),
             settlement: Settlement::new(&charter.params),
             reserve: -signed(opening.total()),
+            highs: Highs::default(),
             accounts: opening,
             held: HeldDeposits::default(),
             young: YoungCoins::default(),

@@ -210,6 +210,7 @@ impl State {
         let transactions: Vec<_> =
             by_transaction.map(|outputs| self.settle_transaction(outputs, height)).collect();
         self.pool_seasoned_coins();
+        self.note_reserve();
         self.settlement.missing = self.missing();
         let ours = transactions.iter().filter_map(|(_, planned)| planned.as_deref());
         self.planner.time_settlement(ours, self.uptime);

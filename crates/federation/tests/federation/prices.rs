@@ -32,8 +32,7 @@ fn ask(world: &mut World, amount: u64, max_fee: Option<Amount>) -> Event {
 
 /// Withdraws as an honest client does, and gives the fee.
 fn withdraw(world: &mut World, amount: u64) -> Amount {
-    let max_fee = world.state.quote(sats(amount), &recipient()).max_fee;
-    match ask(world, amount, Some(max_fee)) {
+    match world.withdraw(amount) {
         Event::Accepted { fee, .. } => fee,
         other => panic!("{other:?}"),
     }
@@ -188,4 +187,28 @@ fn a_quoted_bound_outlasts_a_doubling_of_the_market() {
         let answer = ask(&mut world, 50_000, Some(quote.max_fee));
         assert!(matches!(answer, Event::Accepted { fee, .. } if fee > quote.fee), "{answer:?}");
     }
+}
+
+#[test]
+fn a_falling_reserve_says_how_long_it_will_last_until_it_is_paid_into_or_stops_falling() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC / 10; 20]);
+    world.market = FeeRate(100);
+    come_to_rest(&mut world);
+    assert_eq!(world.state.drain(), None);
+    let before = reserve(&world);
+    for _ in 0..10 {
+        world.withdraw(10_000);
+        world.wait(1_000);
+        world.advance(1);
+    }
+    let (drain, left) = (world.state.drain().unwrap(), reserve(&world).unsigned_abs());
+    assert_eq!(drain.lost, (before - reserve(&world)).unsigned_abs());
+    assert!((10_000..12_000).contains(&drain.over_ms), "{drain:?}");
+    assert_eq!(drain.left_ms, drain.over_ms * left.to_sat() / drain.lost.to_sat());
+
+    let mut helped = world.clone();
+    helped.pay(&helped.address(0), &[BTC / 10], Some(Memo::Reserve));
+    helped.settle();
+    world.wait(600_000);
+    assert_eq!((helped.state.drain(), world.state.drain()), (None, None));
 }

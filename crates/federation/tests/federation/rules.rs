@@ -3,14 +3,14 @@
 use std::{fs, path::PathBuf};
 
 use federation::{
-    Entry, FeeRate, Genesis, Height, Params, RULES, Rules, State, Timestamp, accounts::Accounts,
+    Entry, FeeRate, Genesis, Height, Params, RULES, Request, Rules, State, Timestamp, accounts::Accounts,
     genesis::BadGenesis, governance::Action, rules::OtherRules, settlement::Memo,
 };
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::world::{BTC, World, hash_at};
+use crate::world::{BTC, World, hash_at, sats};
 
 #[test]
 fn a_genesis_file_or_a_snapshot_of_other_rules_is_refused() {
@@ -84,6 +84,9 @@ fn a_short_life() -> World {
         confirmation_depth: 2,
         grace_blocks: 2,
         pool_coins: 200,
+        seasoning_blocks: 1,
+        fee_cover_percent: 125,
+        min_deposit: sats(40_000),
         snapshot_interval: 200,
         ..Params::default()
     };
@@ -107,6 +110,8 @@ fn a_short_life() -> World {
     world.pay(&old, &[500_000], memo);
     world.withdraw(1);
     world.withdraw(1_000 * BTC);
+    let unbounded = Request { max_fee: None, ..world.request(10_000) };
+    world.ask(&unbounded);
     world.settle();
 
     world.reorganise(3);

@@ -285,7 +285,9 @@ impl World {
 
     pub fn request(&mut self, amount: u64) -> Request {
         let id = RequestId::new(self.now, self.rng.r#gen());
-        Request { account: self.account(), id, amount: sats(amount), max_fee: None, script: recipient() }
+        let is_priced = self.state.params().fee_cover_percent > 0;
+        let max_fee = is_priced.then(|| self.state.quote(sats(amount), &recipient()).max_fee);
+        Request { account: self.account(), id, amount: sats(amount), max_fee, script: recipient() }
     }
 
     pub fn post(&mut self, request: &Request) {

@@ -1,6 +1,8 @@
 //! What an operator should look at. Each alarm is a fact about the present state, so it clears by itself.
 
-use federation::{Card, State, books::Books, ceremony::Phase, withdrawals::Deferral};
+use std::time::Duration;
+
+use federation::{Card, State, books::Books, ceremony::Phase, drain::Drain, withdrawals::Deferral};
 
 use super::{members, names, stalls};
 use crate::api::{
@@ -97,6 +99,7 @@ pub(crate) fn check(
             Warning,
             when(state.can_afford_a_payout() && !state.can_afford(sweep_cost), &short),
         ),
+        ("reserve_draining", Warning, state.drain().map(draining)),
         (
             "settlement_behind",
             Warning,
@@ -132,6 +135,12 @@ pub(crate) fn cheats(state: &State) -> Vec<String> {
         return Vec::new();
     };
     names(&ceremony.committee, |member| ceremony.cheats.contains(&member))
+}
+
+fn draining(Drain { lost, over_ms, left_ms }: Drain) -> String {
+    let span = |ms: u64| humantime::format_duration(Duration::from_secs(ms.div_ceil(1_000)));
+    let (lost, over, left) = (lost.to_sat(), span(over_ms), span(left_ms));
+    format!("The reserve has lost {lost} sat in {over}. At that rate it reaches its floor in {left}.")
 }
 
 fn bad_shares(state: &State) -> Option<String> {

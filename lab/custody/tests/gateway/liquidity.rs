@@ -72,8 +72,10 @@ async fn operators_are_warned_before_high_fees_drain_the_reserve_and_told_when_t
     };
     assert!(!is_raised("reserve_short").await && !is_raised("reserve_low").await);
     bank.devnet.ledger().fee_market(400.0, 0.0).await?;
-    let (mut accepted, mut warned) = (0, 0);
+    assert!(!is_raised("reserve_draining").await);
+    let (mut accepted, mut warned, mut drained) = (0, 0, 0);
     loop {
+        drained += u64::from(is_raised("reserve_draining").await);
         warned += u64::from(is_raised("reserve_short").await);
         match verdict(&bank.ask(0, &bank.request(0, 1_000)).await).as_str() {
             "200" => accepted += 1,
@@ -81,6 +83,6 @@ async fn operators_are_warned_before_high_fees_drain_the_reserve_and_told_when_t
         }
     }
     eventually("the alarm", async || is_raised("reserve_low").await.then_some(())).await?;
-    assert!(warned > 3 && bank.gateways[0].reserves().await?.reserve.is_positive());
+    assert!(warned > 3 && drained > 3 && bank.gateways[0].reserves().await?.reserve.is_positive());
     bank.close(accepted).await
 }
