@@ -23,23 +23,32 @@ pub trait Admission: Send + Sync {
 }
 
 /// How an admitted entry is treated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Admitted {
     /// Its queue.
     pub class: Class,
-    /// Whose rate limit it counts against.
+    /// Whose share it counts against.
     pub author: [u8; 32],
 }
 
-/// Each class has its own queue and limits, so that a flood of one cannot crowd out another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Control, bulk and doubtful entries each have a share of the log, so that a flood of one cannot crowd out another.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Class {
-    /// Goes into a block first.
+    /// From one of a few known authors, who are served evenly.
     Control,
-    /// Fills the rest of a block, and at least a quarter.
-    Bulk,
-    /// Waits for the next block instead of causing one, so that heartbeats leave an idle log idle.
+    /// A control entry that waits for the next block instead of causing one, so that heartbeats leave an idle log idle.
     Background,
+    /// A control entry that may wait long, and so must not hold back its author's others.
+    Attachment,
+    /// A small entry that its author will pay for. These are served in their order of arrival.
+    Bulk {
+        /// Of an author's entries on one subject, only the first has an effect. The others are doubtful.
+        subject: u128,
+        /// The part of its author's means that it takes. Entries that wait beyond the whole are doubtful.
+        stake: f64,
+    },
+    /// A small entry that will probably have no effect, and so costs its author nothing.
+    Doubtful,
 }
 
 /// Why an entry was not admitted.
@@ -69,7 +78,8 @@ pub struct AdmitAll;
 
 impl Admission for AdmitAll {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
-        Ok(Admitted { class: Class::Bulk, author: [entry.last().copied().unwrap_or(0); 32] })
+        let class = Class::Bulk { subject: rand::random(), stake: 0.0 };
+        Ok(Admitted { class, author: [entry.last().copied().unwrap_or(0); 32] })
     }
 
     fn urgent(&self) -> bool {

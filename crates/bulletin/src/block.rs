@@ -58,21 +58,18 @@ fn take_sized(buf: &mut impl Buf, max_bytes: usize) -> Result<Bytes, Malformed> 
     Ok(buf.copy_to_bytes(length))
 }
 
-/// One append. The writer's random tag tells a resend, which replicas drop, from a second append of
+/// One append. Once it is final, the writer's random tag tells a resend, which replicas drop, from a second append of
 /// the same bytes, which they order again.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Tagged {
     pub tag: u64,
-    /// Empty in a marker, which a returning replica appends for itself. Readers skip markers.
+    /// Readers skip an empty one.
     pub entry: Bytes,
 }
 
-/// Names an append. It covers the entry too, so that a liar cannot pass off other bytes under a tag.
-pub(crate) type AppendId = Hash;
-
 impl Tagged {
-    pub fn id(&self) -> AppendId {
-        Sha256::hash(&[&self.tag.to_be_bytes(), &self.entry]).0
+    pub fn entry_hash(&self) -> Hash {
+        Sha256::hash(&[&self.entry]).0
     }
 
     pub fn encoded_len(&self) -> usize {

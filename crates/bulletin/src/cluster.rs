@@ -1,6 +1,6 @@
 //! Who the replicas are.
 
-use std::{collections::BTreeSet, fmt};
+use std::{collections::BTreeSet, fmt, num::NonZeroU32, time::Duration};
 
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{Signer, ed25519};
@@ -10,6 +10,8 @@ use zeroize::Zeroizing;
 
 /// Bounds the size of a certificate.
 pub(crate) const MAX_REPLICAS: usize = 31;
+/// One block takes at most this long of the log's budget, beside one large entry that its leader has saved up for.
+pub(crate) const BURST: Duration = Duration::from_millis(200);
 
 /// The replicas of one bulletin. Their keys and the namespace are all that a verifier trusts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Cluster {
     pub namespace: [u8; 32],
     /// The replicas. Their order decides who leads when, so all replicas must list them alike.
     pub replicas: Vec<ReplicaInfo>,
+    /// The log's budget: the most that its entries add up to, whoever writes and whoever leads.
+    pub bytes_per_s: NonZeroU32,
 }
 
 /// One replica's public key and addresses. An address is `host:port`; the host may be a DNS name.
@@ -55,6 +59,11 @@ impl Cluster {
     /// How many replicas may crash or lie: the `f` of `3f + 1`.
     pub fn max_faulty(&self) -> usize {
         self.replicas.len().saturating_sub(1) / 3
+    }
+
+    /// What the budget has room for in this time.
+    pub(crate) fn bytes_in(&self, time: Duration) -> usize {
+        (time * self.bytes_per_s.get()).as_secs() as usize
     }
 
     /// Checks the number of replicas, their keys and the form of their addresses.

@@ -18,8 +18,7 @@ pub fn frames(mut records: &[u8]) -> Vec<Bytes> {
         append,
         Request::Head { challenge: [3; 16] },
         Request::Follow { from: 1 },
-        Request::Enquire { tag: 1, id: [4; 32] },
-        Request::Receipt { bytes: 1 },
+        Request::Enquire { tag: 1, entry_hash: [4; 32] },
     ];
     let mut responses = vec![
         Response::Final { tag: 1, height: 2 },

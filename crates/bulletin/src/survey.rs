@@ -111,7 +111,9 @@ mod tests {
                 client_address: address,
             });
         }
-        Cluster { namespace: [0; 32], replicas }.is_foreign().await
+        Cluster { namespace: [0; 32], replicas, bytes_per_s: std::num::NonZero::<u32>::MAX }
+            .is_foreign()
+            .await
     }
 
     #[tokio::test]

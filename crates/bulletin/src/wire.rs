@@ -17,8 +17,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use crate::{
     Refusal,
     block::{
-        AppendId, BLOCK_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, Hash, Header, MAX_BODY_BYTES, MAX_ENTRY_BYTES,
-        Malformed, RawBlock, Record, Tagged, take_array,
+        BLOCK_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, Hash, Header, MAX_BODY_BYTES, MAX_ENTRY_BYTES, Malformed,
+        RawBlock, Record, Tagged, take_array,
     },
     certificate::MAX_CERTIFICATE_BYTES,
     head::{Challenge, Head, Signature},
@@ -27,8 +27,6 @@ use crate::{
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 + ENTRY_OVERHEAD_BYTES + MAX_ENTRY_BYTES;
 pub(crate) const MAX_RESPONSE_BYTES: usize =
     1 + BLOCK_OVERHEAD_BYTES + MAX_BODY_BYTES + MAX_CERTIFICATE_BYTES;
-/// A reader sends a receipt for a feed's first bytes, and then whenever this many more have come.
-pub(crate) const RECEIPT_BYTES: u64 = 8 << 10;
 const MAX_REASON_BYTES: usize = 200;
 /// What a replica says to a client of another log.
 pub(crate) const OTHER_NAMESPACE: &str = "expected a hello with this bulletin's namespace";
@@ -56,11 +54,7 @@ pub(crate) enum Request {
     /// Asks after an append, and for its height once it is final.
     Enquire {
         tag: u64,
-        id: AppendId,
-    },
-    /// On a feed: how many of its bytes have arrived.
-    Receipt {
-        bytes: u64,
+        entry_hash: Hash,
     },
 }
 
@@ -108,14 +102,10 @@ impl Request {
                 buf.put_u8(0x04);
                 buf.put_u64(*from);
             }
-            Self::Enquire { tag, id } => {
+            Self::Enquire { tag, entry_hash } => {
                 buf.put_u8(0x05);
                 buf.put_u64(*tag);
-                buf.put_slice(id);
-            }
-            Self::Receipt { bytes } => {
-                buf.put_u8(0x06);
-                buf.put_u64(*bytes);
+                buf.put_slice(entry_hash);
             }
         })
     }
@@ -126,8 +116,7 @@ impl Request {
             0x02 => Self::Append(Tagged::read(&mut buf)?),
             0x03 => Self::Head { challenge: take_array(&mut buf)? },
             0x04 => Self::Follow { from: buf.try_get_u64()? },
-            0x05 => Self::Enquire { tag: buf.try_get_u64()?, id: take_array(&mut buf)? },
-            0x06 => Self::Receipt { bytes: buf.try_get_u64()? },
+            0x05 => Self::Enquire { tag: buf.try_get_u64()?, entry_hash: take_array(&mut buf)? },
             _ => return Err(Malformed("unknown request or version")),
         };
         if buf.is_empty() { Ok(request) } else { Err(Malformed("bytes after the last field")) }

@@ -49,6 +49,12 @@ enum Command {
         /// Members that must prove their share before the key activates [default: a quarter of the way from T to all].
         #[arg(long, value_name = "N")]
         min_ready: Option<u16>,
+        /// The speed of the slowest node's link, in Mbit/s each way. The log's budget follows from it.
+        #[arg(long, value_name = "N", default_value_t = 100)]
+        link_mbit: u32,
+        /// The most signers and gateways that will follow the log at once [default: 68, or four more than the members].
+        #[arg(long, value_name = "N")]
+        readers: Option<usize>,
         /// Set a parameter.
         #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
         settings: Vec<(String, String)>,
@@ -81,6 +87,8 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
             leaders,
             threshold,
             min_ready,
+            link_mbit,
+            readers,
             settings,
             balances_file,
             out,
@@ -91,6 +99,8 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
             leaders,
             threshold,
             min_ready,
+            link_mbit,
+            readers,
             settings,
             balances: balances_file,
         }

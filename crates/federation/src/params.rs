@@ -72,6 +72,8 @@ pub struct Params {
     pub max_coins: u64,
     /// Blocks and entries between two snapshots, which is what a restart replays.
     pub snapshot_interval: u64,
+    /// The log's budget. Every replica must be able to send this much to each of its readers, and they to check it.
+    pub log_bytes_per_s: u64,
 }
 
 impl Default for Params {
@@ -101,6 +103,7 @@ impl Default for Params {
             pool_coins: 500,
             max_coins: 46_000,
             snapshot_interval: 100_000,
+            log_bytes_per_s: 8_000_000,
         }
     }
 }
@@ -194,6 +197,7 @@ impl Params {
             ("max_backlog_ms", self.max_backlog_ms, 1_000, DAY_MS),
             ("max_backlog", self.max_backlog, 1, 10_000_000),
             ("snapshot_interval", self.snapshot_interval, 10, 1 << 40),
+            ("log_bytes_per_s", self.log_bytes_per_s, 40_000, 100_000_000),
             ("pool_coins", self.pool_coins, 20, 100_000),
             ("max_coins", self.max_coins, 20, 100_000_000),
         ];

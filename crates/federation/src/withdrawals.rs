@@ -20,6 +20,8 @@ use crate::{
 
 /// How far an id's time may be ahead of the log's clock.
 pub const MAX_CLOCK_LEAD_MS: u64 = 2_000;
+/// Longer than a request waits in the log's queue.
+const EXPIRY_MARGIN_MS: u64 = 30_000;
 /// Bounds the state while the ledger takes payouts but mines none.
 const MAX_UNSETTLED: u64 = 500_000;
 
@@ -114,6 +116,14 @@ impl State {
         } else {
             self.withdrawals.backlogged.then_some(Deferral::Overloaded)
         }
+    }
+
+    /// What a request would take from its account, if it would be accepted now and is in no danger of expiring in the
+    /// log's queue. No rule depends on this: replicas use it to keep requests that cost nothing out of the others' way.
+    pub fn foresee_charge(&self, request: &Request) -> Option<Amount> {
+        let margin_ms = EXPIRY_MARGIN_MS.min(self.params.request_lifetime_s * 1_000 / 2);
+        let is_fresh = !request.id.expired(self.now + margin_ms, &self.params);
+        self.examine(request).ok().filter(|_| is_fresh).map(|(_, fee)| request.amount + fee)
     }
 
     /// An expired request causes no event: it may have been accepted and forgotten, and only a gateway knows.

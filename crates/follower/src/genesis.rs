@@ -45,7 +45,9 @@ impl Federation {
             peer_address: replica.peer_address,
             client_address: replica.client_address,
         });
-        let cluster = Cluster { namespace: genesis.id.0, replicas: replicas.collect() };
+        let bytes_per_s = u32::try_from(genesis.charter.params.log_bytes_per_s).and_then(TryInto::try_into);
+        let bytes_per_s = bytes_per_s.expect("the parameters' ranges have been checked");
+        let cluster = Cluster { namespace: genesis.id.0, replicas: replicas.collect(), bytes_per_s };
         cluster.validate().map_err(|error| Error::file(path, error))?;
         Ok(Self { genesis: Arc::new(genesis), cluster, recovery: None, path: path.into() })
     }

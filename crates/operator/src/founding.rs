@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::card::{self, Summary};
 use crate::files::{self, Readers};
+use crate::links::Links;
 use crate::words::sat;
 
 /// The defaults of these suit a devnet, whose blocks are quick and cheap, and would do harm on a real network.
@@ -27,6 +28,10 @@ const CHOSEN_OFF_REGTEST: [&str; 6] = [
 /// With fewer replicas, losing any one of them stops the log for good.
 const MIN_REPLICAS_OFF_REGTEST: usize = 4;
 
+/// The log's budget leaves room for the committee to grow to this size, and for this many gateways and spares.
+const PLANNED_MEMBERS: usize = 64;
+const PLANNED_OTHER_READERS: usize = 4;
+
 /// What the founders have agreed on.
 pub struct Founding {
     /// The ledger's network.
@@ -41,6 +46,10 @@ pub struct Founding {
     pub threshold: Option<u16>,
     /// `min_ready`, if not the usual one.
     pub min_ready: Option<u16>,
+    /// The speed of the slowest node's link, in Mbit/s.
+    pub link_mbit: u32,
+    /// How many signers and gateways will follow the log, if not the usual number.
+    pub readers: Option<usize>,
     /// Parameters that differ from their defaults.
     pub settings: Vec<(String, String)>,
     /// A file of `account,amount` lines.
@@ -92,7 +101,21 @@ impl Founding {
                 unset.join(", ")
             );
         }
-        Ok(Params::recommended(&self.settings)?)
+        let members = self.members.len().max(PLANNED_MEMBERS);
+        let readers = self.readers.unwrap_or(members + PLANNED_OTHER_READERS).max(self.members.len());
+        let links = Links {
+            mbit: self.link_mbit,
+            members: members.min(readers),
+            readers,
+            replicas: self.replicas.len(),
+        };
+        let params = Params::recommended(&[&links.settings()[..], &self.settings].concat())?;
+        let least_ms = links.least_phase_ms(params.log_bytes_per_s);
+        ensure!(
+            self.network == Network::Regtest || params.phase_deadline_ms >= least_ms,
+            "on these links `phase_deadline_ms` must be at least {least_ms}, or a busy log could abort a ceremony"
+        );
+        Ok(params)
     }
 }
 
@@ -100,6 +123,7 @@ impl Founding {
 pub fn defaults() -> String {
     let text = toml::to_string(&Params::default()).expect("the parameters are plain numbers");
     text.replace("seasoning_blocks = 0", "seasoning_blocks = the value of reorg_memory_blocks")
+        .replace("log_bytes_per_s = ", "log_bytes_per_s = what --link-mbit allows, and at most ")
 }
 
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {

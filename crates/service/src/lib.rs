@@ -36,7 +36,7 @@ pub use disk::{DataDir, folder_of, sync_folder, write_atomically};
 pub use ports::{Ports, bind, free_ports};
 pub use probes::Probes;
 pub use process::{harden, lower_thread_priority, now_ms, now_us, set_thread_niceness, shutdown};
-pub use seats::{Seat, Seats};
+pub use seats::{Seat, Seats, network};
 pub use shun::Shun;
 #[cfg(feature = "wrong-clock")]
 pub use wrong_clock::CLOCK_ERROR_FILE;

@@ -92,8 +92,8 @@ impl Seats {
     }
 }
 
-/// An IPv6 host has a whole /64 to choose from.
-fn network(address: IpAddr) -> IpAddr {
+/// What counts as one address. An IPv6 host has a whole /64 to choose from.
+pub fn network(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

@@ -29,6 +29,21 @@ struct Folder {
     dir: PathBuf,
 }
 
+#[derive(clap::Args)]
+struct NewDevnet {
+    #[command(flatten)]
+    options: Options,
+    /// Suit the log's budget to links of this many Mbit/s, as `genesis assemble` does. It caps no link.
+    #[arg(long, value_name = "N")]
+    link_mbit: Option<u32>,
+}
+
+impl From<NewDevnet> for Options {
+    fn from(NewDevnet { options, link_mbit }: NewDevnet) -> Self {
+        Self { link_mbit, ..options }
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     /// Write genesis, keys, a config for each node, and devnet.json. Start nothing.
@@ -36,7 +51,7 @@ enum Command {
         #[command(flatten)]
         folder: Folder,
         #[command(flatten)]
-        options: Options,
+        options: NewDevnet,
     },
     /// Init if needed, start the nodes that are down, fund a new federation, and wait until its coins have settled.
     ///
@@ -45,7 +60,7 @@ enum Command {
         #[command(flatten)]
         folder: Folder,
         #[command(flatten)]
-        options: Options,
+        options: NewDevnet,
     },
     /// Only fund a new federation, whose nodes were started some other way.
     Fund(Folder),
@@ -146,13 +161,14 @@ pub fn open(dir: &Path) -> Result<Devnet> {
 /// Gives the result for people, and for programs.
 async fn execute(command: Command) -> Result<(String, serde_json::Value)> {
     match command {
-        Command::Init { folder, options } => {
-            describe("written", Devnet::init(std::env::current_exe()?, &folder.dir, &options)?.manifest())
-        }
+        Command::Init { folder, options } => describe(
+            "written",
+            Devnet::init(std::env::current_exe()?, &folder.dir, &options.into())?.manifest(),
+        ),
         Command::Up { folder: Folder { dir }, options } => {
             let devnet = match Devnet::exists(&dir) {
                 true => open(&dir)?,
-                false => Devnet::init(std::env::current_exe()?, &dir, &options)?,
+                false => Devnet::init(std::env::current_exe()?, &dir, &options.into())?,
             };
             eprintln!("bringing up the devnet in {}; each node's log is in its folder", dir.display());
             if let Err(error) = devnet.up().await {

@@ -25,7 +25,7 @@ use crate::{
     Cluster, Hash,
     block::Record,
     head::Head,
-    wire::{self, Frames, RECEIPT_BYTES, Request, Response},
+    wire::{self, Frames, Request, Response},
 };
 
 /// Some replica may be asked this often. With the patience, it bounds how long a silent source goes unnoticed.
@@ -54,19 +54,15 @@ impl Feed {
         let connect = async move {
             let (frames, mut write) = wire::connect(&address, namespace).await?;
             write.write_all(&Request::Follow { from }.frame()).await?;
-            let mut due_at = 1;
             let count = move |piece: &[u8]| {
-                let bytes = total.fetch_add(piece.len() as u64, Ordering::Relaxed) + piece.len() as u64;
-                // Only a replica that takes no receipts lets the socket fill, and it has no use for more.
-                if bytes >= due_at && write.try_write(&Request::Receipt { bytes }.frame()).is_ok() {
-                    due_at = bytes + RECEIPT_BYTES;
-                }
+                total.fetch_add(piece.len() as u64, Ordering::Relaxed);
             };
             let codec = frames.decoder().clone();
             let frames = Frames::new(InspectReader::new(frames.into_inner(), count), codec);
-            io::Result::Ok(stream::try_unfold(frames, async |mut frames| {
+            // The writing half is kept, since a replica takes its end for a hang-up.
+            io::Result::Ok(stream::try_unfold((frames, write), async |(mut frames, write)| {
                 match wire::receive(&mut frames).await? {
-                    Response::Record(record) => Ok(Some((*record, frames))),
+                    Response::Record(record) => Ok(Some((*record, (frames, write)))),
                     other => Err(other.unexpected()),
                 }
             }))

@@ -1,9 +1,11 @@
 //! A replica's own settings. Replicas of one cluster should use the same timing.
 
-use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf};
 
 use commonware_utils::NZU32;
 use serde::{Deserialize, Serialize};
+
+use crate::Cluster;
 
 /// One replica's settings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +94,15 @@ pub enum Leaders {
     First,
 }
 
+impl Leaders {
+    pub(super) fn count(self, cluster: &Cluster) -> usize {
+        match self {
+            Self::All => cluster.replicas.len(),
+            Self::First => cluster.max_faulty() + 1,
+        }
+    }
+}
+
 /// When blocks are made, and when a leader is given up on. Each interval is longer than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -118,43 +129,20 @@ impl Timing {
     }
 }
 
-/// Bounds on what clients can make a replica hold. An entry counts as at least 256 bytes.
+/// Bounds on what clients can cost a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Limits {
     /// Open client connections. A reader or a writer takes one, and a reader one more at its source.
     pub connections: usize,
-    /// The entries of each class that wait for a block.
-    pub queue_bytes: usize,
-    /// What one author may append in each class, from one IP address.
-    pub author_bytes_per_s: usize,
+    /// What one address may send, and be sent, as a multiple of the log's budget.
+    pub budgets_per_address: NonZeroU32,
     /// Threads that run the admission hook.
     pub admission_threads: usize,
-    /// The most that the log carries, whoever leads. Every follower must be able to check as many signatures.
-    /// Replicas of one cluster should agree on it.
-    pub entries_per_s: NonZeroU32,
-}
-
-impl Limits {
-    /// The log's time that this many entries take up.
-    pub(super) fn time_for(&self, entries: usize) -> Duration {
-        Duration::from_secs(entries as u64) / self.entries_per_s.get()
-    }
-
-    /// How many entries this much of the log's time has room for.
-    pub(super) fn entries_in(&self, time: Duration) -> usize {
-        (time * self.entries_per_s.get()).as_secs() as usize
-    }
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            connections: 1024,
-            queue_bytes: 16 << 20,
-            author_bytes_per_s: 2 << 20,
-            admission_threads: 4,
-            entries_per_s: NZU32!(30_000),
-        }
+        Self { connections: 1024, budgets_per_address: NZU32!(3), admission_threads: 4 }
     }
 }

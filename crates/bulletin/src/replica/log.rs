@@ -75,11 +75,6 @@ impl Log {
         self.end.borrow().height
     }
 
-    /// The offset at which the next record will start.
-    pub fn end_offset(&self) -> u64 {
-        self.end.borrow().offset
-    }
-
     pub fn durable_height(&self) -> u64 {
         self.durable.borrow().height
     }
@@ -195,7 +190,8 @@ impl Log {
             if offset >= tail.durable.offset {
                 let (start, frame) =
                     &tail.frames[tail.frames.partition_point(|&(start, _)| start <= offset) - 1];
-                return Ok(frame.slice((offset - start) as usize..));
+                let from = (offset - start) as usize;
+                return Ok(frame.slice(from..frame.len().min(from + CHUNK_BYTES as usize)));
             }
             CHUNK_BYTES.min(tail.durable.offset - offset)
         };

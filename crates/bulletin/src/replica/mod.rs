@@ -11,11 +11,10 @@
 //! at once, and [`rejoin`] decides when it votes. A failed write is fatal.
 
 mod archive;
-mod audience;
+mod budget;
 mod config;
 mod engine;
 mod error;
-mod feed;
 mod log;
 mod marshal;
 mod network;
@@ -23,6 +22,8 @@ mod node;
 mod observer;
 mod pool;
 mod proposer;
+mod queue;
+mod ration;
 mod rejoin;
 mod rota;
 mod server;
@@ -153,9 +154,9 @@ fn open(
         return Err(io::Error::other("the log is damaged, or is another bulletin's").into());
     }
     describe_metrics();
-    let (pool, arrived, status) = (Mutex::new(Pool::new(config.limits)), Notify::new(), Status::default());
-    let (key, audience) = (key.signer(), Default::default());
-    Ok(Node { config, cluster, me, key, verifier, admission, log, pool, audience, arrived, status })
+    let (pool, arrived, status) = (Mutex::new(Pool::new(&cluster)), Notify::new(), Status::default());
+    let key = key.signer();
+    Ok(Node { config, cluster, me, key, verifier, admission, log, pool, arrived, status })
 }
 
 /// All that a replica does apart from consensus.
@@ -204,5 +205,5 @@ fn describe_metrics() {
     describe_counter!("bulletin_refused_entries_total", "Appends refused, for good or for now.");
     describe_counter!("bulletin_malformed_requests_total", "Connections closed for a malformed request.");
     describe_counter!("bulletin_untimely_proposals_total", "Proposals rejected for their timestamp.");
-    describe_counter!("bulletin_overfull_proposals_total", "Proposals rejected for their number of entries.");
+    describe_counter!("bulletin_overfull_proposals_total", "Proposals rejected for their leader's budget.");
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use commonware_cryptography::ed25519;
 use tokio::sync::Notify;
 
-use super::{Config, Status, audience::Audience, log::Log, pool::Pool};
+use super::{Config, Status, log::Log, pool::Pool};
 use crate::{
     Admission, Cluster, Fork,
     block::Record,
@@ -17,8 +17,6 @@ use crate::{
 
 /// A log whose newest block is older than this is standing still, or behind.
 const LIVE_WITHIN_MS: u64 = 2000;
-/// An ordinary queue, of requests and one report from each member, is well below this.
-const LOADED_QUEUE_BYTES: usize = 64 << 10;
 
 pub(super) struct Node {
     pub config: Config,
@@ -30,7 +28,6 @@ pub(super) struct Node {
     pub admission: Arc<dyn Admission>,
     pub log: Arc<Log>,
     pub pool: Mutex<Pool>,
-    pub audience: Audience,
     /// Wakes a leader that waits for an entry.
     pub arrived: Notify,
     pub status: Status,
@@ -47,13 +44,6 @@ impl Node {
             metrics::gauge!("bulletin_queued_bytes").set(pool.queued_bytes() as f64);
         }
         Ok(())
-    }
-
-    /// Whether proposals are large, or share a link that is full. All replicas carry the same log, so it goes for the
-    /// leader too.
-    pub fn is_loaded(&self) -> bool {
-        self.audience.is_behind(self.log.end_offset())
-            || lock(&self.pool).queued_bytes() >= LOADED_QUEUE_BYTES
     }
 
     pub fn now_ms(&self) -> u64 {

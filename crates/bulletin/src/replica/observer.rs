@@ -40,9 +40,7 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Observer<R> 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match &activity {
             Activity::Notarization(_) | Activity::Nullification(_) => {
-                let is_loaded = self.node.is_loaded();
                 let mut clock = lock(&self.clock);
-                clock.set_loaded(is_loaded, Instant::now());
                 clock.view_ended(activity.view().get(), Instant::now());
                 metrics::gauge!("bulletin_timeout_stretch").set(clock.stretch());
             }

@@ -1,228 +1,198 @@
 //! The entries that wait for a block, and the writers that wait for them. No I/O, and no clock.
+//!
+//! There are three queues, and each is sure of a share of every block, whatever the others hold:
+//!
+//! | Queue | Its order | Its share |
+//! |---|---|---|
+//! | control | evenly among authors | half, and what the others leave |
+//! | bulk | of arrival | seven sixteenths, and what the others leave |
+//! | doubtful | evenly among authors | a sixteenth, and never more |
 
 use std::{
-    cell::Cell,
-    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
-    net::IpAddr,
+    collections::{HashMap, HashSet},
+    time::Duration,
 };
 
 use bytes::Bytes;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
-use super::{Limits, audience::large_bytes};
-use crate::admission::{Admitted, Class, Refusal};
-use crate::block::{AppendId, MAX_BODY_BYTES, RawBlock, Tagged};
+use super::{
+    budget::{Room, cost},
+    queue::{Order, Place, Queue},
+};
+use crate::{
+    Cluster, Hash, MAX_ENTRY_BYTES,
+    admission::{Admitted, Class, Refusal},
+    block::{RawBlock, Tagged},
+};
 
-/// What an entry counts as at least, since its bookkeeping takes about that much.
-const MIN_COST_BYTES: usize = 256;
+const CONTROL: usize = 0;
+const BULK: usize = 1;
+const DOUBTFUL: usize = 2;
+/// Doubtful entries get one part in this many of the budget.
+const DOUBTFUL_PARTS: usize = 16;
+/// The bulk queue holds what the log carries in this time. More load than that is turned away.
+const QUEUE_TIME: Duration = Duration::from_secs(4);
+const MAX_QUEUE_BYTES: usize = 16 << 20;
+/// One author has at most one part in this many of the bulk queue, and of the doubtful one.
+const AUTHOR_PARTS: usize = 16;
 /// Between this many and twice as many final appends are remembered, to answer late resends.
 const REMEMBERED_APPENDS: usize = 100_000;
-/// A writer that reconnects leaves an old connection behind, and a liar may repeat its append.
-const MAX_WAITERS: usize = 4;
+/// An entry that another writer brings this soon after it became final is a late copy. Later it is ordered again.
+const COPY_WITHIN_MS: u64 = 500;
+/// Several writers may bring one entry, and one that reconnects leaves an old connection behind.
+const MAX_WAITERS: usize = 16;
 /// At the usual pace, this many for one block is 2,500 a second.
 const CROWD: usize = 64;
 
 /// Tells a connection that the append with this tag is final at this height.
 pub(super) type Waiter = mpsc::Sender<(u64, u64)>;
 
-/// What a leader must leave out of its block.
-pub(super) struct Bounds<'a> {
-    /// The appends in the blocks that it builds on.
-    pub proposed: &'a HashSet<AppendId>,
-    /// It takes large entries until it has this many bytes of them.
-    pub allowance: usize,
-}
-
 struct Pending {
     append: Tagged,
     admitted: Admitted,
-    arrival: u64,
-    waiters: Vec<Waiter>,
+    place: Place,
+    /// Each with the tag under which it brought the entry.
+    waiters: Vec<(u64, Waiter)>,
 }
 
-#[derive(Default)]
-struct Queue {
-    by_arrival: BTreeMap<u64, AppendId>,
-    /// How many entries each author has here.
-    authors: HashMap<[u8; 32], usize>,
-    bytes: usize,
-}
-
-impl Queue {
-    /// The second half is kept for authors that have nothing waiting, so that a few cannot keep the others out.
-    fn has_room(&self, author: &[u8; 32], cost: usize, limit: usize) -> bool {
-        self.bytes + cost <= if self.authors.contains_key(author) { limit / 2 } else { limit }
-    }
-
-    fn push(&mut self, arrival: u64, id: AppendId, author: [u8; 32], cost: usize) {
-        self.by_arrival.insert(arrival, id);
-        *self.authors.entry(author).or_default() += 1;
-        self.bytes += cost;
-    }
-
-    fn remove(&mut self, pending: &Pending) {
-        self.by_arrival.remove(&pending.arrival);
-        if let Entry::Occupied(count) =
-            self.authors.entry(pending.admitted.author).and_modify(|count| *count -= 1)
-            && *count.get() == 0
-        {
-            count.remove();
-        }
-        self.bytes -= cost(&pending.append);
-    }
+struct Done {
+    tag: u64,
+    height: u64,
+    timestamp_ms: u64,
 }
 
 pub(super) struct Pool {
-    limits: Limits,
-    pending: HashMap<AppendId, Pending>,
-    /// Indexed by class.
+    /// By the entry's hash. So it waits once however many bring it, and copies cannot use up its author's share.
+    pending: HashMap<Hash, Pending>,
     queues: [Queue; 3],
-    arrivals: u64,
-    /// The heights of final appends: the newer generation, and the older.
-    done: [HashMap<AppendId, u64>; 2],
-    /// Keyed by address too, or anyone could use up an author's allowance by replaying its entries.
-    spent: HashMap<(IpAddr, Class, [u8; 32]), usize>,
-    spent_in_second: u64,
-    /// This replica's own marker, and who waits for its height.
-    watched: Option<(AppendId, oneshot::Sender<u64>)>,
+    /// Final entries: the newer generation, and the older.
+    done: [HashMap<Hash, Done>; 2],
+    /// The last final block's.
+    timestamp_ms: u64,
 }
 
-fn cost(append: &Tagged) -> usize {
-    append.encoded_len().max(MIN_COST_BYTES)
+fn queue_of(class: Class) -> usize {
+    match class {
+        Class::Control | Class::Background | Class::Attachment => CONTROL,
+        Class::Bulk { .. } => BULK,
+        Class::Doubtful => DOUBTFUL,
+    }
 }
 
 impl Pool {
-    pub fn new(limits: Limits) -> Self {
-        let (pending, queues, done, spent) = Default::default();
-        Self { limits, pending, queues, arrivals: 0, done, spent, spent_in_second: 0, watched: None }
+    pub fn new(cluster: &Cluster) -> Self {
+        let bulk_bytes = cluster.bytes_in(QUEUE_TIME).min(MAX_QUEUE_BYTES);
+        let doubtful_bytes = bulk_bytes / DOUBTFUL_PARTS;
+        let queues = [
+            // Its authors are few, so their lanes bound it, and none is ever kept out by the others.
+            Queue::new(Order::Fair, usize::MAX, 2 * MAX_ENTRY_BYTES),
+            Queue::new(Order::Arrival, bulk_bytes, bulk_bytes.div_ceil(AUTHOR_PARTS)),
+            Queue::new(Order::Fair, doubtful_bytes, doubtful_bytes.div_ceil(AUTHOR_PARTS)),
+        ];
+        Self { pending: HashMap::new(), queues, done: Default::default(), timestamp_ms: 0 }
     }
 
-    /// The height of the next final block that holds this append, whether or not it comes through this pool.
-    pub fn watch_for(&mut self, id: AppendId) -> oneshot::Receiver<u64> {
-        let (sender, height) = oneshot::channel();
-        self.watched = Some((id, sender));
-        height
-    }
-
-    /// If the append is already pending or final, sees that `waiter` learns its height.
-    pub fn join(&mut self, id: &AppendId, tag: u64, waiter: &Waiter) -> bool {
-        if let Some(&height) = self.done.iter().find_map(|generation| generation.get(id)) {
-            let _ = waiter.try_send((tag, height));
+    /// If the entry is waiting, or this append is final, sees that `waiter` learns its height.
+    pub fn join(&mut self, hash: &Hash, tag: u64, waiter: &Waiter) -> bool {
+        if let Some(done) = self.done.iter().find_map(|generation| generation.get(hash))
+            && (done.tag == tag || self.timestamp_ms < done.timestamp_ms + COPY_WITHIN_MS)
+        {
+            let _ = waiter.try_send((tag, done.height));
             return true;
         }
-        let Some(Pending { waiters, .. }) = self.pending.get_mut(id) else { return false };
-        waiters.retain(|other| !other.is_closed() && !other.same_channel(waiter));
+        let Some(Pending { waiters, .. }) = self.pending.get_mut(hash) else { return false };
+        waiters.retain(|(_, other)| !other.is_closed() && !other.same_channel(waiter));
         if waiters.len() < MAX_WAITERS {
-            waiters.push(waiter.clone());
+            waiters.push((tag, waiter.clone()));
         }
         true
     }
 
-    /// Queues an admitted append that came `from` this address in this `second`.
+    /// Queues an admitted append, whose entry has this hash.
     pub fn insert(
         &mut self,
-        (id, append): (AppendId, &Tagged),
-        admitted @ Admitted { class, author }: Admitted,
-        from: IpAddr,
-        second: u64,
+        hash: Hash,
+        append: &Tagged,
+        mut admitted: Admitted,
         waiter: &Waiter,
     ) -> Result<(), Refusal> {
         // It may have become final while it was being admitted.
-        if self.join(&id, append.tag, waiter) {
+        if self.join(&hash, append.tag, waiter) {
             return Ok(());
         }
-        let queue = &mut self.queues[class as usize];
-        if !queue.has_room(&author, cost(append), self.limits.queue_bytes) {
-            return Err(Refusal::retry_later("the queue is full"));
+        if self.queues[BULK].defeats(&admitted) {
+            admitted.class = Class::Doubtful;
         }
-        if std::mem::replace(&mut self.spent_in_second, second) != second {
-            self.spent.clear();
-        }
-        let spent = self.spent.entry((from, class, author)).or_default();
-        if *spent >= self.limits.author_bytes_per_s {
-            return Err(Refusal::retry_later("the author is over its rate limit"));
-        }
-        *spent += cost(append);
-
-        self.arrivals += 1;
-        queue.push(self.arrivals, id, author, cost(append));
+        let place = self.queues[queue_of(admitted.class)].push(hash, &admitted, cost(append))?;
         // A copy, so that a small entry does not keep a large socket buffer alive.
         let append = Tagged { tag: append.tag, entry: Bytes::copy_from_slice(&append.entry) };
-        self.pending
-            .insert(id, Pending { append, admitted, arrival: self.arrivals, waiters: vec![waiter.clone()] });
+        let waiters = vec![(append.tag, waiter.clone())];
+        self.pending.insert(hash, Pending { append, admitted, place, waiters });
         Ok(())
     }
 
-    /// Whether an entry that calls for a block waits, and is within `bounds`.
-    pub fn wants_block(&self, bounds: &Bounds) -> bool {
-        let wants =
-            |class| self.waiting(class, bounds.proposed, &Cell::new(bounds.allowance)).next().is_some();
-        wants(Class::Control) || wants(Class::Bulk)
+    /// Whether an entry that calls for a block waits, beside those already `proposed`.
+    pub fn wants_block(&self, proposed: &HashSet<Hash>) -> bool {
+        let mut all = [CONTROL, BULK, DOUBTFUL].into_iter().flat_map(|queue| self.waiting(queue, proposed));
+        all.any(|pending| pending.admitted.class != Class::Background)
     }
 
-    /// Whether a crowd of bulk entries waits, within `bounds`.
-    pub fn is_crowded(&self, bounds: &Bounds) -> bool {
-        self.waiting(Class::Bulk, bounds.proposed, &Cell::new(bounds.allowance)).nth(CROWD - 1).is_some()
+    /// Whether a crowd of bulk entries waits, beside those already `proposed`.
+    pub fn is_crowded(&self, proposed: &HashSet<Hash>) -> bool {
+        self.waiting(BULK, proposed).nth(CROWD - 1).is_some()
     }
 
-    /// The next block's entries, oldest first within each class. They stay pending until final.
-    pub fn select(&self, bounds: &Bounds, max_entries: usize) -> Vec<Tagged> {
-        let allowance = Cell::new(bounds.allowance);
-        let mut queues = [Class::Control, Class::Bulk, Class::Background]
-            .map(|class| self.waiting(class, bounds.proposed, &allowance).peekable());
-        let (mut chosen, mut bytes) = (Vec::new(), 0);
-        // Each turn fills the block up to a mark, so that every class has room whatever the others do.
-        let turns = [(Class::Control, 5), (Class::Background, 6), (Class::Bulk, 8), (Class::Control, 8)];
-        for (class, eighths) in turns {
-            let mark = MAX_BODY_BYTES / 8 * eighths;
-            while chosen.len() < max_entries * eighths / 8
-                && let Some(append) =
-                    queues[class as usize].next_if(|next| bytes + next.encoded_len() <= mark)
+    /// The next block's entries. They stay pending until they are final.
+    pub fn select(&self, proposed: &HashSet<Hash>, room: Room) -> Vec<Tagged> {
+        let mut queues = [CONTROL, BULK, DOUBTFUL].map(|queue| self.waiting(queue, proposed).peekable());
+        let Room { earned_bytes: all, saved_bytes: mut saved } = room;
+        let (mut chosen, mut left) = (Vec::new(), all);
+        for (queue, most) in
+            [(CONTROL, all / 2), (DOUBTFUL, all / DOUBTFUL_PARTS), (BULK, all), (CONTROL, all)]
+        {
+            let mut share = most.min(left);
+            while share > 0
+                && let Some(cost) = queues[queue].peek().map(|next| cost(&next.append))
             {
-                bytes += append.encoded_len();
-                chosen.push(append.clone());
+                // An entry that does not fit leaves its queue's share unspent, until the savings cover it.
+                let part = cost.min(share);
+                (share, left, saved) = (share - part, left - part, saved + part);
+                if cost <= saved {
+                    saved -= cost;
+                    chosen.extend(queues[queue].next().map(|next| next.append.clone()));
+                }
             }
         }
         chosen
     }
 
-    /// Large entries use up the `allowance`, and small ones pass those that are left.
-    fn waiting(
-        &self,
-        class: Class,
-        proposed: &HashSet<AppendId>,
-        allowance: &Cell<usize>,
-    ) -> impl Iterator<Item = &Tagged> {
-        let ids = self.queues[class as usize].by_arrival.values();
-        ids.filter(|id| !proposed.contains(*id)).map(|id| &self.pending[id].append).filter(|append| {
-            let size = large_bytes(append);
-            allowance.replace(allowance.get().saturating_sub(size)) > 0 || size == 0
-        })
+    fn waiting(&self, queue: usize, proposed: &HashSet<Hash>) -> impl Iterator<Item = &Pending> {
+        self.queues[queue].entries().filter(|hash| !proposed.contains(*hash)).map(|hash| &self.pending[hash])
     }
 
     /// Removes a final block's entries, and tells their writers.
     pub fn finalize(&mut self, block: &RawBlock) {
+        let RawBlock { height, timestamp_ms, .. } = *block;
+        self.timestamp_ms = timestamp_ms;
         for append in block.appends() {
-            let id = append.id();
+            let hash = append.entry_hash();
             if self.done[0].len() >= REMEMBERED_APPENDS {
                 self.done.swap(0, 1);
                 self.done[0].clear();
             }
-            self.done[0].entry(id).or_insert(block.height);
-            if let Some((_, sender)) = self.watched.take_if(|(watched, _)| *watched == id) {
-                let _ = sender.send(block.height);
-            }
-            let Some(pending) = self.pending.remove(&id) else { continue };
-            self.queues[pending.admitted.class as usize].remove(&pending);
-            for waiter in pending.waiters {
+            self.done[0].insert(hash, Done { tag: append.tag, height, timestamp_ms });
+            let Some(Pending { admitted, place, waiters, .. }) = self.pending.remove(&hash) else { continue };
+            self.queues[queue_of(admitted.class)].remove(place, &admitted, cost(&append));
+            for (tag, waiter) in waiters {
                 // A writer that does not read its answers loses them, and will ask again.
-                let _ = waiter.try_send((append.tag, block.height));
+                let _ = waiter.try_send((tag, height));
             }
         }
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.queues.iter().map(|queue| queue.bytes).sum()
+        self.queues.iter().map(Queue::bytes).sum()
     }
 }
 
@@ -230,109 +200,152 @@ impl Pool {
 mod tests {
     use super::*;
 
-    const HOME: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+    const PAID: Class = Class::Bulk { subject: 0, stake: 0.0 };
+    /// With the budget below, a tenth of a second.
+    const EARNED: usize = 64 * 256;
 
-    fn offer(pool: &mut Pool, append: &Tagged, class: Class, from: IpAddr, waiter: &Waiter) -> bool {
-        pool.insert((append.id(), append), Admitted { class, author: [1; 32] }, from, 0, waiter).is_ok()
+    /// A pool, and a leader that always earns the same for its block.
+    struct Bench {
+        pool: Pool,
+        waiter: Waiter,
+        offers: u64,
+        saved_bytes: usize,
     }
 
-    fn beside(proposed: &HashSet<AppendId>) -> Bounds<'_> {
-        Bounds { proposed, allowance: usize::MAX }
+    impl Bench {
+        fn new() -> Self {
+            let bytes_per_s = (10 * EARNED as u32).try_into().unwrap();
+            let pool = Pool::new(&Cluster { namespace: [0; 32], replicas: Vec::new(), bytes_per_s });
+            Self { pool, waiter: mpsc::channel(1).0, offers: 0, saved_bytes: 0 }
+        }
+
+        /// Offers new entries that cost this much each, and says how many were taken. Each has a subject of its own.
+        fn offer(&mut self, author: u8, class: Class, bytes: usize, count: usize) -> usize {
+            let offer = |_: &usize| {
+                self.offers += 1;
+                let entry = [&[author][..], &self.offers.to_be_bytes(), &vec![0; bytes - 21]].concat();
+                let class = match class {
+                    Class::Bulk { subject: 0, stake } => Class::Bulk { subject: self.offers.into(), stake },
+                    class => class,
+                };
+                let (append, author) = (Tagged { tag: 0, entry: entry.into() }, [author; 32]);
+                self.pool
+                    .insert(append.entry_hash(), &append, Admitted { class, author }, &self.waiter)
+                    .is_ok()
+            };
+            (0..count).filter(offer).count()
+        }
+
+        /// Makes a block final, and gives its entries' authors.
+        fn block(&mut self) -> Vec<u8> {
+            let room = Room { earned_bytes: EARNED, saved_bytes: self.saved_bytes };
+            let appends = self.pool.select(&HashSet::new(), room);
+            let left = (self.saved_bytes + EARNED).checked_sub(appends.iter().map(cost).sum());
+            self.saved_bytes = left.expect("a leader never overdraws").min(MAX_ENTRY_BYTES);
+            self.pool.finalize(&RawBlock::new(1, 0, [0; 32], &appends));
+            appends.iter().map(|append| append.entry[0]).collect()
+        }
     }
 
-    fn tagged(tag: u64, bytes: usize) -> Tagged {
-        Tagged { tag, entry: vec![0; bytes].into() }
+    fn count(authors: &[u8], author: u8) -> usize {
+        authors.iter().filter(|other| **other == author).count()
     }
 
     #[test]
-    fn a_resend_is_answered_and_a_new_tag_is_ordered_again() {
-        let (mut pool, (waiter, mut told)) = (Pool::new(Limits::default()), mpsc::channel(8));
-        let (first, second, none) = (tagged(1, 10), tagged(2, 10), HashSet::new());
-        for _ in 0..2 {
-            offer(&mut pool, &first, Class::Bulk, HOME, &waiter);
-        }
-        assert!(!pool.wants_block(&beside(&[first.id()].into())));
+    fn an_entry_waits_once_whoever_brings_it_and_only_a_new_tag_long_after_orders_it_again() {
+        let (mut pool, none) = (Bench::new().pool, HashSet::new());
+        let tagged = |tag| Tagged { tag, entry: "one".into() };
+        let bring = |pool: &mut Pool, tag| {
+            let (waiter, told) = mpsc::channel(1);
+            let admitted = Admitted { class: Class::Control, author: [1; 32] };
+            pool.insert(tagged(tag).entry_hash(), &tagged(tag), admitted, &waiter).unwrap();
+            told
+        };
+        let mut told = [1, 2].map(|tag| bring(&mut pool, tag));
+        assert_eq!(pool.queued_bytes(), 256);
+        assert!(pool.wants_block(&none) && !pool.wants_block(&[tagged(3).entry_hash()].into()));
         // A lying leader's other bytes under the same tag settle nothing.
-        pool.finalize(&RawBlock::new(4, 0, [0; 32], &[tagged(1, 11)]));
-        pool.finalize(&RawBlock::new(5, 0, [0; 32], &pool.select(&beside(&none), 100)));
-        offer(&mut pool, &first, Class::Bulk, HOME, &waiter);
-        assert_eq!(std::iter::from_fn(|| told.try_recv().ok()).collect::<Vec<_>>(), [(1, 5), (1, 5)]);
-        assert_eq!(pool.queued_bytes(), 0);
+        pool.finalize(&RawBlock::new(4, 0, [0; 32], &[Tagged { tag: 1, entry: "two".into() }]));
+        pool.finalize(&RawBlock::new(5, 0, [0; 32], &[tagged(1)]));
+        assert_eq!(told.each_mut().map(|told| told.try_recv()), [Ok((1, 5)), Ok((2, 5))]);
+        assert_eq!(bring(&mut pool, 3).try_recv(), Ok((3, 5)));
 
-        offer(&mut pool, &second, Class::Bulk, HOME, &waiter);
-        assert_eq!(pool.select(&beside(&none), 100), [second]);
+        pool.finalize(&RawBlock::new(6, COPY_WITHIN_MS, [0; 32], &[]));
+        assert_eq!((bring(&mut pool, 1).try_recv(), pool.queued_bytes()), (Ok((1, 5)), 0));
+        assert!(bring(&mut pool, 4).try_recv().is_err() && pool.wants_block(&none));
     }
 
     #[test]
-    fn only_bulk_entries_that_are_not_yet_proposed_make_a_crowd() {
-        for class in [Class::Control, Class::Bulk, Class::Background] {
-            let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
-            assert!((0..CROWD as u64).all(|tag| offer(&mut pool, &tagged(tag, 10), class, HOME, &waiter)));
-            assert_eq!(pool.is_crowded(&beside(&HashSet::new())), class == Class::Bulk);
-            assert!(!pool.is_crowded(&beside(&[tagged(0, 10).id()].into())));
+    fn only_bulk_entries_make_a_crowd_and_background_ones_cause_no_block() {
+        for class in [Class::Control, Class::Background, Class::Attachment, PAID, Class::Doubtful] {
+            let mut bench = Bench::new();
+            (0..CROWD as u8).for_each(|author| assert_eq!(bench.offer(author, class, 256, 1), 1));
+            assert_eq!(bench.pool.is_crowded(&HashSet::new()), class == PAID);
+            assert_eq!(bench.pool.wants_block(&HashSet::new()), class != Class::Background);
         }
     }
 
     #[test]
-    fn every_class_has_room_and_background_causes_no_block() {
-        let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
-        for (class, first_tag) in [(Class::Background, 0), (Class::Bulk, 100), (Class::Control, 200)] {
-            for tag in first_tag..first_tag + 16 {
-                assert!(offer(&mut pool, &tagged(tag, MAX_BODY_BYTES / 16 - 12), class, HOME, &waiter));
+    fn each_queue_has_its_share_and_only_the_doubtful_one_never_takes_more() {
+        let shares = |classes: &[(u8, Class)]| {
+            let mut bench = Bench::new();
+            for &(author, class) in classes {
+                bench.offer(author, class, 256, 100);
             }
-            assert_eq!(pool.wants_block(&beside(&HashSet::new())), class != Class::Background);
-        }
-        let tags: Vec<_> =
-            pool.select(&beside(&HashSet::new()), 100).iter().map(|append| append.tag).collect();
-        assert_eq!(tags, (200..210).chain(0..2).chain(100..104).collect::<Vec<_>>());
-        let tags: Vec<_> = pool.select(&beside(&HashSet::new()), 8).iter().map(|append| append.tag).collect();
-        assert_eq!(tags, [200, 201, 202, 203, 204, 0, 100, 101]);
+            let block = bench.block();
+            [1, 2, 3].map(|author| count(&block, author))
+        };
+        let all = [(1, Class::Control), (2, PAID), (3, Class::Doubtful)];
+        assert_eq!(shares(&all), [32, 28, 4]);
+        assert_eq!(all.map(|one| shares(&[one])), [[64, 0, 0], [0, 64, 0], [0, 0, 4]]);
     }
 
     #[test]
-    fn small_entries_pass_large_ones_that_must_wait_and_large_ones_keep_their_order() {
-        let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
-        for (tag, bytes) in (0..).zip([10_000, 50_000, 10_000, 100]) {
-            offer(&mut pool, &tagged(tag, bytes), Class::Control, HOME, &waiter);
-        }
-        let chosen = pool.select(&Bounds { proposed: &HashSet::new(), allowance: 40_000 }, 100);
-        assert_eq!(chosen.iter().map(|append| append.tag).collect::<Vec<_>>(), [0, 1, 3]);
-        let proposed = chosen.iter().map(Tagged::id).collect();
-        let wants_block = |allowance| pool.wants_block(&Bounds { proposed: &proposed, allowance });
-        assert_eq!([wants_block(0), wants_block(1)], [false, true]);
-    }
-
-    #[test]
-    fn a_replayer_elsewhere_does_not_use_up_an_authors_allowance() {
-        let limits = Limits { author_bytes_per_s: 2 * MIN_COST_BYTES, ..Limits::default() };
-        let (mut pool, waiter, away) = (Pool::new(limits), mpsc::channel(1).0, [10, 0, 0, 1].into());
-        let taken = [1, 2, 3].map(|tag| offer(&mut pool, &tagged(tag, 1), Class::Control, away, &waiter));
-        assert_eq!(taken, [true, true, false]);
-        assert!(offer(&mut pool, &tagged(4, 1), Class::Control, HOME, &waiter));
-    }
-
-    /// Anyone can send markers, which all count as one author's, and a member can sign any amount of junk.
-    #[test]
-    fn one_author_at_many_addresses_leaves_room_for_the_others() {
-        let (mut pool, waiter) = (Pool::new(Limits::default()), mpsc::channel(1).0);
-        for tag in 0..100_000 {
-            offer(&mut pool, &tagged(tag, 0), Class::Background, [10, 0, 0, tag as u8].into(), &waiter);
-        }
-        let admitted = Admitted { class: Class::Background, author: [2; 32] };
-        for heartbeat in [tagged(1, 200), tagged(2, 200)] {
-            assert_eq!(pool.insert((heartbeat.id(), &heartbeat), admitted, HOME, 0, &waiter), Ok(()));
-            pool.finalize(&RawBlock::new(heartbeat.tag, 0, [0; 32], &[heartbeat]));
+    fn authors_that_flood_with_entries_of_any_size_leave_another_its_even_share() {
+        for (junk_bytes, flooders) in [(256, 1), (2_000, 3), (MAX_ENTRY_BYTES, 1), (MAX_ENTRY_BYTES, 21)] {
+            for honest_bytes in [256, 75_000] {
+                let (mut bench, mut served) = (Bench::new(), 0);
+                for _ in 0..1_000 {
+                    for author in 0..=flooders {
+                        let bytes = if author == 0 { honest_bytes } else { junk_bytes };
+                        while bench.offer(author, Class::Control, bytes, 1) == 1 {}
+                    }
+                    served += count(&bench.block(), 0) * honest_bytes;
+                }
+                let even = 1_000 * EARNED / usize::from(flooders + 1);
+                assert!(served > even * 8 / 10, "{served} of {even}, in {honest_bytes} beside {junk_bytes}");
+            }
         }
     }
 
     #[test]
-    fn authors_with_one_entry_each_fill_a_queue_to_its_limit_and_no_further() {
-        let limits = Limits { queue_bytes: 100 * MIN_COST_BYTES, ..Limits::default() };
-        let (mut pool, waiter) = (Pool::new(limits), mpsc::channel(1).0);
-        for author in 0..200 {
-            let append = tagged(author.into(), 1);
-            let admitted = Admitted { class: Class::Bulk, author: [author; 32] };
-            assert_eq!(pool.insert((append.id(), &append), admitted, HOME, 0, &waiter).is_ok(), author < 100);
-        }
+    fn an_attachment_that_is_saved_up_for_holds_back_neither_its_authors_reports_nor_requests() {
+        let mut bench = Bench::new();
+        bench.offer(1, Class::Attachment, 75_000, 1);
+        let sizes = [(); 10].map(|()| {
+            bench.offer(1, Class::Control, 256, 1);
+            bench.offer(2, PAID, 256, 32);
+            let block = bench.block();
+            (count(&block, 1), count(&block, 2))
+        });
+        assert_eq!((&sizes[..9], sizes[9]), (&[(1, 32); 9][..], (2, 32)));
+    }
+
+    #[test]
+    fn requests_keep_their_order_and_one_account_has_only_a_quarter_of_a_second_of_them_waiting() {
+        let mut bench = Bench::new();
+        assert_eq!([1, 2].map(|author| bench.offer(author, PAID, 256, 1_000)), [160, 160]);
+        let authors = [(); 5].map(|()| bench.block()).concat();
+        assert!(authors.len() == 320 && authors.is_sorted());
+        let taken: usize = (0..100).map(|author| bench.offer(author, PAID, 256, 100)).sum();
+        assert_eq!(taken, 40 * 64, "the queue holds four seconds");
+    }
+
+    #[test]
+    fn requests_that_their_account_cannot_all_pay_for_or_that_share_an_id_are_doubtful() {
+        let mut bench = Bench::new();
+        bench.offer(1, Class::Bulk { subject: 0, stake: 0.3 }, 256, 1_000);
+        bench.offer(2, Class::Bulk { subject: 7, stake: 0.0 }, 256, 1_000);
+        assert_eq!(bench.pool.queues.each_ref().map(|queue| queue.bytes() / 256), [0, 3 + 1, 10 + 10]);
     }
 }

@@ -1,28 +1,21 @@
 //! When a starting replica may vote.
 //!
 //! Its disk may be empty or old, so it may have cast votes that it no longer knows of, and an old disk
-//! cannot be told from a good one. So whenever the others can go on without it, it first appends a
-//! marker, follows the log until it finds that there, and votes only in later views, which it cannot have
-//! seen before.
+//! cannot be told from a good one. So whenever the others can go on without it, it first follows the log to a
+//! certified block that is stamped well after its own start. No honest replica voted for that block before this one
+//! started, and a view that becomes final is never skipped. So no later view had begun by then, and it votes only in those.
+//!
+//! Any leader's block will do, and no leader can hold the log's clock back for long. So a liar cannot keep it waiting.
 //!
 //! If the log stands still instead, the others need its vote. It then votes on what its disk says; if
 //! that was wrong, it is one of the `f` faulty replicas.
 
 use std::{io, time::Duration};
 
-use bytes::Bytes;
 use futures::future::join_all;
-use tokio::{
-    io::AsyncWriteExt,
-    time::{sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::node::Node;
-use crate::{
-    block::Tagged,
-    lock,
-    wire::{self, Request},
-};
 
 /// Present once this disk has been voted from.
 const VOTED_FILE: &str = "voted";
@@ -36,7 +29,9 @@ const NEW_DISK_STANDSTILL_VIEWS: u32 = 15;
 struct Survey {
     answers: usize,
     any_live: bool,
+    /// Of the newest block that any of them proved final.
     height: u64,
+    timestamp_ms: u64,
 }
 
 pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
@@ -44,15 +39,12 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     let has_voted = voted_file.try_exists()?;
     let view_timeout = Duration::from_millis(node.config.timing().view_timeout_ms);
 
+    let started = Instant::now();
     let others = survey_quorum(node, view_timeout).await;
     let lost_disk = !has_voted && others.height > 0;
     let catch_up = async {
         if others.any_live || lost_disk {
-            let height = order_marker(node, view_timeout).await;
-            // A certificate from here on is of a view that had not ended when this process started.
-            while node.log.certified().is_none_or(|record| record.height() < height) {
-                node.log.reached(node.log.height() + 1).await;
-            }
+            follow_past(node, started, others.timestamp_ms).await;
         }
         node.log.reached(others.height).await;
     };
@@ -64,24 +56,20 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     if has_voted { Ok(()) } else { service::write_atomically(voted_file, []) }
 }
 
-/// Appends a marker, and gives its height. That comes from this replica's own log, as anyone can forge "final".
-async fn order_marker(node: &Node, pause: Duration) -> u64 {
-    let marker = Tagged { tag: rand::random(), entry: Bytes::new() };
-    let height = lock(&node.pool).watch_for(marker.id());
-    let frame = Request::Append(marker).frame();
-    let send = async |address| {
-        let (_, mut write) = wire::connect(address, node.cluster.namespace).await?;
-        write.write_all(&frame).await
-    };
-    let keep_sending = node.cluster.replicas.iter().map(async |replica| {
-        loop {
-            let _ = send(&replica.client_address).await;
-            sleep(pause).await;
+/// Resolves once the log has a certified block that no honest replica can have voted for before we `started`.
+///
+/// A timestamp may be one skew ahead of a voter's clock, and that clock another ahead of ours. In case ours was rolled
+/// back with the disk, the start is taken to be no earlier than the block that the others have just shown.
+async fn follow_past(node: &Node, started: Instant, shown_ms: u64) {
+    loop {
+        let height = node.log.height();
+        // The clock is read anew each time, as it may have been put right meanwhile.
+        let start_ms = node.now_ms().saturating_sub(started.elapsed().as_millis() as u64).max(shown_ms);
+        let safe_ms = start_ms + 2 * node.config.timing().max_clock_skew_ms;
+        if node.log.certified().is_some_and(|record| record.header.timestamp_ms > safe_ms) {
+            return;
         }
-    });
-    tokio::select! {
-        height = height => height.expect("the pool outlives this call"),
-        _ = join_all(keep_sending) => unreachable!("the sending never ends"),
+        node.log.reached(height + 1).await;
     }
 }
 
@@ -123,6 +111,7 @@ async fn survey(node: &Node, patience: Duration) -> Survey {
             && node.verifier.certifies(&certificate, &header.hash())
         {
             survey.height = survey.height.max(header.height);
+            survey.timestamp_ms = survey.timestamp_ms.max(header.timestamp_ms);
         }
     }
     survey

@@ -31,11 +31,10 @@ impl Rota {
     pub fn new(cluster: &Cluster, leaders: Leaders) -> Result<Self, InvalidCluster> {
         let sorted = participants(cluster)?;
         let places = cluster.public_keys()?.into_iter().filter_map(|key| sorted.position(&key));
-        let leaders = match leaders {
-            Leaders::All => cluster.replicas.len(),
-            Leaders::First => cluster.max_faulty() + 1,
-        };
-        Ok(Self { replicas: places.map(Participant::from_usize).collect(), leaders: leaders as u64 })
+        Ok(Self {
+            replicas: places.map(Participant::from_usize).collect(),
+            leaders: leaders.count(cluster) as u64,
+        })
     }
 
     /// The leader's place in the cluster.

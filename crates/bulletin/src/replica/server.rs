@@ -1,6 +1,6 @@
 //! The client port: appends, heads and feeds.
 
-use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
 
 use bytes::BytesMut;
 use futures::{FutureExt, StreamExt, future::try_join_all};
@@ -10,47 +10,51 @@ use tokio::{
     net::{TcpListener, TcpStream, tcp::OwnedWriteHalf},
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use super::{
-    feed::{Feed, Uplink},
+    budget::{MIN_COST_BYTES, cost},
     node::Node,
     pool::Waiter,
+    ration::{Ration, pace, remote_address},
 };
 use crate::{
-    Admitted, Class, Refusal,
-    block::{AppendId, Malformed, Tagged},
+    Admitted, Hash, Refusal,
+    block::{Malformed, Tagged},
     lock,
     wire::{self, Frames, MAX_REQUEST_BYTES, Request, Response},
 };
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that neither sends nor takes anything for this long is dropped. If alive, it reconnects.
-pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests, or about how many bytes of them, a connection has in hand at a time.
 const BATCH_REQUESTS: usize = 512;
 const BATCH_BYTES: usize = 128 << 10;
 /// Fewer entries than this are not worth waking another thread for.
-const MIN_TURN: usize = 128;
+const MIN_PART: usize = 128;
 const QUEUED_ANSWERS: usize = 1 << 14;
 
 struct Server {
     node: Arc<Node>,
     admission_threads: Semaphore,
-    uplink: Uplink,
-    started: Instant,
+    address_bytes_per_s: NonZeroU32,
+    inbound: Ration,
+    outbound: Ration,
 }
 
 pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible {
     let limits = node.config.limits;
     let admission_threads = Semaphore::new(limits.admission_threads.max(1));
-    let server = Arc::new(Server { node, admission_threads, uplink: Uplink::new(), started: Instant::now() });
+    let address_bytes_per_s = node.cluster.bytes_per_s.saturating_mul(limits.budgets_per_address);
+    let [inbound, outbound] = [address_bytes_per_s; 2].map(Ration::new);
+    let server = Arc::new(Server { node, admission_threads, address_bytes_per_s, inbound, outbound });
     let mut seats = Seats::new(limits.connections.min(spare_descriptors()));
     loop {
         match listener.accept().await {
             Ok((stream, from)) if seats.make_room(from.ip()).await => {
-                seats.seat(from.ip(), |seat| Session::run(server.clone(), stream, from.ip(), seat));
+                seats.seat(from.ip(), |seat| Session::run(server.clone(), stream, seat));
             }
             Ok((stream, _)) => {
                 let frame = Response::Error("too many connections".to_owned()).frame();
@@ -66,14 +70,15 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
 
 struct Session {
     server: Arc<Server>,
-    from: IpAddr,
+    from: Option<IpAddr>,
     frames: Frames,
     write: OwnedWriteHalf,
     waiter: Waiter,
 }
 
 impl Session {
-    async fn run(server: Arc<Server>, stream: TcpStream, from: IpAddr, seat: Seat) -> io::Result<()> {
+    async fn run(server: Arc<Server>, stream: TcpStream, seat: Seat) -> io::Result<()> {
+        let from = remote_address(&stream)?;
         let (frames, write) = wire::split(stream, MAX_REQUEST_BYTES)?;
         let (waiter, finals) = mpsc::channel(QUEUED_ANSWERS);
         let mut session = Self { server, from, frames, write, waiter };
@@ -114,7 +119,7 @@ impl Session {
     async fn on_requests(&mut self, first: Request) -> io::Result<Option<u64>> {
         let (mut next, mut appends, mut bytes) = (Some(first), Vec::new(), 0);
         while let Some(Request::Append(append)) = next.take_if(|next| matches!(next, Request::Append(_))) {
-            bytes += append.encoded_len();
+            bytes += cost(&append);
             appends.push(append);
             if appends.len() < BATCH_REQUESTS && bytes < BATCH_BYTES {
                 next = self
@@ -126,16 +131,17 @@ impl Session {
                     .transpose()?;
             }
         }
+        self.server.inbound.take(self.from, bytes.max(MIN_COST_BYTES)).await;
         let refusals = self.on_appends(appends).await?;
         self.send(refusals).await?;
         match next {
             Some(Request::Head { challenge }) => self.send([self.server.node.head(&challenge)]).await?,
             Some(Request::Follow { from }) => return Ok(Some(from)),
-            Some(Request::Enquire { tag, id }) => {
-                let is_held = lock(&self.server.node.pool).join(&id, tag, &self.waiter);
+            Some(Request::Enquire { tag, entry_hash }) => {
+                let is_held = lock(&self.server.node.pool).join(&entry_hash, tag, &self.waiter);
                 self.send([Response::Held { tag, is_held }]).await?;
             }
-            Some(_) => return Err(Malformed("a second hello, or a receipt outside a feed").into()),
+            Some(_) => return Err(Malformed("a second hello").into()),
             None => {}
         }
         Ok(None)
@@ -147,20 +153,19 @@ impl Session {
             return Ok(Vec::new());
         }
         let node = &self.server.node;
-        let mut appends: Vec<_> = appends.into_iter().map(|append| (append.id(), append)).collect();
+        let mut appends: Vec<_> = appends.into_iter().map(|append| (append.entry_hash(), append)).collect();
         {
             let mut pool = lock(&node.pool);
-            appends.retain(|(id, append)| !pool.join(id, append.tag, &self.waiter));
+            appends.retain(|(hash, append)| !pool.join(hash, append.tag, &self.waiter));
         }
-        // One turn for each thread: on a busy host, waiting to be scheduled costs more than the work.
-        let turn = appends.len().div_ceil(node.config.limits.admission_threads.max(1)).max(MIN_TURN);
-        let verdicts = try_join_all(appends.chunks(turn).map(|turn| self.admit(turn))).await?;
+        // One part for each thread: on a busy host, waiting to be scheduled costs more than the work.
+        let part = appends.len().div_ceil(node.config.limits.admission_threads.max(1)).max(MIN_PART);
+        let verdicts = try_join_all(appends.chunks(part).map(|part| self.admit(part))).await?;
 
-        let second = self.server.started.elapsed().as_secs();
         let mut refusals = Vec::new();
         let mut pool = lock(&node.pool);
-        for ((id, append), verdict) in appends.iter().zip(verdicts.into_iter().flatten()) {
-            let insert = |admitted| pool.insert((*id, append), admitted, self.from, second, &self.waiter);
+        for ((hash, append), verdict) in appends.iter().zip(verdicts.into_iter().flatten()) {
+            let insert = |admitted| pool.insert(*hash, append, admitted, &self.waiter);
             if let Err(refusal) = verdict.and_then(insert) {
                 metrics::counter!("bulletin_refused_entries_total").increment(1);
                 refusals.push(Response::Refused { tag: append.tag, refusal });
@@ -171,42 +176,29 @@ impl Session {
         Ok(refusals)
     }
 
-    async fn admit(&self, turn: &[(AppendId, Tagged)]) -> io::Result<Vec<Result<Admitted, Refusal>>> {
+    async fn admit(&self, part: &[(Hash, Tagged)]) -> io::Result<Vec<Result<Admitted, Refusal>>> {
         let _thread = self.server.admission_threads.acquire().await;
-        let (admission, turn) = (self.server.node.admission.clone(), turn.to_vec());
-        let admit = move || {
-            let entries = turn.iter().map(|(_, append)| &append.entry[..]);
-            let proper: Vec<_> = entries.clone().filter(|entry| !entry.is_empty()).collect();
-            let mut verdicts = admission.admit_all(&proper).into_iter();
-            let verdict = |entry: &[u8]| match entry {
-                // Anyone can send a marker, so it must not take the place of a control entry.
-                [] => Ok(Admitted { class: Class::Background, author: [0; 32] }),
-                _ => verdicts.next().expect("there is a verdict for each entry"),
-            };
-            entries.map(verdict).collect()
-        };
+        let (admission, part) = (self.server.node.admission.clone(), part.to_vec());
+        let admit = move || admission.admit_all(&Vec::from_iter(part.iter().map(|(_, it)| &it.entry[..])));
         Ok(spawn_blocking(admit).await?)
     }
 
-    async fn feed(&mut self, from: u64) -> io::Result<()> {
-        let Self { server, write, frames, .. } = self;
-        let start = tokio::select! {
-            start = timeout(IDLE_TIMEOUT, server.node.log.offset_of(from)) => start??,
-            // The reader has hung up.
-            _ = frames.next() => return Ok(()),
-        };
-        // There is no link to overflow on the way to this machine.
-        let uplink = (!self.from.is_loopback()).then_some(&server.uplink);
-        let feed = Feed::new(&server.node.log, &server.node.audience, uplink, start);
-        let take_receipts = async {
-            while let Request::Receipt { bytes } = parse(frames.next().await)? {
-                feed.take_receipt(bytes);
+    /// Sends the log from this height on, until the reader hangs up.
+    async fn feed(&mut self, height: u64) -> io::Result<()> {
+        let Self { server, from, write, frames, .. } = self;
+        pace(write.as_ref(), server.address_bytes_per_s)?;
+        let copy = async {
+            let mut offset = timeout(IDLE_TIMEOUT, server.node.log.offset_of(height)).await??;
+            loop {
+                let piece = server.node.log.read(offset).await?;
+                server.outbound.take(*from, piece.len()).await;
+                timeout(IDLE_TIMEOUT, write.write_all(&piece)).await??;
+                offset += piece.len() as u64;
             }
-            Ok(())
         };
         tokio::select! {
-            Err(error) = feed.copy(write) => Err(error),
-            ended = take_receipts => ended,
+            failed = copy => failed,
+            _ = frames.next() => Ok(()),
         }
     }
 

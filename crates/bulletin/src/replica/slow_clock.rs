@@ -3,9 +3,6 @@
 //! Simplex finalizes nothing unless a view can finish within its timeouts, and the engine's are fixed.
 //! So the engine is given a clock of its own, which runs slower while views pass and none becomes
 //! final. A cluster that has lost its quorum passes no views, so it heals at full speed.
-//!
-//! A proposal that times out is sent again by the next leader. So under a load that can be seen coming, the clock runs
-//! at half speed at most, before any view has failed.
 
 use std::time::Duration;
 
@@ -16,9 +13,8 @@ const MAX_STRETCH: u32 = 32;
 const RECOVERY_VIEWS: u32 = 32;
 
 pub(super) struct SlowClock {
-    /// How many times slower than real time the clock runs, for the views that have failed.
+    /// How many times slower than real time the clock runs.
     stretch: u32,
-    is_loaded: bool,
     /// A real time, and what the clock showed then.
     set_at: (Instant, Duration),
     /// Faulty leaders explain this many failed views in a row, with some to spare.
@@ -32,33 +28,16 @@ impl SlowClock {
     pub fn new(max_faulty: usize, now: Instant) -> Self {
         let excusable_views = max_faulty as u32 + 2;
         let set_at = (now, Duration::ZERO);
-        Self {
-            stretch: 1,
-            is_loaded: false,
-            set_at,
-            excusable_views,
-            last_view: 0,
-            unfinal_views: 0,
-            final_views: 0,
-        }
+        Self { stretch: 1, set_at, excusable_views, last_view: 0, unfinal_views: 0, final_views: 0 }
     }
 
     pub fn stretch(&self) -> u32 {
         self.stretch
     }
 
-    /// How many times slower than real time the clock runs now.
-    pub fn slowness(&self) -> u32 {
-        self.stretch.max(if self.is_loaded { 2 } else { 1 })
-    }
-
-    pub fn set_loaded(&mut self, is_loaded: bool, now: Instant) {
-        (self.set_at, self.is_loaded) = ((now, self.elapsed(now)), is_loaded);
-    }
-
     /// The slow clock's reading.
     pub fn elapsed(&self, now: Instant) -> Duration {
-        self.set_at.1 + now.saturating_duration_since(self.set_at.0) / self.slowness()
+        self.set_at.1 + now.saturating_duration_since(self.set_at.0) / self.stretch
     }
 
     /// A quorum has moved past this view, with or without a block.
@@ -102,15 +81,6 @@ mod tests {
             }
             assert_eq!(clock.stretch(), 1);
         }
-    }
-
-    #[test]
-    fn a_load_halves_the_clocks_speed_while_it_lasts() {
-        let (start, second) = (Instant::now(), Duration::from_secs(1));
-        let mut clock = SlowClock::new(1, start);
-        clock.set_loaded(true, start + second);
-        clock.set_loaded(false, start + 5 * second);
-        assert_eq!(clock.elapsed(start + 6 * second), 4 * second);
     }
 
     #[test]

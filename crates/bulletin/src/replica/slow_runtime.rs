@@ -32,7 +32,7 @@ impl Clock for SlowRuntime {
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
-        tokio::time::sleep(duration.saturating_mul(lock(&self.clock).slowness()))
+        tokio::time::sleep(duration.saturating_mul(lock(&self.clock).stretch()))
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {

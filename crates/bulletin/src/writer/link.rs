@@ -114,7 +114,7 @@ impl Link<'_> {
                     shared.heard(replica, tag, Word::Later);
                 }
                 Response::Held { tag, is_held: true } => shared.heard(replica, tag, Word::Owed),
-                Response::Held { tag, is_held: false } => shared.lacks(replica, tag),
+                Response::Held { tag, is_held: false } => shared.heard(replica, tag, Word::Later),
                 other => return Err(other.unexpected()),
             }
             self.has_answered.store(true, Ordering::Relaxed);

@@ -29,7 +29,7 @@ use crate::{Cluster, MAX_ENTRY_BYTES, block::Tagged, lock, wire::Request};
 
 /// A live connection loses nothing, so this only finds dead ones, and answers that a replica had to drop.
 const ENQUIRE: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(8) };
-/// For a replica that said "later". A large entry starts with a longer pause: see [`RESENT_BYTES_PER_S`].
+/// For a replica that said "later", or that it lacks the entry. A large entry starts with a longer pause: see [`RESENT_BYTES_PER_S`].
 const RESEND: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(4) };
 /// An entry that is refused again and again takes no more of a link than this.
 const RESENT_BYTES_PER_S: u32 = 64 << 10;
@@ -87,8 +87,9 @@ impl Writer {
     /// Sees that `entry` becomes final, and returns the height of a block that holds it.
     ///
     /// If these bytes are still on their way from an earlier call, this one sends nothing and shares that one's outcome,
-    /// so a caller may give up and call again as often as it likes. Otherwise it orders the entry anew, even if the same
-    /// bytes are in the log already; after a fault it may order it twice. While replicas say "later", it keeps trying.
+    /// so a caller may give up and call again as often as it likes. The same goes for another writer's bytes, until half a
+    /// second after they are final. Later it orders the entry anew, and after a fault it may order it twice. While
+    /// replicas say "later", it keeps trying.
     /// Dropping the future stops that within a minute, but what was sent may still be ordered.
     pub async fn append(&self, entry: impl Into<Bytes>) -> Result<u64, Refused> {
         let entry = entry.into();
@@ -175,7 +176,7 @@ impl Shared {
         drop(appends);
         Some(match errand {
             Errand::Send => Request::Append(append),
-            Errand::Enquire => Request::Enquire { tag, id: append.id() },
+            Errand::Enquire => Request::Enquire { tag, entry_hash: append.entry_hash() },
         })
     }
 
@@ -184,12 +185,6 @@ impl Shared {
         let mut appends = lock(&self.appends);
         appends.open.values_mut().for_each(|open| open.tally.reconnected(replica));
         appends.open.keys().copied().collect()
-    }
-
-    fn lacks(&self, replica: usize, tag: u64) {
-        if lock(&self.appends).open.get_mut(&tag).is_some_and(|open| open.tally.lacks(replica)) {
-            self.queue(replica, tag);
-        }
     }
 
     fn heard(&self, replica: usize, tag: u64, word: Word) {

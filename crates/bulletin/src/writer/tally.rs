@@ -19,6 +19,7 @@ pub(super) enum Word {
     Owed,
     /// An enquiry is on its way.
     Asked,
+    /// It has no room for the entry, or lacks it. Only a pause leads on from here, so no liar can order copies at will.
     Later,
     Never(String),
     Final(u64),
@@ -85,15 +86,6 @@ impl Tally {
         }
     }
 
-    /// Notes that the replica lacks the entry, and says whether it had been asked. Or it could order copies at will.
-    pub fn lacks(&mut self, replica: usize) -> bool {
-        let was_asked = self.words[replica] == Word::Asked;
-        if was_asked {
-            self.words[replica] = Word::Due(Errand::Send);
-        }
-        was_asked
-    }
-
     /// The errand for this replica, which the caller must now run.
     pub fn take_errand(&mut self, replica: usize) -> Option<Errand> {
         let Word::Due(errand) = self.words[replica] else { return None };
@@ -126,16 +118,19 @@ mod tests {
     }
 
     #[test]
-    fn an_entry_is_sent_again_only_to_a_replica_that_was_asked_and_lacks_it() {
+    fn an_entry_is_sent_again_only_to_a_replica_that_lacks_it_and_only_after_a_pause() {
         let mut tally = Tally::new(4, 1);
         assert_eq!([(); 2].map(|()| tally.take_errand(0)), [Some(Errand::Send), None]);
-        assert!(!tally.lacks(0) && !tally.follow_up(0, false));
+        assert!(!tally.follow_up(0, false));
 
         assert!(tally.follow_up(0, true));
         assert_eq!(tally.take_errand(0), Some(Errand::Enquire));
         tally.reconnected(0);
         assert_eq!(tally.take_errand(0), Some(Errand::Enquire));
-        assert!(tally.lacks(0));
+        tally.heard(0, Word::Later);
+        tally.reconnected(0);
+        assert_eq!(tally.take_errand(0), None);
+        assert!(tally.follow_up(0, false));
         assert_eq!(tally.take_errand(0), Some(Errand::Send));
     }
 

@@ -1,47 +1,78 @@
-//! Leaders put on the log all that they can. No replica has code for lying, so a liar is one with other limits.
+//! Leaders and authors put on the log all that they can. No replica has code for lying, so a liar is one with a larger budget.
 
-use std::{
-    num::NonZero,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use bulletin::{Block, Timing, Writer};
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::sleep};
+use bulletin::{Block, MAX_ENTRY_BYTES, Timing, Writer};
+use tokio::{io::AsyncWriteExt, net::TcpStream, task::JoinSet, time::sleep};
 
 use crate::{
-    frames::{FOLLOW, RECEIPT, append, framed, hello, receive},
+    frames::{append, hello},
     load::{Load, eventually, read, until_voting},
     testnet::{NOWHERE, Testnet},
 };
 
 const LIAR: usize = 3;
-const ENTRIES_PER_S: u32 = 1_000;
-/// What the idle interval has room for.
-const MAX_BLOCK: usize = 100;
+/// That is 1,000 small entries a second.
+const BYTES_PER_S: u32 = 256_000;
+/// A fifth of a second of the budget, one entry that was saved up for, and a quarter of a second of one leader's share.
+const MAX_BLOCK_BYTES: usize = 51_200 + MAX_ENTRY_BYTES + 12 + 16_000;
 
-/// The liar leads at once, with this many entries. The others have their usual pace, or the liar's.
-fn testnet(per_turn: u32, is_paced: bool) -> Testnet {
-    let mut net = Testnet::new(4);
-    for (index, setup) in net.setups.iter_mut().enumerate() {
-        let config = &mut setup.config;
-        let (timing, rate) = match index {
-            LIAR => (Timing { pace_ms: 1, idle_interval_ms: 2, ..config.timing() }, per_turn * 500),
-            _ => (Timing { pace_ms: if is_paced { 25 } else { 1 }, ..config.timing() }, ENTRIES_PER_S),
-        };
-        (config.timing, config.limits.entries_per_s) = (Some(timing), NonZero::new(rate).unwrap());
+fn cost(entry: &[u8]) -> usize {
+    (entry.len() + 12).max(256)
+}
+
+fn is_junk(entry: &[u8]) -> bool {
+    entry.windows(4).take(6).any(|word| word == b"junk")
+}
+
+/// The liar leads at once, and has a budget this many times too large. The others have their usual pace, or the liar's.
+fn testnet(times: u32, is_paced: bool) -> Testnet {
+    let mut net = Testnet::new(4).with_budget(BYTES_PER_S);
+    net.setups[LIAR].cluster.bytes_per_s = (times * BYTES_PER_S).try_into().unwrap();
+    for (index, config) in net.setups.iter_mut().map(|setup| &mut setup.config).enumerate() {
+        config.timing = Some(match index {
+            LIAR => Timing { pace_ms: 1, idle_interval_ms: 2, ..config.timing() },
+            _ => Timing { pace_ms: if is_paced { 25 } else { 1 }, ..config.timing() },
+        });
     }
     net
 }
 
-/// The blocks made while the liar has junk and honest entries flow, and the seconds that this took.
-async fn flood(mut net: Testnet) -> (Vec<Block>, f64) {
+/// Keeps sending one replica entries of this size, all different, by so many authors.
+fn send_junk(
+    net: &Testnet,
+    index: usize,
+    class: &str,
+    bytes: usize,
+    authors: u64,
+) -> impl Future<Output = ()> + use<> {
+    let (address, hello) =
+        (net.cluster.replicas[index].client_address.clone(), hello(&net.cluster.namespace));
+    let class = class.to_owned();
+    async move {
+        let (mut answers, mut requests) = TcpStream::connect(address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut answers, &mut tokio::io::sink()).await });
+        requests.write_all(&hello).await.unwrap();
+        let junk = |tag: u64| {
+            let mut entry = format!("{class}junk{tag}").into_bytes();
+            entry.resize(bytes, 0);
+            entry[bytes - 1] = 128 + (tag % authors) as u8;
+            append(tag, &entry)
+        };
+        let count = (1 << 20) / cost(&vec![0; bytes]) as u64;
+        for first in (0..).step_by(count as usize) {
+            requests.write_all(&(first..first + count).flat_map(junk).collect::<Vec<_>>()).await.unwrap();
+            sleep(Duration::from_millis(250)).await;
+        }
+    }
+}
+
+/// The blocks made while the liar has junk of this size and honest entries flow, and the seconds that this took.
+async fn flood(mut net: Testnet, junk_bytes: usize) -> (Vec<Block>, f64) {
     net.start_all();
     until_voting(&net, LIAR, 1).await;
     let load = Load::start(&net.cluster).await;
-    let (started, mut requests) = (Instant::now(), hello(&net.cluster.namespace));
-    requests.extend((0..20_000).flat_map(|tag| append(tag, &[tag as u8])));
-    let mut stream = TcpStream::connect(&net.cluster.replicas[LIAR].client_address).await.unwrap();
-    stream.write_all(&requests).await.unwrap();
+    let (started, _junk) = (Instant::now(), JoinSet::from_iter([send_junk(&net, LIAR, "", junk_bytes, 64)]));
     load.flows(80).await;
     let (height, seconds) = (load.height(), started.elapsed().as_secs_f64());
     (read(net.cluster.clone(), height).await, seconds)
@@ -49,65 +80,43 @@ async fn flood(mut net: Testnet) -> (Vec<Block>, f64) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_overfull_block_never_becomes_final() {
-    let (log, _) = flood(testnet(2_000, true)).await;
-    let largest = log.iter().map(|block| block.entries.len()).max().unwrap();
-    assert!(largest <= MAX_BLOCK, "a block has {largest} entries");
+    let (log, _) = flood(testnet(100, true), 20).await;
+    let largest = log.iter().map(|block| block.entries.iter().map(|entry| cost(entry)).sum::<usize>()).max();
+    assert!(largest.unwrap() <= MAX_BLOCK_BYTES, "a block costs {largest:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn full_blocks_in_quick_succession_do_not_pass_the_limit() {
-    let (log, seconds) = flood(testnet(MAX_BLOCK as u32, false)).await;
-    let junk = log.iter().flat_map(|block| &block.entries).filter(|entry| entry.len() == 1).count();
-    let allowed = MAX_BLOCK + (seconds * f64::from(ENTRIES_PER_S)) as usize;
-    assert!((1..=allowed).contains(&junk), "{junk} entries in {seconds} s");
+async fn a_leader_gets_no_more_than_its_share_with_small_entries_or_with_large_ones() {
+    for junk_bytes in [20, 100_000] {
+        let (log, seconds) = flood(testnet(8, false), junk_bytes).await;
+        let junk = log.iter().flat_map(|block| &block.entries).filter(|entry| is_junk(entry));
+        let junk: usize = junk.map(|entry| cost(entry)).sum();
+        let allowed = MAX_BLOCK_BYTES + (seconds * f64::from(BYTES_PER_S) / 4.0) as usize;
+        assert!((1..=allowed).contains(&junk), "{junk} bytes in {seconds} s");
+    }
 }
 
-/// The liar shuts the honest leaders' windows, with readers that seem to take nothing, and keeps its own blocks large.
+/// The liar never sees the honest entries, and keeps its own blocks large. One author floods every honest replica.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_leader_with_large_junk_and_slow_readers_keeps_no_large_entry_out() {
-    let net = Testnet::started(4);
-    let frame = |kind, number: u64| framed(&[&[kind][..], &number.to_be_bytes()].concat());
+async fn a_leader_and_an_author_with_junk_hold_up_another_author_only_by_their_shares() {
+    let mut net = Testnet::new(4).with_budget(BYTES_PER_S);
+    net.start_all();
     for index in 0..4 {
         until_voting(&net, index, 1).await;
     }
-    let mut readers = Vec::new();
-    let mut add_readers = async || {
-        for replica in net.cluster.replicas[..LIAR].iter().cycle().take(9 * LIAR) {
-            let mut stream = TcpStream::connect(&replica.client_address).await.unwrap();
-            stream.write_all(&[hello(&net.cluster.namespace), frame(FOLLOW, 1)].concat()).await.unwrap();
-            receive(&mut stream).await.unwrap();
-            stream.write_all(&frame(RECEIPT, 0)).await.unwrap();
-            readers.push(stream);
-        }
-    };
-    add_readers().await;
-    let liar = Writer::new(net.only(LIAR));
-    let junk = async |bytes| drop(liar.append(vec![0; bytes]).await);
-    eventually("more junk than a window holds", junk(100_000)).await;
-
+    let floods =
+        (0..4).map(|index| send_junk(&net, index, "ctrl:", if index == LIAR { 100_000 } else { 1_900 }, 1));
+    let _floods: JoinSet<_> = floods.collect();
     let mut censored = net.cluster.clone();
     censored.replicas[LIAR].client_address = NOWHERE.into();
     let honest = Writer::new(censored);
-    let entries = async {
-        for _ in 0..3 {
-            honest.append(vec![1; 5_000]).await.unwrap();
-        }
-    };
-    let more_junk = async {
-        loop {
-            tokio::join!(junk(3_000), junk(3_001));
-        }
-    };
-    // Replicas drop a stuck reader after a minute.
-    let more_readers = async {
-        loop {
-            sleep(Duration::from_secs(30)).await;
-            add_readers().await;
-        }
-    };
-    tokio::select! {
-        () = more_readers => {}
-        () = eventually("the honest entries", entries) => {}
-        () = more_junk => {}
+    let mut height = 0;
+    for round in 0..10 {
+        height = eventually("an honest entry", honest.append(format!("ctrl:{round:<5000}"))).await.unwrap();
     }
+    // The flooder always has over a hundred entries waiting, which in order of arrival would each time go first.
+    let log = read(net.cluster.clone(), height).await;
+    let sizes: Vec<_> = log.iter().flat_map(|block| &block.entries).map(|entry| entry.len()).collect();
+    let between = sizes.split(|size| *size == 5_005).skip(1).take(9).map(|junk| junk.len());
+    assert!(sizes.contains(&1_900) && between.min().unwrap() < 100, "{sizes:?}");
 }

@@ -10,7 +10,6 @@ pub const HELLO: u8 = 0x01;
 pub const APPEND: u8 = 0x02;
 pub const ASK_HEAD: u8 = 0x03;
 pub const FOLLOW: u8 = 0x04;
-pub const RECEIPT: u8 = 0x06;
 pub const RECORD: u8 = 0x81;
 pub const HEAD: u8 = 0x82;
 pub const FINAL: u8 = 0x83;

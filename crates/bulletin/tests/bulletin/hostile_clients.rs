@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulletin::{Limits, MAX_ENTRY_BYTES, Writer};
+use bulletin::{MAX_ENTRY_BYTES, Writer};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -140,7 +140,8 @@ async fn flood(stream: TcpStream, namespace: [u8; 32], authors: u64, reasons: wa
     let send = async {
         requests.write_all(&hello(&namespace)).await.unwrap();
         for tag in 0.. {
-            requests.write_all(&append(tag, &[(tag % authors) as u8; 16 << 10])).await.unwrap();
+            let entry = [&u64::to_be_bytes(tag)[..], &[(tag % authors) as u8; (16 << 10) - 8]].concat();
+            requests.write_all(&append(tag, &entry)).await.unwrap();
             reasons.send_if_modified(|all| (tag == 1 << 16).then(|| all.push("a GiB".into())).is_some());
         }
     };
@@ -150,15 +151,12 @@ async fn flood(stream: TcpStream, namespace: [u8; 32], authors: u64, reasons: wa
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() {
     let mut net = Testnet::new(4);
-    // A few authors can fill only half of a queue.
-    let limits = Limits { queue_bytes: 16 << 20, author_bytes_per_s: 256 << 10, ..Limits::default() };
-    net.setups.iter_mut().for_each(|setup| setup.config.limits = limits);
     // Two replicas are no quorum, so nothing leaves their queues.
     net.start(0);
     net.start(1);
     let mut floods = JoinSet::new();
     for (index, authors, expected) in
-        [(0, 1, "rate limit"), (0, 64, "full"), (0, 64, "a GiB"), (1, 64, "full")]
+        [(0, 1, "too much waiting"), (0, 64, "full"), (0, 64, "a GiB"), (1, 64, "full")]
     {
         let (reasons, mut heard) = watch::channel(Vec::new());
         floods.spawn(flood(connect(&net, index).await, net.cluster.namespace, authors, reasons));
@@ -169,7 +167,7 @@ async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() 
     }
     assert!(net.peak_memory_mib(0) < 200, "{} MiB", net.peak_memory_mib(0));
 
-    // It is sent after 8 MiB of bulk at each replica, and must overtake nearly all of it.
+    // It is sent after 16 MiB of bulk at each replica, and must overtake nearly all of it.
     for index in 0..2 {
         let mut stream = connect(&net, index).await;
         let requests = [hello(&net.cluster.namespace), append(1, b"ctrl: urgent"), framed(&[ASK_HEAD; 17])];

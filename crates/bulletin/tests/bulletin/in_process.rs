@@ -16,7 +16,11 @@ async fn appends_are_read_fetched_and_exported() {
         peer_address: format!("localhost:{}", ports.address(2 * i).port()),
         client_address: ports.address(2 * i + 1).to_string(),
     };
-    let cluster = Cluster { namespace: [7; 32], replicas: keys.iter().enumerate().map(info).collect() };
+    let cluster = Cluster {
+        namespace: [7; 32],
+        replicas: keys.iter().enumerate().map(info).collect(),
+        bytes_per_s: crate::testnet::BYTES_PER_S,
+    };
     let start = |(i, key): (usize, ReplicaKey)| {
         let config = Config::new(folder.path().join(i.to_string()));
         Replica::start(config, cluster.clone(), key, Arc::new(AdmitAll)).unwrap()
@@ -26,7 +30,11 @@ async fn appends_are_read_fetched_and_exported() {
     let scenario = async {
         let writer = Writer::new(cluster.clone());
         let first = writer.append("twice").await.unwrap();
-        let second = writer.append("twice").await.unwrap();
+        // For a moment, the same bytes count as a late copy.
+        let mut second = first;
+        while second == first {
+            second = writer.append("twice").await.unwrap();
+        }
         assert!(second > first, "the same bytes are ordered again");
         let last = writer.append(vec![1; bulletin::MAX_ENTRY_BYTES]).await.unwrap();
         assert!(writer.append(vec![1; bulletin::MAX_ENTRY_BYTES + 1]).await.is_err());

@@ -16,7 +16,7 @@ use crate::{
     frames::{
         self, APPEND, ASK_HEAD, BODY_AT, FINAL, FOLLOW, HEAD, HEADER_AT, RECORD, REFUSED, certificate_at,
     },
-    load::{Load, eventually, read, started, until},
+    load::{Load, eventually, read, started, until, until_voting},
     testnet::{
         NOWHERE, Setup, Testnet,
         relay::{self, Route},
@@ -205,6 +205,28 @@ async fn a_wiped_replica_that_cannot_catch_up_does_not_vote() {
     net.setups[3].cluster = net.cluster.clone();
     net.start(3);
     net.kill(0);
+    load.flows(10).await;
+    load.check(&net).await;
+}
+
+/// No client reaches the liar, so its blocks are empty. Its clock is slow, so it takes every other leader's block for
+/// one from the future, and gives it no vote. While another replica is away, the log grows and holds no entry.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restarted_replica_votes_again_although_only_a_liars_empty_blocks_become_final() {
+    let mut net = Testnet::started(4);
+    for index in 0..4 {
+        until_voting(&net, index, 1).await;
+    }
+    let elsewhere = service::free_ports(1).unwrap();
+    net.kill(1);
+    net.setups[1].config.client_listen = Some(elsewhere.address(0));
+    net.setups[1].clock_skew_ms = -5_000;
+    net.start(1);
+    until_voting(&net, 1, 2).await;
+    let load = Load::start(&net.cluster).await;
+    net.kill(2);
+    net.start(2);
+    until_voting(&net, 2, 2).await;
     load.flows(10).await;
     load.check(&net).await;
 }

@@ -7,10 +7,10 @@ use std::{
 };
 
 use bulletin::{Cluster, Reader};
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio::{net::TcpStream, time::timeout};
 
 use crate::{
-    frames::{self, APPEND, ASK_HEAD, FINAL, HEAD, HELLO},
+    frames::{self, ASK_HEAD, HEAD, HELLO, RECORD},
     load::{started, until, until_voting},
     testnet::relay,
 };
@@ -20,21 +20,22 @@ enum Mode {
     /// Passes on everything.
     #[default]
     Open,
-    /// Passes on no block, and waits for a starting replica's marker, which follows its first survey. Then it cuts,
-    /// or repeats.
+    /// Passes on no block, and waits for the end of a starting replica's first survey. Then it cuts, or repeats.
     Ambush { repeats: bool },
     /// Closes every connection.
     Cut,
     /// Answers each question for a head with the last true answer, and passes on nothing.
     Repeats,
-    /// Passes on everything, but spoils a marker, and says that it is final in the first block.
-    Forges,
+    /// Holds back the blocks that are stamped after this time.
+    Withholds { after_ms: u64 },
 }
 
 #[derive(Default)]
 struct Tap {
     mode: Mode,
     heads: [Option<Vec<u8>>; 4],
+    /// How many connections were closed after one question, as only a survey's are.
+    surveyed: usize,
 }
 
 type Shared = Arc<Mutex<Tap>>;
@@ -54,34 +55,40 @@ async fn serve(tap: Shared, index: usize, client: TcpStream, replica: String) ->
     let (mut requests, mut to_client) = client.into_split();
     let (mut responses, mut to_replica) = TcpStream::connect(replica).await?.into_split();
     let up = async {
-        loop {
-            let request = frames::receive(&mut requests).await?;
+        let mut heads_asked = 0;
+        while let Ok(request) = frames::receive(&mut requests).await {
             let mode = tap.lock().unwrap().mode;
+            heads_asked += usize::from(request[0] == ASK_HEAD);
             match (mode, request[0]) {
                 (Mode::Cut, _) => return Ok(()),
-                (Mode::Forges, APPEND) => {
-                    let spoilt = frames::append(frames::u64_at(&request, 1), b"no marker");
-                    to_replica.write_all(&spoilt).await?;
-                }
-                (Mode::Open | Mode::Forges, _) | (_, HELLO | ASK_HEAD) => {
+                (Mode::Open | Mode::Withholds { .. }, _) | (_, HELLO | ASK_HEAD) => {
                     frames::send(&mut to_replica, &request).await?
-                }
-                (Mode::Ambush { repeats }, APPEND) => {
-                    tap.lock().unwrap().mode = if repeats { Mode::Repeats } else { Mode::Cut };
                 }
                 _ => {}
             }
         }
+        let Tap { mode, surveyed, .. } = &mut *tap.lock().unwrap();
+        *surveyed += usize::from(heads_asked == 1);
+        if let (Mode::Ambush { repeats }, 3) = (*mode, *surveyed) {
+            *mode = if repeats { Mode::Repeats } else { Mode::Cut };
+        }
+        Ok(())
     };
     let down = async {
         loop {
             let response = frames::receive(&mut responses).await?;
+            let is_withheld = || match tap.lock().unwrap().mode {
+                Mode::Withholds { after_ms } => {
+                    response[0] == RECORD && frames::u64_at(&response, 9) > after_ms
+                }
+                _ => false,
+            };
+            until("the tap to open", || !is_withheld()).await;
             let told = {
-                let Tap { mode, heads } = &mut *tap.lock().unwrap();
+                let Tap { mode, heads, .. } = &mut *tap.lock().unwrap();
                 match (*mode, response[0]) {
                     (Mode::Repeats, HEAD) => heads[index].clone(),
                     (Mode::Repeats | Mode::Cut, _) => None,
-                    (Mode::Forges, FINAL) => Some([&response[..9], &1_u64.to_be_bytes()].concat()),
                     (_, HEAD) => Some(heads[index].insert(response).clone()),
                     _ => Some(response),
                 }
@@ -135,16 +142,30 @@ async fn a_wiped_replica_does_not_take_old_answers_for_a_standstill() {
     a_wiped_replica_does_not_vote(true).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_wiped_replica_takes_nobodys_word_that_its_marker_is_final() {
+/// Clocks may differ, so a block with such a stamp could be from before the start, and the next view one that it voted in.
+async fn a_wiped_replica_waits_for_a_block_from_after_its_start(clock_skew_ms: i64) {
     let (mut net, load) = started(4).await;
     net.kill(3);
     fs::remove_dir_all(net.data_dir(3)).unwrap();
-    let tap = tap(&mut net.setups[3].cluster, 3, Mode::Forges);
+    // The newest block is what a replica with a slow clock goes by, and an idle log's may be a few tenths of a second old.
+    let after_ms = service::now_ms() + if clock_skew_ms == 0 { 2_000 } else { 1_000 };
+    let tap = tap(&mut net.setups[3].cluster, 3, Mode::Withholds { after_ms });
+    net.setups[3].clock_skew_ms = clock_skew_ms;
     net.start(3);
     until("its first survey", || tap.lock().unwrap().heads.iter().flatten().count() == 3).await;
+    until("the blocks to be withheld", || service::now_ms() > after_ms).await;
     load.flows(80).await;
-    assert_eq!(net.log(3).matches("voting").count(), 1, "it voted with no marker on the log");
+    assert_eq!(net.log(3).matches("voting").count(), 1, "it voted with no proof that the view was new");
     tap.lock().unwrap().mode = Mode::Open;
     until_voting(&net, 3, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_replica_takes_no_block_for_new_that_could_be_from_before_its_start() {
+    a_wiped_replica_waits_for_a_block_from_after_its_start(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_one_whose_clock_was_rolled_back_too() {
+    a_wiped_replica_waits_for_a_block_from_after_its_start(-3_600_000).await;
 }

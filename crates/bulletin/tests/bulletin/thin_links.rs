@@ -18,15 +18,15 @@ fn through(route: &Route, mut cluster: Cluster) -> Cluster {
     cluster
 }
 
-async fn voting() -> Testnet {
-    let net = Testnet::started(4);
+async fn voting(mut net: Testnet) -> Testnet {
+    net.start_all();
     join_all((0..4).map(|index| until_voting(&net, index, 1))).await;
     net
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_entry_is_sent_once_through_a_stall_although_its_caller_tries_again_and_replicas_say_so() {
-    let (net, route) = (voting().await, Route::new(0));
+    let (net, route) = (voting(Testnet::new(4)).await, Route::new(0));
     let writer = Writer::new(through(&route, net.cluster.clone()));
     eventually("the connections", writer.append("first")).await.unwrap();
     // Two replicas are silent, and the others hold the entry and have no quorum.
@@ -59,9 +59,9 @@ async fn a_replica_that_has_lost_an_entry_is_sent_it_again() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn readers_on_a_thin_link_take_each_block_once_and_a_small_entry_passes_the_large_ones() {
     const LARGE: usize = 10;
-    let (net, route) = (voting().await, Route::thin(2_500_000));
+    // The budget is what the link can take to twelve readers.
+    let (net, route) = (voting(Testnet::new(4).with_budget(200_000)).await, Route::thin(2_500_000));
     let writer = Writer::new(net.cluster.clone());
-    // Three for each replica, which outnumber its own.
     let reader = |index: usize| Reader::new(through(&route, net.only(index % 4)), None);
     let mut readers: Vec<_> = (0..12).map(reader).collect();
     let mut all_read = async |entries: usize| {
@@ -78,10 +78,11 @@ async fn readers_on_a_thin_link_take_each_block_once_and_a_small_entry_passes_th
     eventually("an entry", writer.append("first")).await.unwrap();
     all_read(1).await;
 
-    let large = (0..LARGE).map(|index| writer.append(vec![index as u8; ENTRY_BYTES]));
+    let large =
+        (0..LARGE).map(|index| writer.append([&b"ctrl:"[..], &[index as u8; ENTRY_BYTES - 5]].concat()));
     let small = async {
-        for _ in 0..4 {
-            writer.append("small").await.unwrap();
+        for index in 0..4 {
+            writer.append(format!("ctrl: small {index}")).await.unwrap();
         }
     };
     let (_, (), sizes) = tokio::join!(join_all(large), small, all_read(LARGE + 4));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bulletin::{Admission, Admitted, Class, Refusal};
-use federation::{Body, Entry, State, Statement};
+use federation::{Body, Entry, Request, State, Statement};
 use tokio::sync::watch;
 
 /// Judges by the newest state that the replica's own follower has, which may lag the log.
@@ -61,10 +61,19 @@ fn judge(state: &State, entry: &Entry) -> Result<Admitted, Refusal> {
         return Err(Refusal::permanent("the entry can no longer have any effect"));
     }
     let class = match entry.body() {
-        Body::Request(_) => Class::Bulk,
+        Body::Request(request) => class_of(state, request),
         // A report with no block to vote for is a heartbeat, and can wait for the next block of an idle log.
         Body::Statement(Statement::Report(report)) if report.blocks.is_empty() => Class::Background,
+        Body::Statement(Statement::Chunk(_)) => Class::Attachment,
         Body::Statement(_) => Class::Control,
     };
     Ok(Admitted { class, author: entry.author().0 })
+}
+
+/// Only an accepted request pays a fee, so only one that would be accepted now joins the order of arrival. The class
+/// is foreseen, and not learnt from past refusals, so that nobody can spoil an account's standing by replaying them.
+fn class_of(state: &State, request: &Request) -> Class {
+    let Some(charge) = state.foresee_charge(request) else { return Class::Doubtful };
+    let stake = charge.to_sat() as f64 / state.available(&request.account).to_sat() as f64;
+    Class::Bulk { subject: u128::from_be_bytes(*request.id.as_bytes()), stake }
 }

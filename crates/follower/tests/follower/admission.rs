@@ -27,7 +27,7 @@ async fn only_fresh_well_signed_entries_of_known_keys_are_admitted() {
     let approval = |author| Statement::Approve(*state.id()).seal(&state, author);
     let request = site.request(&site.depositor);
 
-    assert_eq!(judge(&request), Ok(Class::Bulk));
+    assert_eq!(judge(&request), Ok(Class::Doubtful), "the vault is empty");
     assert_eq!(judge(&approval(&site.founder.custodian)), Ok(Class::Control));
     assert_eq!(judge(&forged(request.clone())), Err(true));
     assert_eq!(judge(b"junk"), Err(true));

@@ -71,7 +71,10 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
     let (spares, regions) = (options.spares.max(needed), options.regions || plan.shape.has_regions());
     let devnet = match attach {
         Some(dir) => open(dir)?,
-        None => Devnet::scratch(&binary, &Options { spares, regions, ..options.clone() })?,
+        None => Devnet::scratch(
+            &binary,
+            &Options { spares, regions, link_mbit: plan.shape.link_mbit, ..options.clone() },
+        )?,
     };
     plan.check(&devnet)?;
     let install = || Network::install(&binary, &devnet, plan.shape, &devnet.names(Role::Signer));

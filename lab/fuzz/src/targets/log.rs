@@ -21,7 +21,11 @@ fn cluster(address: impl Fn(usize) -> String) -> Cluster {
         peer_address: address(2 * index),
         client_address: address(2 * index + 1),
     };
-    Cluster { namespace: [7; 32], replicas: (0..4).map(replica).collect() }
+    Cluster {
+        namespace: [7; 32],
+        replicas: (0..4).map(replica).collect(),
+        bytes_per_s: std::num::NonZero::<u32>::MAX,
+    }
 }
 
 /// Only real replicas make certificates, so four of them run for a moment.

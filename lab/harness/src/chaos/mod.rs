@@ -158,7 +158,8 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
     }
     if plan.profile != FaultProfile::HostileLedger {
         let regions = options.regions || plan.profile == FaultProfile::ThinLinks;
-        return (Options { regions, ..options.clone() }, plan);
+        let link_mbit = thin_links(options).link_mbit.filter(|_| plan.profile == FaultProfile::ThinLinks);
+        return (Options { regions, link_mbit, ..options.clone() }, plan);
     }
     let mut hostile = Options { set: Vec::new(), ..options.clone() }
         .with("block_interval_ms", 2_000)

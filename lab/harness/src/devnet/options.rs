@@ -4,6 +4,7 @@ use std::{fmt::Display, path::PathBuf};
 
 use clap::{Args, Command, FromArgMatches, value_parser};
 use federation::Params;
+use operator::links::Links;
 use serde::{Serialize, de::DeserializeOwned};
 use threshold::MAX_MEMBERS;
 use toml::{Table, Value};
@@ -61,6 +62,9 @@ pub struct Options {
     /// Give the bulletin and the batches their timing for nodes in several regions, with the replicas far apart or near.
     #[arg(long)]
     pub regions: bool,
+    /// The links' speed in Mbit/s, if the log's budget must suit them. It caps nothing by itself.
+    #[arg(skip)]
+    pub link_mbit: Option<u32>,
     /// Set a genesis or ledger parameter. They are listed below.
     #[arg(long, value_name = "NAME=VALUE")]
     pub set: Vec<String>,
@@ -116,10 +120,17 @@ impl Options {
         Ok((params, ledger))
     }
 
+    fn link_settings(&self) -> Vec<String> {
+        let (members, replicas) = (self.signers.into(), self.replicas.into());
+        let readers = usize::from(self.signers + self.spares + self.gateways);
+        let settings = self.link_mbit.map(|mbit| Links { mbit, members, readers, replicas }.settings());
+        settings.into_iter().flatten().map(|(name, value)| format!("{name}={value}")).collect()
+    }
+
     /// Applies each `--set` to the genesis parameters, the ledger's config, or both.
     fn apply(&self, params: &Params, ledger: &ledger::Config) -> Result<(Params, ledger::Config), Usage> {
         let mut tables = [table(params), table(ledger)];
-        for setting in &self.set {
+        for setting in self.link_settings().iter().chain(&self.set) {
             let bad = |problem: &str| Usage(format!("--set {setting}: {problem}"));
             let (name, text) = setting.split_once('=').ok_or_else(|| bad("expected NAME=VALUE"))?;
             let fields: Vec<_> = tables.iter_mut().filter_map(|table| table.get_mut(name)).collect();

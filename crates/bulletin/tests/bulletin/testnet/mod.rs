@@ -4,6 +4,7 @@ pub mod relay;
 
 use std::{
     fs::{self, File},
+    num::NonZeroU32,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
 };
@@ -17,6 +18,9 @@ use tempfile::TempDir;
 
 /// An address at which nothing listens.
 pub const NOWHERE: &str = "127.0.0.1:1";
+
+/// A devnet's budget.
+pub const BYTES_PER_S: NonZeroU32 = NonZeroU32::new(8_000_000).unwrap();
 
 /// What one process is started with. Each can be given its own idea of where the others are.
 #[derive(Clone, Serialize)]
@@ -48,10 +52,20 @@ impl Testnet {
             peer_address: ports.address(2 * i).to_string(),
             client_address: ports.address(2 * i + 1).to_string(),
         };
-        let cluster = Cluster { namespace: [7; 32], replicas: (0..replicas).map(info).collect() };
+        let cluster = Cluster {
+            namespace: [7; 32],
+            replicas: (0..replicas).map(info).collect(),
+            bytes_per_s: BYTES_PER_S,
+        };
         let mut net = Self { cluster, setups: Vec::new(), processes: Vec::new(), folder, ports };
         keys.iter().for_each(|key| net.add_process(key.to_bytes()));
         net
+    }
+
+    pub fn with_budget(mut self, bytes_per_s: u32) -> Self {
+        let clusters = self.setups.iter_mut().map(|setup| &mut setup.cluster).chain([&mut self.cluster]);
+        clusters.for_each(|cluster| cluster.bytes_per_s = bytes_per_s.try_into().unwrap());
+        self
     }
 
     pub fn started(replicas: usize) -> Self {
