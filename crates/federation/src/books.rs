@@ -48,7 +48,7 @@ pub struct Holdings {
     pub arriving: Tally,
     /// Outputs to recipients of this key's payouts in flight: ours until they settle.
     pub paying: Tally,
-    /// Standing for held deposits.
+    /// Held deposits' own coins, which have not become ordinary ones.
     pub held: Tally,
     /// Taken off the ledger by a deep reorganisation, and not back yet.
     pub orphaned: Tally,
@@ -136,7 +136,7 @@ impl State {
         let mut owed = Tally::default();
         for held in self.held_deposits() {
             owed.add(held.deposit.amount);
-            if let (Some(coin), Some(watched)) = (held.coin, self.watched_key(held.key)) {
+            if let (Some(coin), Some(watched)) = (held.coin(), self.watched_key(held.key)) {
                 coins.entry(watched.epoch).or_default().held.add(coin.amount);
             }
         }
@@ -160,12 +160,5 @@ impl State {
                 .vault
                 .pools()
                 .all(|(_, pool)| pool.value() == pool.largest_first().map(|c| c.amount).sum())
-    }
-
-    /// Whether the reserve can pay this and stay at its floor. What covers a lost deposit does not count, unless we are
-    /// short anyway: payouts that were accepted before the loss must still get their children.
-    pub fn can_afford(&self, cost: Amount) -> bool {
-        let reserve = if self.is_short() { self.reserve } else { self.net_reserve() };
-        reserve - signed(cost) >= signed(self.params.reserve_floor)
     }
 }

@@ -1,12 +1,12 @@
 //! The fate of every output that someone else pays us: credited, reserve, or held with a reason. It keeps P3.
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, Txid};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Epoch, Event, Height, Key, KeyId, Params, State,
+    Epoch, Event, Height, Key, KeyId, Planned, State,
     books::signed,
     coin::Coin,
     settlement::{Memo, Output},
@@ -52,34 +52,41 @@ pub enum HoldReason {
     Coinbase,
 }
 
-/// A held deposit, and where its money is now. It funds no withdrawal.
+/// A held deposit: a debt to whoever paid it, until the custodians release it to an account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Held {
     /// What was paid, which is also what we owe.
     pub deposit: Deposit,
     /// Why it is held.
     pub reason: HoldReason,
-    /// The settled coin that stands for it, or `None` while that is being moved. The reserve pays for moves.
-    pub coin: Option<Coin>,
-    /// The key that the coin is under.
+    /// Where its money is.
+    pub place: Place,
+    /// The key that it was paid to, or moved to.
     pub key: KeyId,
     /// The settled height from which it may be moved or released: once it is seasoned, and a coinbase has matured.
     pub usable_from: Height,
 }
 
+/// Where a held deposit's money is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// In its own coin, which funds nothing, and which no epoch waits for.
+    Apart,
+    /// In a move.
+    Moving,
+    /// Among the ordinary coins, to which this transaction brought it: the deposit itself, or its move.
+    Vault(Txid),
+}
+
 impl Held {
-    /// Whether no epoch waits for its coin: it is dust, or still the one that came late or unspendable.
-    pub(crate) fn is_best_effort(&self, params: &Params) -> bool {
-        self.deposit.amount < params.min_deposit
-            || self.is_unmoved() && matches!(self.reason, HoldReason::Late | HoldReason::Coinbase)
+    /// Its own coin, while that is kept apart.
+    pub fn coin(&self) -> Option<Coin> {
+        let Deposit { amount, outpoint, .. } = self.deposit;
+        (self.place == Place::Apart).then_some(Coin { amount, outpoint })
     }
 
     pub(crate) fn is_mature(&self, settled: Height) -> bool {
         settled >= self.usable_from
-    }
-
-    fn is_unmoved(&self) -> bool {
-        self.coin.is_some_and(|coin| coin.outpoint == self.deposit.outpoint)
     }
 }
 
@@ -87,9 +94,9 @@ impl Held {
 pub(crate) struct HeldDeposits {
     #[serde(deserialize_with = "crate::decode_map")]
     pub(crate) all: OrdMap<OutPoint, Held>,
-    /// Those that the planner should look at, since their coin may not be under the active key. They are in
-    /// order of amount, so that nothing need look through the dust.
-    pub(crate) to_move: OrdSet<(Amount, OutPoint)>,
+    /// The coins that are kept apart, and may not be under the active key. They are in order of amount, so that
+    /// nothing need look through the dust.
+    pub(crate) to_move: OrdSet<Coin>,
 }
 
 impl HeldDeposits {
@@ -98,14 +105,13 @@ impl HeldDeposits {
     }
 
     pub(crate) fn reconsider_all(&mut self) {
-        self.to_move = self.all.values().map(|held| (held.deposit.amount, held.deposit.outpoint)).collect();
+        self.to_move = self.all.values().filter_map(Held::coin).collect();
     }
 
-    /// Records where a move has put a deposit's money.
-    pub(crate) fn arrive(&mut self, deposit: &OutPoint, coin: Coin, key: KeyId) {
+    /// Records that a move has brought a deposit's money to this key.
+    pub(crate) fn arrive(&mut self, deposit: &OutPoint, txid: Txid, key: KeyId) {
         let held = self.all.get_mut(deposit).expect("a deposit is not released while it is being moved");
-        (held.coin, held.key) = (Some(coin), key);
-        self.to_move.insert((held.deposit.amount, *deposit));
+        (held.place, held.key) = (Place::Vault(txid), key);
     }
 }
 
@@ -120,29 +126,25 @@ impl State {
         self.held.get(deposit)
     }
 
-    /// Whether the custodians could release this deposit now: its coin is seasoned, and settled under the active key.
+    /// Whether the custodians could release this deposit now: it is seasoned, and its money is ours to spend.
     pub fn is_releasable(&self, held: &Held) -> bool {
+        let Some(epoch) = self.epoch_of(held.key).map(|record| record.epoch) else { return false };
+        let is_ours = match held.place {
+            Place::Apart => {
+                epoch == self.active_epoch() && !self.vault.is_orphan(&held.deposit.outpoint.txid)
+            }
+            Place::Moving => false,
+            Place::Vault(txid) => !self.vault.is_orphan(&txid) && !self.has_coins_after_retiring(epoch),
+        };
         // While halted, nobody knows yet which coins the ledger has lost.
-        !self.is_halted()
-            && self.active().is_some_and(|active| active.key_id == held.key)
-            && self.is_on_ledger(held)
-            && held.is_mature(self.settled_height())
+        is_ours && !self.is_halted() && held.is_mature(self.settled_height())
     }
 
-    /// The held coins under this key whose moves its epoch must sign before it retires. An orphan may never return,
-    /// so it does not count.
-    pub(crate) fn due_to_move(&self, key: KeyId) -> impl Iterator<Item = &Held> {
-        let above_dust =
-            self.held.to_move.iter().rev().take_while(|(amount, _)| *amount >= self.params.min_deposit);
-        let to_move = above_dust.filter_map(|(_, deposit)| self.held.get(deposit));
-        let is_due = |held: &Held| held.coin.is_some_and(|coin| self.is_due_to_move(coin));
-        to_move.filter(move |held| {
-            held.key == key && self.is_on_ledger(held) && !held.is_best_effort(&self.params) && is_due(held)
-        })
-    }
-
-    fn is_on_ledger(&self, held: &Held) -> bool {
-        held.coin.is_some_and(|coin| !self.vault.is_orphan(&coin.outpoint.txid))
+    /// No epoch waits for a move, so one can reach a key whose operators have left. Its money may then never go on.
+    fn has_coins_after_retiring(&self, epoch: Epoch) -> bool {
+        let hands_on = |it: &Planned| it.signer == epoch && (!it.is_best_effort() || it.parent().is_some());
+        self.is_retired(epoch)
+            && (self.vault.pool(epoch).is_some() || self.vault.flights().any(|it| hands_on(&it.planned)))
     }
 
     /// Settlement calls this once for each output that is not our own.
@@ -156,10 +158,18 @@ impl State {
         let deposit = Deposit { outpoint, amount, fee: Amount::ZERO, account, epoch: watched.epoch, height };
         let coin = Coin { amount, outpoint };
         if let Some(reason) = self.reason_to_hold(output, height) {
+            // This one is as good a coin as a credited deposit's. Only its owner is unknown.
+            let place = if reason == HoldReason::NoMemo && amount >= self.params.min_deposit {
+                self.season(watched.epoch, coin);
+                Place::Vault(outpoint.txid)
+            } else {
+                self.held.to_move.insert(coin);
+                Place::Apart
+            };
             let usable_from = self.usable_from(output);
-            let held = Held { deposit: deposit.clone(), reason, coin: Some(coin), key, usable_from };
-            self.held.all.insert(outpoint, held);
-            self.held.to_move.insert((amount, outpoint));
+            self.held
+                .all
+                .insert(outpoint, Held { deposit: deposit.clone(), reason, place, key, usable_from });
             return self.emit(Event::DepositHeld { deposit, reason });
         }
         self.season(watched.epoch, coin);
@@ -214,12 +224,12 @@ impl State {
 
     /// The deposit is releasable.
     pub(crate) fn release(&mut self, deposit: &OutPoint, account: Key) {
-        let Some(Held { deposit, coin: Some(coin), .. }) = self.held.all.remove(deposit) else {
-            unreachable!("the motion was checked")
-        };
-        self.held.to_move.remove(&(deposit.amount, deposit.outpoint));
-        self.vault.add(self.active_epoch(), coin);
-        let deposit = self.credit(account, deposit);
+        let held = self.held.all.remove(deposit).expect("the motion was checked");
+        if let Some(coin) = held.coin() {
+            self.held.to_move.remove(&coin);
+            self.vault.add(self.active_epoch(), coin);
+        }
+        let deposit = self.credit(account, held.deposit);
         self.emit(Event::DepositReleased { deposit, account });
     }
 }

@@ -182,18 +182,12 @@ impl State {
             .filter(move |flight| flight.needs(epoch) && !self.awaits_a_retired_key(flight))
     }
 
-    /// Whether an old epoch has coins that are due to be handed over, and are in no transaction yet.
-    pub fn has_coins_to_hand_over(&self, record: &EpochRecord) -> bool {
-        self.vault.pool(record.epoch).is_some()
-            || self.due_to_move(record.key_id).any(|held| held.is_mature(self.settled_height()))
-    }
-
     /// Retires each epoch whose grace window has settled, and whose every coin has a settled spend. Coins still
     /// on their way *to* it count too.
     pub(crate) fn retire_emptied_epochs(&mut self) {
         let emptied = |record: &&EpochRecord| {
             self.epoch_state(record) == EpochState::Sweeping
-                && !self.has_coins_to_hand_over(record)
+                && self.vault.pool(record.epoch).is_none()
                 && self.seasoned_at(record.epoch).is_none()
                 && !self.planner.is_batching(record.epoch)
                 && self.flights_awaited_by(record.epoch).next().is_none()

@@ -50,6 +50,8 @@ pub struct Params {
     pub min_fee_rate: FeeRate,
     /// The highest fee rate that we pay.
     pub max_fee_rate: FeeRate,
+    /// A payout is mined within this many blocks of its planning, or of the last rise in fees. Fewer cost more.
+    pub fee_patience_blocks: u64,
     /// How long a batch gathers requests, from its first on. It gathers for longer when few coins are free.
     pub batch_interval_ms: u64,
     /// The time allowed for each phase of a ceremony.
@@ -92,6 +94,7 @@ impl Default for Params {
             reserve_floor: Amount::ZERO,
             min_fee_rate: FeeRate(1),
             max_fee_rate: FeeRate(500),
+            fee_patience_blocks: 12,
             batch_interval_ms: 85,
             phase_deadline_ms: 10_000,
             max_key_age_days: 400,
@@ -188,6 +191,7 @@ impl Params {
             ("min_fee_rate", self.min_fee_rate.0, 1, 100_000),
             ("max_fee_rate", self.max_fee_rate.0, self.min_fee_rate.0, 100_000),
             ("min_deposit", self.min_deposit.to_sat(), self.least_min_deposit().to_sat(), coin),
+            ("fee_patience_blocks", self.fee_patience_blocks, 3, 1_000),
             ("batch_interval_ms", self.batch_interval_ms, 0, crate::planner::MAX_BATCH_INTERVAL_MS),
             ("phase_deadline_ms", self.phase_deadline_ms, 100, DAY_MS),
             ("max_key_age_days", self.max_key_age_days, 0, 3_650),

@@ -6,7 +6,7 @@
 //! Nor can its account withdraw that credit. If it could, it would be paid with old coins and could pay them back in,
 //! until the whole vault was young. As it is, the coins that are not young cover all that is **available**.
 //!
-//! Credited coins wait here, outside the pools. A held coin waits in its own record, until `Held::usable_from`.
+//! Credited coins wait here, outside the pools. A held coin that is kept apart waits in its record, until `Held::usable_from`.
 
 use std::collections::BTreeMap;
 
@@ -62,10 +62,8 @@ impl State {
     /// The settled height at which this epoch's youngest coin can be spent, if any that it must hand over is young.
     pub fn seasoned_at(&self, epoch: Epoch) -> Option<Height> {
         let youngest = |_| self.young.coins.iter().rfind(|(_, (its, _))| *its == epoch);
-        let credited = self.young.tallies.get(&epoch).and_then(youngest);
-        let credited = credited.map(|((height, _), _)| *height + self.params.seasoning_blocks);
-        let held = self.due_to_move(self.epoch(epoch)?.key_id).map(|held| held.usable_from);
-        held.chain(credited).max().filter(|height| *height > self.settled_height())
+        let ((height, _), _) = self.young.tallies.get(&epoch).and_then(youngest)?;
+        Some(*height + self.params.seasoning_blocks)
     }
 
     /// Starts the wait of a coin in the block that is being settled. One that settles again waits afresh.

@@ -39,12 +39,11 @@ pub enum Purpose {
         parent: Txid,
         urgent: bool,
     },
-    /// Hands held coins to the active key, one output for each of `deposits`. No epoch waits for a `best_effort` one.
-    /// With a `parent` it is that move's child, and may have one more output, for what is left of its top-up.
+    /// Hands the coins of these held `deposits` to the active key. No epoch waits for it. With a `parent` it is that
+    /// move's child, and names no deposit.
     Move {
         #[schema(value_type = Vec<String>)]
         deposits: Vec<OutPoint>,
-        best_effort: bool,
         #[schema(value_type = Option<String>)]
         parent: Option<Txid>,
     },
@@ -175,7 +174,7 @@ impl Planned {
 
     /// Whether no epoch waits for it.
     pub fn is_best_effort(&self) -> bool {
-        matches!(self.purpose, Purpose::Move { best_effort: true, .. })
+        matches!(self.purpose, Purpose::Move { .. })
     }
 
     /// The transaction whose fee it pays, if it is a child.

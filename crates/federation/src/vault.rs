@@ -14,7 +14,7 @@ use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, PlanNumber, Planned, Purpose, coin::Coin, published::Published};
+use crate::{Epoch, PlanNumber, Planned, coin::Coin, published::Published};
 
 /// One epoch's settled coins that no transaction has been given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -182,9 +182,7 @@ impl Vault {
         let Some(set_aside) = self.orphans.get(&flight.planned.txid) else {
             return flight.arriving().collect();
         };
-        // A moved coin is in a deposit's record, and no longer the move's to give.
-        let is_move = matches!(flight.planned.purpose, Purpose::Move { .. });
-        let mut coins: Vec<Coin> = set_aside.iter().map(|(_, coin)| *coin).filter(|_| !is_move).collect();
+        let mut coins: Vec<Coin> = set_aside.iter().map(|(_, coin)| *coin).collect();
         coins.sort_by_key(|coin| coin.outpoint.vout);
         coins
     }

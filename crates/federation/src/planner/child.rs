@@ -1,11 +1,11 @@
 //! A stuck transaction is never replaced: it gets a child that pays for both.
 //!
-//! A child spends the last free change output of its parent, and is the only spend of an unsettled output. If fees
-//! rise again, the next child spends the next output and pays for the parent by itself, because the ledger takes no
-//! package deeper than a parent and a child. The earlier child stays valid, and is mined afterwards. The child
-//! that takes the last free output pays `max_fee_rate`, as no other can follow it.
+//! A child spends the last free change output of its parent, and is the only spend of an unsettled output. If it fails,
+//! the next child spends the next output and pays for the parent by itself, because the ledger takes no package deeper
+//! than a parent and a child. The earlier child stays valid, and is mined afterwards.
 //!
-//! `rescue` sees to it that a transaction has such outputs, and the money for its children.
+//! So a payout has two change outputs, each with the money for a child. The first child bids a little above the market.
+//! The last bids `max_fee_rate`, as no other can follow it, and comes as late as `fee_patience_blocks` allows.
 
 use std::{cell::OnceCell, collections::BTreeSet};
 
@@ -14,172 +14,193 @@ use bitcoin::{Amount, Txid};
 use super::Draft;
 use crate::{
     FeeRate, Planned, Purpose, State,
+    budget::Priority,
     coin::{Coin, value_of},
     transaction::{DUST, MAX_CHILD_VBYTES, Size},
     vault::Flight,
 };
 
+/// Every payout has at least this many change outputs, and so has whatever else is worth them.
+pub(super) const OUTPUTS_FOR_CHILDREN: u64 = 2;
+/// In a tiny vault an output holds no more than one part in this many of it, or few payouts would tie all of it up.
+const CHILD_MONEY_PARTS: u64 = 200;
+/// The share of a block that we bid for at a time. To bid for more than a block can take is to bid against ourselves.
+const BLOCK_SHARE_PERCENT: u64 = 60;
 /// Planning more in one block of the log would hold up every node's payouts.
 const MAX_CHILDREN_PER_BLOCK: usize = 64;
 /// Core's limit on a transaction of version 2 together with its unconfirmed children. We leave room for four.
 const MAX_CLUSTER_VBYTES: u64 = 101_000;
 
-/// A child pays `rate` for itself, its parent, and `padding` vbytes more.
-#[derive(Clone, Copy)]
-struct Bid {
-    rate: FeeRate,
-    padding: u64,
+fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }
 
 impl State {
+    /// What each change output of a payout of this size must hold: a last child's fee, and a coin that is worth keeping.
+    pub(super) fn child_money(&self, vbytes: u64) -> Amount {
+        let fee = self.params.max_fee_rate.of(vbytes + Size::of(1, 1).vbytes() + MAX_CHILD_VBYTES);
+        (fee + self.least_change()).min(self.planner.vault_value / CHILD_MONEY_PARTS).max(self.least_change())
+    }
+
     pub(super) fn plan_children(&mut self) {
         // This runs in every block of the log, so whatever takes a pass over the vault is worked out only once.
         let ancestors = OnceCell::new();
-        let due = self.stuck().filter(|(flight, missing)| self.is_due_a_child(flight, *missing, &ancestors));
-        let mut due: Vec<Flight> = due.map(|(flight, _)| flight.clone()).collect();
+        let mut due: Vec<(Priority, bool, Flight)> = Vec::new();
+        for (flight, missing) in self.stuck() {
+            let priority = self.priority_of_child(flight, &ancestors);
+            if self.is_due_a_child(flight, missing, priority) {
+                due.push((priority, self.blocks_payouts(flight, missing), flight.clone()));
+            }
+        }
         if due.is_empty() {
             return;
         }
         // A child of what a lost deposit strands could be stranded for good too, with the coins that top it up.
         let stranded = self.vault.lost_with_deposits();
-        due.retain(|flight| !stranded.contains(&flight.planned.txid));
-        due.sort_by_key(|flight| (flight.planned.is_best_effort(), !flight.planned.is_payout()));
-        // Anyone can bring about any number of best-effort moves, so the others save nothing for them.
-        let awaited = due.partition_point(|flight| !flight.planned.is_best_effort());
+        due.retain(|(.., flight)| !stranded.contains(&flight.planned.txid));
+        due.sort_by_key(|(priority, ..)| *priority);
 
-        let (mut planned, mut spare) = (0, OnceCell::new());
-        for (place, parent) in due.iter().enumerate() {
-            let waiting = if place < awaited { awaited } else { due.len() } - place;
-            if let Some(draft) = self.draft_child(parent, waiting as u64, &spare) {
-                let settled = draft.inputs.iter().filter(|coin| coin.outpoint.txid != parent.planned.txid);
-                self.vault.take(draft.signer, &settled.copied().collect::<Vec<_>>());
-                self.launch(draft);
-                spare.take();
-                planned += 1;
+        let share = self.params.block_vbytes * knob("SHARE", BLOCK_SHARE_PERCENT) / 100;
+        let (mut planned, mut bid_vbytes) = (0, self.vbytes_bid_for());
+        for (priority, blocks_payouts, parent) in due {
+            if bid_vbytes >= share && !blocks_payouts {
+                continue;
             }
+            let Some(draft) = self.draft_child(&parent, priority) else { continue };
+            let settled = draft.inputs.iter().filter(|coin| coin.outpoint.txid != parent.planned.txid);
+            self.vault.take(draft.signer, &settled.copied().collect::<Vec<_>>());
+            bid_vbytes += parent.planned.vbytes + Size::of(draft.inputs.len(), 1).vbytes();
+            self.launch(draft);
+            planned += 1;
             if planned == MAX_CHILDREN_PER_BLOCK {
                 return self.planner.request_review();
             }
         }
     }
 
-    fn is_due_a_child(&self, flight: &Flight, missing: bool, ancestors: &OnceCell<BTreeSet<Txid>>) -> bool {
+    /// The size of the children that were planned since the ledger's last block, with their parents.
+    fn vbytes_bid_for(&self) -> u64 {
+        let with_parent =
+            |child: &Planned| Some(child.vbytes + self.vault.flight_of(&child.parent()?)?.planned.vbytes);
+        let planned = self.vault.flights().map(|flight| &*flight.planned);
+        planned.filter(|it| it.planned_tip >= self.tip()).filter_map(with_parent).sum()
+    }
+
+    fn priority_of_child(&self, flight: &Flight, ancestors: &OnceCell<BTreeSet<Txid>>) -> Priority {
+        let holds_up_a_payout = flight.orphaned
+            && ancestors.get_or_init(|| self.vault.ancestors_of_payouts()).contains(&flight.planned.txid);
+        if flight.planned.is_payout() || holds_up_a_payout {
+            Priority::Owed
+        } else if flight.planned.is_best_effort() {
+            Priority::Optional
+        } else {
+            Priority::Handover
+        }
+    }
+
+    /// Whether the ledger has never taken this payout, so that all later ones wait for it.
+    fn blocks_payouts(&self, flight: &Flight, missing: bool) -> bool {
+        missing && flight.holds_back_payouts() && flight.planned.number >= self.relayed()
+    }
+
+    fn is_due_a_child(&self, flight: &Flight, missing: bool, priority: Priority) -> bool {
         let (planned, market) = (&flight.planned, self.market_fee_rate());
         let may_be_mined = !missing || self.can_sign(planned.signer);
         let may_be_awaited = planned.is_best_effort() || !self.awaits_a_retired_key(flight);
         if !may_be_mined || !may_be_awaited || !self.can_sign(planned.destination) {
             return false;
         }
-        let holds_up_a_payout = flight.orphaned
-            && ancestors.get_or_init(|| self.vault.ancestors_of_payouts()).contains(&planned.txid);
         // Nobody waits for the others by the block, so they are bumped only to a rate that has come to stay.
-        let is_pressing = planned.is_payout() || holds_up_a_payout;
-        self.pays_less_than(flight, if is_pressing { market } else { market.min(self.lasting_fee_rate()) })
+        if priority != Priority::Owed {
+            return self.pays_less_than(flight, market.min(self.lasting_fee_rate()), false);
+        }
+        // One block is for the first child, and the last is for the last child.
+        let patience = self.params.fee_patience_blocks;
+        let first = knob("FIRST", 1).min((patience - 1) / 2);
+        let (since, blocks) = match self.newest_child(flight) {
+            None => (planned.planned_tip, first),
+            Some(child) => (child.planned_tip, patience - 1 - first),
+        };
+        // P4: patience is for getting mined, and not for getting broadcast.
+        let has_waited = self.tip().since(since) >= blocks || self.blocks_payouts(flight, missing);
+        has_waited && self.pays_less_than(flight, market, !missing)
     }
 
-    /// Whether a flight, together with its newest child, pays less than this rate. While another child could follow, the
-    /// newest counts as padded: a recipient's may be keeping it out, which pays as much for that many vbytes more.
-    pub(crate) fn pays_less_than(&self, flight: &Flight, rate: FeeRate) -> bool {
+    fn newest_child(&self, flight: &Flight) -> Option<&Planned> {
+        Some(&self.vault.flight_of(flight.children.last()?)?.planned)
+    }
+
+    /// Whether a flight, together with its newest child, pays less than this rate. If it `may_be_pinned`, that child
+    /// counts as padded while another could follow: a recipient's larger one may be keeping it out.
+    pub(crate) fn pays_less_than(&self, flight: &Flight, rate: FeeRate, may_be_pinned: bool) -> bool {
         let (mut fee, mut vbytes) = (flight.planned.fee, flight.planned.vbytes);
-        if let Some(child) = flight.children.last().and_then(|txid| self.vault.flight_of(txid)) {
-            let is_last = self.vault.outputs_for_children(flight).is_empty();
-            fee += child.planned.fee;
-            vbytes += child.planned.vbytes + if is_last { 0 } else { padding(&flight.planned) };
+        if let Some(child) = self.newest_child(flight) {
+            let is_padded = may_be_pinned && !self.vault.outputs_for_children(flight).is_empty();
+            fee += child.fee;
+            vbytes += child.vbytes + if is_padded { padding(&flight.planned) } else { 0 };
         }
         fee.to_sat() / vbytes < rate.0
     }
 
-    /// The best child that we have the coins for. The reserve must last for `waiting` such children.
-    fn draft_child(&self, parent: &Flight, waiting: u64, spare: &OnceCell<Amount>) -> Option<Draft> {
+    /// A child that bids the maximum if it is the last and we can pay that, and otherwise a little above the market.
+    fn draft_child(&self, parent: &Flight, priority: Priority) -> Option<Draft> {
         let (planned, outputs) = (&parent.planned, self.vault.outputs_for_children(parent));
-        let (market, padding) = (self.market_fee_rate(), padding(planned));
-        // Only payouts have to be in the next block, by which the market may have doubled again.
-        let ahead =
-            self.params.clamp(market + if planned.is_payout() { market.0.max(2) } else { market.0 / 4 + 1 });
-        let best = if outputs.len() == 1 { self.params.max_fee_rate } else { ahead };
-        let modest = self.sweep_fee_rate();
-        let padded = |rate| Bid { rate, padding };
-        // Without the padding it might not outbid an earlier child.
-        let bare = |rate| Bid { rate, padding: if parent.children.is_empty() { 0 } else { padding } };
-        let choices = [
-            (&[padded(best)][..], waiting),
-            (&[bare(best), padded(ahead)], waiting),
-            (&[padded(ahead)], waiting),
-            (&[padded(modest)], waiting),
-            (&[bare(modest)], 1),
-        ];
-        choices.into_iter().find_map(|(bids, count)| {
-            let draft = self.fund_child(planned, &outputs, bids)?;
-            let cost = (draft.fee() * count).min(Amount::MAX_MONEY);
-            // Anyone can bring about a best-effort move, so its child must not cost what others need.
-            let is_affordable = if planned.is_best_effort() {
-                *spare.get_or_init(|| self.spare_for_moves()) >= cost
-            } else {
-                self.can_afford(cost)
-            };
-            is_affordable.then_some(draft)
-        })
+        let padding = if parent.children.is_empty() && outputs.len() > 1 { 0 } else { padding(planned) };
+        let bid = |rate, priority| {
+            self.fund_child(planned, &outputs, rate, padding).filter(|it| self.can_pay(priority, it.fee()))
+        };
+        let is_last = outputs.len() == 1 && !planned.is_best_effort();
+        let highest = match priority {
+            _ if !is_last => None,
+            Priority::Owed => bid(self.params.max_fee_rate, priority),
+            _ => bid(self.params.max_fee_rate, Priority::Optional),
+        };
+        let m = self.market_fee_rate();
+        let rate = if priority == Priority::Owed {
+            self.params.clamp(m + m.0 * knob("BID", 25) / 100 + 2)
+        } else {
+            self.payout_fee_rate()
+        };
+        highest.or_else(|| bid(rate, priority))
     }
 
-    /// A child that meets all these bids. If the parent's output is too small, it adds settled coins of the same key,
-    /// or else more outputs of the parent: a key that waits for its first sweep has no others.
-    fn fund_child(&self, parent: &Planned, outputs: &[Coin], bids: &[Bid]) -> Option<Draft> {
+    /// A child that pays `rate` for itself, its parent and `padding` vbytes more. A sweep of small coins, or a payout of
+    /// a tiny vault, may have too small an output. Then it adds settled coins of the same key, or else more outputs.
+    fn fund_child(&self, parent: &Planned, outputs: &[Coin], rate: FeeRate, padding: u64) -> Option<Draft> {
         let output = *outputs.last()?;
-        let fee = |inputs: usize, outputs: u64| {
-            let vbytes = parent.vbytes + Size::of(inputs, outputs).vbytes();
-            let totals = bids.iter().map(|bid| bid.rate.of(vbytes + bid.padding));
-            totals.max().unwrap_or_default() - parent.fee
-        };
-        let top_up = |have: Amount, outputs: u64| {
-            // No epoch waits for a best-effort move, so no coin of ours may depend on one.
+        let fee = |inputs| rate.of(parent.vbytes + Size::of(inputs, 1).vbytes() + padding) - parent.fee;
+        let need = |inputs| fee(inputs) + if parent.is_payout() { self.least_change() } else { DUST };
+        let top_up = || {
+            // No epoch waits for a move, so no coin of ours may depend on one.
             let pool = self.vault.pool(parent.destination).filter(|_| !parent.is_best_effort())?;
-            pool.cover(|coins| fee(1 + coins, outputs) + DUST - have, max_inputs(parent) - 1)
+            pool.cover(|coins| need(1 + coins) - output.amount, max_inputs(parent) - 1)
         };
         let more_outputs = || {
             let outputs: Vec<Coin> = outputs.iter().rev().take(max_inputs(parent)).copied().collect();
-            let count = (2..=outputs.len()).find(|n| value_of(&outputs[..*n]) >= fee(*n, 1) + DUST)?;
+            let count = (2..=outputs.len()).find(|n| value_of(&outputs[..*n]) >= need(*n))?;
             Some(outputs[1..count].to_vec())
         };
-
-        let purpose = child_purpose(parent, output);
-        let (mut inputs, mut change) = (vec![output], Vec::new());
-        if !matches!(parent.purpose, Purpose::Move { .. }) {
-            if output.amount < fee(1, 1) + DUST {
-                inputs.extend(top_up(output.amount, 1).or_else(more_outputs)?);
-            }
-        } else if output.amount < fee(1, 1) + DUST.max(output.amount / 2) {
-            // A held coin stands for one deposit, so it is neither used up nor merged with other money.
-            inputs.extend(top_up(Amount::ZERO, 2)?);
-            change.push(output.amount);
+        let mut inputs = vec![output];
+        if output.amount < need(1) {
+            inputs.extend(top_up().or_else(more_outputs)?);
         }
-        let fee = fee(inputs.len(), change.len() as u64 + 1);
-        change.push(value_of(&inputs) - change.iter().copied().sum() - fee);
+        let purpose = match parent.purpose {
+            Purpose::Move { .. } => Purpose::Move { deposits: Vec::new(), parent: Some(parent.txid) },
+            _ => Purpose::Child { parent: parent.txid, urgent: parent.is_payout() },
+        };
+        let change = vec![value_of(&inputs) - fee(inputs.len())];
         Some(Draft { purpose, signer: parent.destination, inputs, payments: Vec::new(), change })
     }
 }
 
-/// The vbytes that a child pays for beyond its own and its parent's. A recipient's child that is not being mined then pays
-/// less than ours, however large it is, and the ledger evicts it.
+/// The vbytes that a payout's last child pays for beyond its own and its parent's. A recipient's child that is not being
+/// mined then pays less than ours, however large it is, and the ledger evicts it.
 fn padding(parent: &Planned) -> u64 {
     if parent.is_payout() { MAX_CHILD_VBYTES } else { 0 }
 }
 
-/// The most inputs that a child of this parent may have, beside two outputs.
+/// The most inputs that a child of this parent may have.
 fn max_inputs(parent: &Planned) -> usize {
     let room = if parent.version == 3 { MAX_CHILD_VBYTES } else { (MAX_CLUSTER_VBYTES - parent.vbytes) / 4 };
-    ((room - Size::of(0, 2).vbytes()) / Size::INPUT_VBYTES) as usize
-}
-
-/// The child that spends a moved coin moves it on.
-fn child_purpose(parent: &Planned, output: Coin) -> Purpose {
-    if let Purpose::Move { deposits, best_effort, .. } = &parent.purpose
-        && let Some(deposit) = deposits.get(output.outpoint.vout as usize)
-    {
-        return Purpose::Move {
-            deposits: vec![*deposit],
-            best_effort: *best_effort,
-            parent: Some(parent.txid),
-        };
-    }
-    Purpose::Child { parent: parent.txid, urgent: parent.is_payout() }
+    ((room - Size::of(0, 1).vbytes()) / Size::INPUT_VBYTES) as usize
 }

@@ -7,7 +7,6 @@ mod float;
 mod moves;
 mod payout;
 mod pieces;
-mod rescue;
 mod sweep;
 mod upkeep;
 
@@ -183,14 +182,13 @@ impl State {
         self.withdrawals.unsettled -= planned.paid();
         self.withdrawals.unsettled_count -= planned.payments.len() as u64;
         self.emit(Event::Settled { transaction: Arc::clone(planned), height });
-        let mut coins = flight.arriving();
         if let Purpose::Move { deposits, .. } = &planned.purpose {
-            for (deposit, coin) in deposits.iter().zip(&mut coins) {
-                self.held.arrive(deposit, coin, self.activated(planned.destination).key_id);
+            for deposit in deposits {
+                self.held.arrive(deposit, planned.txid, self.activated(planned.destination).key_id);
                 self.emit(Event::HeldMoved { deposit: *deposit, epoch: planned.destination });
             }
         }
-        coins.for_each(|coin| self.vault.add(planned.destination, coin));
+        flight.arriving().for_each(|coin| self.vault.add(planned.destination, coin));
     }
 
     /// The fee rate of everything but payouts: just above the market.
@@ -235,13 +233,15 @@ impl State {
         self.vault.pools().map(|(_, pool)| pool.value()).sum()
     }
 
+    /// The coins that transactions in flight will bring. A move may never be signed, so its coins do not count.
+    pub(crate) fn arriving_coins(&self) -> impl Iterator<Item = Coin> {
+        let flights = self.vault.awaited_flights().filter(|flight| !flight.planned.is_best_effort());
+        flights.flat_map(Flight::arriving)
+    }
+
     /// What will reach the pools once all that is planned or batched has settled.
     fn arriving_value(&self) -> Amount {
-        let flights = self
-            .vault
-            .awaited_flights()
-            .filter(|flight| !matches!(flight.planned.purpose, Purpose::Move { .. }));
-        let arriving: Amount = flights.flat_map(Flight::arriving).map(|coin| coin.amount).sum();
+        let arriving: Amount = self.arriving_coins().map(|coin| coin.amount).sum();
         arriving + self.planner.batch.as_ref().map_or(Amount::ZERO, Batch::surplus)
     }
 }

@@ -3,11 +3,12 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
+use super::{Draft, child::OUTPUTS_FOR_CHILDREN, pieces::cut_into_change};
 use crate::{
-    Epoch, FeeRate, Request, Sequence, State, Timestamp, Uptime,
+    Epoch, FeeRate, Purpose, Request, Sequence, State, Timestamp, Uptime,
     books::Tally,
     coin::{Coin, value_of},
-    transaction::{DUST, MAX_PAYOUT_VBYTES, Payment, Size},
+    transaction::{MAX_PAYOUT_VBYTES, Payment, Size},
     vault::Pool,
 };
 
@@ -17,12 +18,13 @@ pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
 const QUIET_MS: u64 = 1_000;
 /// The least time between two blocks of an honest bulletin.
 const BLOCK_MS: u64 = 25;
-/// For spacing payouts, a coin counts in full if it is one part in this many of a piece. Smaller ones count by value.
+/// For spacing payouts, a coin counts in full if it is one part in this many of a piece, and holds the money for
+/// a payout's children. Smaller ones count by value.
 const USABLE_PARTS: u64 = 8;
 /// A lack of coins shows for this long, and for no less than a settlement, so that monitoring cannot miss it.
 const UNFUNDED_SHOWS_MS: u64 = 60_000;
 
-/// A payout that can still grow. Its coins always cover its payments, its fee and one change output.
+/// A payout that can still grow. Its coins always cover its payments, its fee and the money for its children.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Batch {
     pub(super) epoch: Epoch,
@@ -58,7 +60,7 @@ impl Batch {
     }
 
     fn fee(&self) -> Amount {
-        self.fee_rate.of(self.size.with_change(1).vbytes())
+        self.fee_rate.of(self.size.with_change(OUTPUTS_FOR_CHILDREN).vbytes())
     }
 }
 
@@ -69,15 +71,23 @@ pub(crate) struct Funding {
     pub(crate) joins: bool,
     /// How many inputs the request adds.
     pub(crate) inputs: u64,
-    /// Whether the payout is too large for version 3, and so pays `max_fee_rate`.
+    /// Whether the payout is too large for version 3.
     pub(crate) oversized: bool,
     coins: Vec<Coin>,
     /// Whether they take the place of the batch's last coin.
     replaces: bool,
-    /// Whether the batch's change could then pay for its children.
-    pays_for_children: bool,
+    /// What the batch then pays.
+    fee_rate: FeeRate,
     /// The ledger fees that the reserve would then owe for unclosed batches.
     pub(crate) fees: Amount,
+}
+
+impl Funding {
+    /// What it adds to the ledger beyond the request's own output.
+    fn vbytes(&self) -> u64 {
+        let start = if self.joins { 0 } else { Size::of(0, OUTPUTS_FOR_CHILDREN).vbytes() };
+        start + self.inputs * Size::INPUT_VBYTES
+    }
 }
 
 /// Why a request cannot be funded.
@@ -89,17 +99,18 @@ pub(crate) enum Unfunded {
 }
 
 impl State {
-    /// Chooses coins, and changes nothing. A batch starts under an old key only if the active key cannot fund it,
-    /// or not with change enough for its children.
+    /// Chooses coins, and changes nothing. A request joins the open batch if that takes one more coin at most. Otherwise
+    /// it goes where it adds the least, and to the newest key among equals.
     pub(crate) fn find_funding(&self, request: &Request) -> Result<Funding, Unfunded> {
         let open = self.planner.batch.as_ref().filter(|open| self.can_sign(open.epoch));
+        let joining = match open.and_then(|open| self.fund(open, request)) {
+            Some(joining) if joining.inputs <= 1 => return Ok(joining),
+            joining => joining,
+        };
         let starting = |(epoch, _)| self.fund(&self.batch_for(request, epoch), request);
-        let joining = open.and_then(|open| self.fund(open, request));
-        let mut fundings = joining.into_iter().chain(self.paying_pools().filter_map(starting));
-        if let Some(first) = fundings.next() {
-            // A key that waits for its first sweep may have no other coin to top a child up with.
-            let is_poor = !first.pays_for_children && self.vault.pools().count() > 1;
-            return Ok(is_poor.then(|| fundings.find(|it| it.pays_for_children)).flatten().unwrap_or(first));
+        let fundings = joining.into_iter().chain(self.paying_pools().filter_map(starting));
+        if let Some(funding) = fundings.min_by_key(Funding::vbytes) {
+            return Ok(funding);
         }
         // Could one transaction hold the amount, if what is on its way were one coin under one key?
         let max_inputs = (self.max_vbytes() / Size::INPUT_VBYTES) as usize;
@@ -121,40 +132,45 @@ impl State {
     /// Adds a request to `batch`. Whatever its coins hold beyond its payments is tied up until it settles, and each coin
     /// costs a fee. So a batch that outgrows its last coin changes it for the next that fits, and takes more only if none does.
     fn fund(&self, batch: &Batch, request: &Request) -> Option<Funding> {
-        let size = batch.size.with_payment(&request.script).with_change(1);
-        let fee_with = |coins: usize| batch.fee_rate.of(size.with_inputs(coins).vbytes());
-        let need_with = |coins: usize| request.amount + fee_with(coins) + DUST;
-        let limit = if batch.payments.is_empty() { self.max_vbytes() } else { self.max_batch_vbytes() };
+        let joins = !batch.payments.is_empty();
+        let size = batch.size.with_payment(&request.script).with_change(OUTPUTS_FOR_CHILDREN);
+        let limit = if joins { self.max_payout_vbytes() } else { self.max_vbytes() };
         let room = (limit.checked_sub(size.vbytes())? / Size::INPUT_VBYTES) as usize;
-        let pool = self.vault.pool(batch.epoch);
-
-        // Change that can pay for its own children needs no other coin to be rescued.
-        let wanted = need_with(1) + self.change_for_children(size.with_inputs(1), batch.fee_rate);
-        let last = batch.inputs.last().filter(|last| !self.vault.is_orphan(&last.outpoint.txid));
-        let lack = wanted.checked_sub(batch.surplus).filter(|_| last.is_some() || room > 0);
-        let fitting =
-            lack.and_then(|lack| pool?.best_fit(lack + last.map_or(Amount::ZERO, |last| last.amount)));
-        let coins = match fitting {
-            Some(coin) => vec![coin],
-            None if batch.surplus >= need_with(0) => Vec::new(),
-            None => pool?.cover(|coins| need_with(coins) - batch.surplus, room)?,
+        // P4: no amount can leave a payout without the money for its children.
+        let need = |added: usize| {
+            let vbytes = size.with_inputs(added).vbytes();
+            let fee = self.rate_for(batch, vbytes).of(vbytes);
+            request.amount + fee + self.child_money(vbytes) * OUTPUTS_FOR_CHILDREN
         };
-        let (joins, replaces) = (!batch.payments.is_empty(), fitting.is_some() && last.is_some());
-        let closing = self.planner.batch.as_ref().filter(|_| !joins).map_or(Amount::ZERO, Batch::fee);
+        let (coins, replaces) = if batch.surplus >= need(0) {
+            (Vec::new(), false)
+        } else {
+            let pool = self.vault.pool(batch.epoch)?;
+            let last = batch.inputs.last().filter(|last| !self.vault.is_orphan(&last.outpoint.txid));
+            match last.and_then(|last| pool.best_fit(need(0) - batch.surplus + last.amount)) {
+                Some(coin) => (vec![coin], true),
+                None => (pool.cover(|added| need(added) - batch.surplus, room)?, false),
+            }
+        };
         let added = coins.len() - usize::from(replaces);
-        let fees = fee_with(added) + closing;
-        let (inputs, oversized) = (added as u64, size.with_inputs(added).vbytes() > MAX_PAYOUT_VBYTES);
-        let pays_for_children = fitting.is_some() || batch.surplus + value_of(&coins) >= wanted;
-        Some(Funding {
-            epoch: batch.epoch,
-            joins,
-            inputs,
-            oversized,
-            coins,
-            replaces,
-            pays_for_children,
-            fees,
-        })
+        let vbytes = size.with_inputs(added).vbytes();
+        let (fee_rate, oversized) = (self.rate_for(batch, vbytes), vbytes > MAX_PAYOUT_VBYTES);
+        let closing = self.planner.batch.as_ref().filter(|_| !joins).map_or(Amount::ZERO, Batch::fee);
+        let (inputs, fees) = (added as u64, fee_rate.of(vbytes) + closing);
+        Some(Funding { epoch: batch.epoch, joins, inputs, oversized, coins, replaces, fee_rate, fees })
+    }
+
+    /// A batch follows the market up, but never down. The recipient of an oversized payout could keep any child out, so
+    /// that pays the maximum and needs none, provided that its account is charged for it.
+    fn rate_for(&self, batch: &Batch, vbytes: u64) -> FeeRate {
+        if vbytes > MAX_PAYOUT_VBYTES && self.params.fee_cover_percent >= 100 {
+            return self.params.max_fee_rate;
+        }
+        batch.fee_rate.max(self.payout_fee_rate())
+    }
+
+    fn max_payout_vbytes(&self) -> u64 {
+        self.max_vbytes().min(MAX_PAYOUT_VBYTES)
     }
 
     pub(crate) fn note_unfunded(&mut self) {
@@ -169,7 +185,6 @@ impl State {
 
     /// Reserves the coins of an accepted request. Batches close in order, so payouts keep sequence order.
     pub(crate) fn join_batch(&mut self, request: &Request, sequence: Sequence, funding: Funding) {
-        // First, since a batch may take more coins as it closes.
         self.vault.take(funding.epoch, &funding.coins);
         if !funding.joins {
             self.close_batch();
@@ -177,8 +192,8 @@ impl State {
         self.planner.note_activity(self.uptime);
         let batch = self.planner.batch.take().unwrap_or_else(|| self.batch_for(request, funding.epoch));
         let batch = self.planner.batch.insert(batch);
-        let added = funding.coins.len() - usize::from(funding.replaces);
-        batch.size = batch.size.with_inputs(added).with_payment(&request.script);
+        batch.fee_rate = funding.fee_rate;
+        batch.size = batch.size.with_inputs(funding.inputs as usize).with_payment(&request.script);
         batch.surplus = batch.surplus + value_of(&funding.coins) - request.amount;
         // P1: no transaction has had this coin.
         if let Some(outgrown) = batch.inputs.pop_if(|_| funding.replaces) {
@@ -220,7 +235,7 @@ impl State {
         let settle_ms = self.planner.settle_ms + self.uptime.since(self.planner.last_settled);
         // With this many, the gap is too short to matter.
         let plenty = settle_ms / self.params.batch_interval_ms.max(BLOCK_MS) + 1;
-        let unit = self.piece() / USABLE_PARTS;
+        let unit = (self.piece() / USABLE_PARTS).max(self.child_money(0) * OUTPUTS_FOR_CHILDREN);
         let usable = |(_, pool): (Epoch, &Pool)| {
             let whole = pool.largest_first().take_while(|coin| coin.amount >= unit).take(plenty as usize);
             let whole: Tally = whole.map(|coin| coin.amount).collect();
@@ -238,12 +253,25 @@ impl State {
     }
 
     pub(super) fn close_batch(&mut self) {
-        let Some(Batch { epoch, inputs, payments, fee_rate, .. }) = self.planner.batch.take() else {
-            return;
-        };
+        let Some(batch) = self.planner.batch.take() else { return };
         self.planner.last_close = Some(self.uptime);
-        let draft = self.draft_payout(epoch, inputs, payments, fee_rate);
-        self.launch(draft);
+        let change = self.change_of(&batch);
+        let Batch { epoch: signer, inputs, payments, .. } = batch;
+        self.launch(Draft { purpose: Purpose::Payout, signer, inputs, payments, change });
         self.space_payouts();
+    }
+
+    /// The outputs for children, and more if the change holds more pieces, and each piece the money for a child.
+    fn change_of(&self, batch: &Batch) -> Vec<Amount> {
+        let (surplus, size, limit) = (batch.surplus, batch.size, self.max_payout_vbytes());
+        let fee_rate = self.rate_for(batch, size.vbytes());
+        let piece = self.piece().max(self.child_money(limit) + fee_rate.of(Size::CHANGE_VBYTES));
+        let count = self.output_count(surplus.to_sat() / piece.to_sat(), surplus, size, limit, fee_rate);
+        cut_into_change(surplus, count.max(OUTPUTS_FOR_CHILDREN), size, fee_rate, self.least_change())
+            // In a tiny vault the change may not bear a rise since the last acceptance.
+            .or_else(|| {
+                cut_into_change(surplus, OUTPUTS_FOR_CHILDREN, size, batch.fee_rate, self.least_change())
+            })
+            .expect("acceptance left room for change")
     }
 }

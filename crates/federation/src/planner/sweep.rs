@@ -3,12 +3,11 @@
 //! The sweep has no state of its own. At every review, whatever an old key holds beyond its float is swept, so
 //! late change, deposits in the grace window and rotations on top of one another need no special case.
 
-use bitcoin::Amount;
-
 use super::MAX_RESHAPED_PER_BLOCK;
 use crate::{
     Epoch, Event, Planned, Purpose, State,
     books::signed,
+    budget::Priority,
     coin::{Coin, value_of},
     epochs::EpochState,
     transaction::Size,
@@ -35,20 +34,8 @@ impl State {
         }
     }
 
-    /// About what the reserve needs above its floor to sweep every coin to a new key, at today's fee rate.
-    pub fn sweep_cost(&self) -> Amount {
-        let holdings = self.books().coins.into_values();
-        let coins: u64 =
-            holdings.map(|of| of.free.count + of.young.count + of.reserved.count + of.arriving.count).sum();
-        let outputs = coins.min(self.params.pool_coins);
-        self.sweep_fee_rate().of(coins * Size::INPUT_VBYTES + outputs * Size::CHANGE_VBYTES)
-            + self.cost_of_moves()
-            + self.kept_for_large_coins()
-    }
-
-    /// Plans the next sweeps of an epoch's coins, all but the `kept` largest, and those that children may need.
+    /// Plans the next sweeps of an epoch's coins, all but the `kept` largest.
     fn sweep(&mut self, epoch: Epoch, kept: usize) {
-        let kept = kept.max(self.top_up_count(epoch));
         let least_kept = self.vault.pool(epoch).and_then(|pool| pool.largest_first().take(kept).last());
         let input_fee = self.sweep_fee_rate().of(Size::INPUT_VBYTES);
         let window_vbytes = (WINDOW_BLOCKS + self.params.confirmation_depth) * self.params.block_vbytes;
@@ -59,8 +46,13 @@ impl State {
             };
             let worthwhile = pool.below(least_kept).take_while(|coin| coin.amount > input_fee);
             let mut inputs: Vec<Coin> = worthwhile.take(self.max_inputs()).collect();
-            if self.drop_unaffordable_small_coins(&mut inputs) && inputs.is_empty() {
-                return;
+            let small = inputs.iter().filter(|coin| self.params.is_small(coin)).count();
+            let fee = self.sweep_fee_rate().of(Size::of(small, 1).vbytes());
+            if small > 0 && !self.can_pay(Priority::SmallCoins, fee) {
+                inputs.truncate(inputs.len() - small);
+                if inputs.is_empty() {
+                    return;
+                }
             }
             let Some(draft) = self.draft_pieces(Purpose::Sweep, epoch, inputs) else {
                 if least_kept.is_none() {
@@ -68,8 +60,7 @@ impl State {
                 }
                 return;
             };
-            // Fees beyond the reserve are depositors' money. If they stay this high, a handover must still end.
-            if self.is_fee_spike() && !self.can_afford(draft.fee()) {
+            if !self.can_pay(Priority::Handover, draft.fee()) {
                 return;
             }
             self.vault.take(epoch, &draft.inputs);
@@ -95,7 +86,7 @@ impl State {
         }
         let coins: Vec<Coin> =
             self.vault.pool(epoch).into_iter().flat_map(|pool| pool.largest_first()).collect();
-        if self.reserve < signed(value_of(&coins)) {
+        if !self.can_afford(value_of(&coins)) {
             return;
         }
         self.vault.take(epoch, &coins);

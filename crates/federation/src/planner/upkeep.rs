@@ -5,6 +5,7 @@ use bitcoin::Amount;
 use super::{Draft, MAX_RESHAPED_PER_BLOCK, float::Liquidity};
 use crate::{
     Purpose, State,
+    budget::Priority,
     coin::{Coin, value_of},
     transaction::Size,
     vault::Pool,
@@ -29,7 +30,7 @@ impl State {
             else {
                 return;
             };
-            if self.spare_up_to(draft.fee()) < draft.fee() {
+            if !self.can_pay(Priority::Optional, draft.fee()) {
                 return;
             }
             self.vault.take(draft.signer, &draft.inputs);
@@ -43,7 +44,7 @@ impl State {
         let idle_ms = IDLE_MS.max(self.planner.settle_ms);
         let is_idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > idle_ms);
         let budget = if is_idle { Amount::MAX } else { liquidity.for_upkeep() };
-        let mut giants = pool.largest_first().take_while(|coin| self.piece_count(coin.amount) > 1);
+        let mut giants = pool.largest_first().take_while(|coin| coin.amount >= self.piece() * 2);
         let coin = giants.find(|coin| coin.amount <= budget)?;
         self.draft_pieces(Purpose::Split, self.active_epoch(), vec![coin])
             .filter(|draft| draft.change.len() > 1)

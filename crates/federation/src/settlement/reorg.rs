@@ -79,7 +79,7 @@ impl State {
         let lost = self.vault.lost_with_deposits();
         let is_lost = |coin: &Coin| lost.contains(&coin.outpoint.txid);
         let set_aside = self.vault.orphaned_coins().map(|(_, coin)| *coin);
-        let held = self.held_deposits().filter_map(|held| held.coin);
+        let held = self.held_deposits().filter_map(|held| held.coin());
         let stranded = || self.vault.flights().filter(|flight| lost.contains(&flight.planned.txid));
         let arriving = stranded().flat_map(Flight::arriving);
         let coins: Amount =

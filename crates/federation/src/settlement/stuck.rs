@@ -13,7 +13,7 @@ use crate::{PlanNumber, State, vault::Flight};
 
 /// The most flights that one report lists, which keeps it to a few kilobytes. The rest get their turn later.
 const MAX_STUCK: usize = 1_000;
-/// A payout is mined within this many blocks, unless fees keep rising or something is wrong.
+/// What pays enough is mined within this many blocks, unless something is wrong.
 pub const MAX_BLOCKS_TO_MINE: u64 = 3;
 
 /// Where a member's ledger node has a transaction.
@@ -42,7 +42,8 @@ impl State {
         let (mut listed, stranded) = (Vec::new(), self.vault.lost_with_deposits());
         for flight in self.vault.flights() {
             let planned = &flight.planned;
-            let (is_payout, is_underpaid) = (planned.is_payout(), self.pays_less_than(flight, seen.fee_rate));
+            let (is_payout, is_underpaid) =
+                (planned.is_payout(), self.pays_less_than(flight, seen.fee_rate, true));
             if !is_payout && !is_underpaid {
                 continue;
             }

@@ -75,6 +75,7 @@ fn random_params(rng: &mut ChaCha20Rng) -> Params {
         presence_ms: pick(15_000, 1_000, 86_400_000),
         max_backlog: pick(40_000, 1, 10_000_000),
         pool_coins: pick(100, 20, 1_000),
+        fee_patience_blocks: 3,
         ..Params::default()
     };
     Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
@@ -350,7 +351,7 @@ impl Chaos {
             }
         }
         let free = state.vault().pools().flat_map(|(_, pool)| pool.largest_first());
-        let held = state.held_deposits().filter_map(|held| held.coin);
+        let held = state.held_deposits().filter_map(|held| held.coin());
         let flying = state.vault().flights().flat_map(|flight| flight.planned.inputs.iter().copied());
         for coin in free.chain(state.young_coins().map(|(_, coin)| coin)).chain(held).chain(flying) {
             assert!(known.insert(coin.outpoint, coin.amount).is_none());

@@ -14,7 +14,8 @@ fn children(world: &World) -> Vec<&Planned> {
 }
 
 fn slow_ledger() -> World {
-    World::funded(Params { block_interval_ms: 600_000, pool_coins: 20, ..Params::default() }, &[BTC; 40])
+    let params = Params { block_interval_ms: 600_000, pool_coins: 20, ..Params::default() };
+    World::funded(Params { fee_patience_blocks: 3, ..params }, &[BTC; 40])
 }
 
 #[test]
@@ -44,20 +45,24 @@ fn a_liar_buys_no_child() {
     }
 }
 
-/// At 21 sat/vB the first child would do, but not if a recipient's larger one is keeping it out.
+/// The first child pays enough, but no block takes it: a recipient's larger one may be keeping it out.
 #[test]
-fn on_a_slow_ledger_the_first_child_bids_double_and_the_second_the_maximum() {
-    let mut world = slow_ledger();
-    world.withdraw(10_000);
-    let payout = world.planned().last().unwrap().clone();
-    for (rate, count) in [(10, 1), (20, 1), (21, 2), (400, 2)] {
-        world.market = FeeRate(rate);
-        world.mine_these(Vec::new());
-        world.report();
-        assert_eq!(children(&world).len(), count);
+fn the_first_child_bids_a_little_above_the_market_and_the_last_the_maximum_when_patience_runs_out() {
+    for fee_patience_blocks in [3, 12] {
+        let params = Params { fee_patience_blocks, pool_coins: 20, ..Params::default() };
+        let mut world = World::funded(params, &[BTC; 40]);
+        world.withdraw(10_000);
+        let payout = world.planned().last().unwrap().clone();
+        world.market = FeeRate(20);
+        for _ in 0..20 {
+            world.mine_these(Vec::new());
+            world.report();
+        }
+        let [first, last] = children(&world)[..] else { panic!("two children") };
+        assert_eq!(payout.fee + first.fee, FeeRate(27).of(payout.vbytes + 111));
+        assert_eq!(payout.fee + last.fee, FeeRate(500).of(payout.vbytes + 1_111));
+        assert_eq!(last.planned_tip.since(payout.planned_tip), fee_patience_blocks - 1);
     }
-    let totals: Vec<_> = children(&world).iter().map(|child| payout.fee + child.fee).collect();
-    assert_eq!(totals, [FeeRate(20).of(payout.vbytes + 1_111), FeeRate(500).of(payout.vbytes + 1_111)]);
 }
 
 #[test]
@@ -91,10 +96,10 @@ fn a_sweep_waits_out_a_spike_and_not_a_rate_that_stays() {
     }
 }
 
-/// A large coin pays for its child itself, and a small one is topped up. A late one blocks nothing, and moves too.
+/// One without a memo is swept with the other coins, and a late one is moved.
 #[test]
-fn a_stuck_move_gets_a_child_and_its_deposit_can_be_released() {
-    for (amount, is_late, outputs) in [(BTC, false, 1), (40_000, false, 2), (BTC, true, 1)] {
+fn a_stuck_held_deposit_gets_a_child_and_can_be_released() {
+    for (amount, is_late) in [(BTC, false), (40_000, false), (BTC, true), (40_000, true)] {
         let mut world = slow_ledger();
         if is_late {
             world.rotate(4..8);
@@ -105,12 +110,16 @@ fn a_stuck_move_gets_a_child_and_its_deposit_can_be_released() {
         if !is_late {
             world.rotate(4..8);
         }
-        assert!(world.planned().any(|planned| matches!(planned.purpose, Purpose::Move { .. })));
         world.market = FeeRate(100);
         world.advance(60);
-        let child = children(&world).into_iter().find(|it| matches!(it.purpose, Purpose::Move { .. }));
-        assert_eq!((child.unwrap().change.len(), world.is_retired(0)), (outputs, true));
-        assert_eq!(world.count(|event| matches!(event, Event::HeldMoved { .. })), 1);
+        let spend = world.planned().find(|it| it.inputs.iter().any(|coin| coin.outpoint == deposit)).unwrap();
+        assert_eq!(matches!(spend.purpose, Purpose::Move { .. }), is_late);
+        assert!(
+            children(&world).iter().any(|child| child.parent() == Some(spend.txid))
+                || amount == BTC && !is_late
+        );
+        assert!(world.is_retired(0) && world.state.vault().flights().next().is_none());
+        assert_eq!(world.count(|event| matches!(event, Event::HeldMoved { .. })), usize::from(is_late));
 
         let before = world.balance(world.account());
         world.vote(Action::Release { deposit, account: world.account() });
@@ -157,18 +166,6 @@ fn a_payout_that_a_deep_reorganisation_undoes_gets_a_child_if_its_change_is_unsp
     world.advance(10);
     assert_eq!(children(&world).len(), 1);
     assert!(world.state.vault().orphans().next().is_none() && world.state.vault().flights().next().is_none());
-}
-
-#[test]
-fn on_a_fast_ledger_a_payout_has_a_spare_output_only_for_a_while_after_a_rise() {
-    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 40]);
-    for (rate, blocks, outputs) in [(1, 1, 1), (10, 1, 2), (10, 12, 1)] {
-        world.market = FeeRate(rate);
-        world.advance(blocks);
-        world.withdraw(10_000);
-        world.wait(2_000);
-        assert_eq!(world.planned().rfind(|it| it.is_payout()).unwrap().change.len(), outputs);
-    }
 }
 
 /// The new key's first coins are in the sweep that is stuck, and each is too small to pay for it.

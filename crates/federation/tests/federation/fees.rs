@@ -1,7 +1,7 @@
 //! Ledger fees that the reserve was not made for: passing spikes, and rates that stay.
 
 use bitcoin::SignedAmount;
-use federation::{Event, FeeRate, Params, Purpose, settlement::Memo, withdrawals::Refusal};
+use federation::{Epoch, Event, FeeRate, Params, Purpose, settlement::Memo, withdrawals::Refusal};
 
 use crate::world::{BTC, World};
 
@@ -36,12 +36,13 @@ fn a_passing_spike_writes_off_no_coin_and_fees_that_stay_hold_up_no_retirement()
 }
 
 #[test]
-fn an_epoch_waits_out_a_spike_for_its_held_coins_but_not_fees_that_stay() {
-    for (market, moved) in [(FeeRate(1), 1), (FeeRate(400), 0)] {
+fn a_deposit_without_a_memo_is_handed_over_whether_fees_fall_or_stay() {
+    for market in [FeeRate(1), FeeRate(400)] {
         let mut world = spike_in_the_final_pass(&[100_000], None);
         world.market = market;
         world.advance(30);
-        assert_eq!((moves(&world), world.is_retired(0)), (moved, true));
+        assert!(world.is_retired(0) && !world.state.books().coins.contains_key(&Epoch(0)));
+        assert_eq!(coins_left(&world), 0);
     }
 }
 

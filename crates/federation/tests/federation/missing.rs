@@ -69,7 +69,8 @@ fn the_good_coins_that_a_stranded_payout_spends_are_missing_too() {
         assert!(matches!(world.withdraw(BTC + 200_000), Event::Accepted { .. }));
         world.wait(1_000);
     });
-    assert_eq!(missing(&mut world), BTC + 2 * 150_000 - fees(&world, &lost));
+    // Two cover the amount, and seven more the money for its children.
+    assert_eq!(missing(&mut world), BTC + 9 * 150_000 - fees(&world, &lost));
 }
 
 #[test]
@@ -142,7 +143,7 @@ fn money_that_covers_a_lost_deposit_pays_no_fees() {
     let shortfall = |world: &World| world.state.books().shortfall.unwrap().to_sat();
     world.advance(20);
     assert!(shortfall(&world) > 0);
-    assert_eq!(world.state.spare_reserve(), Amount::ZERO, "dust is not moved while we are short");
+    assert!(!world.state.can_afford(Amount::ZERO), "nothing that can wait is paid for while we are short");
 
     world.pay(&world.address(0), &[shortfall(&world) + 100_000], Some(Memo::Reserve));
     world.advance(20);

@@ -56,9 +56,11 @@ fn hand_over(coins: &[u64], gaps_s: &[u64]) {
         overhead / accepted as u64
     );
     assert_eq!(turned_away, 0);
-    assert!(overhead <= 25 * accepted as u64, "{overhead} vB for {accepted} withdrawals");
+    assert!(overhead <= 26 * accepted as u64, "{overhead} vB for {accepted} withdrawals");
     let pool_coins = world.state.params().pool_coins;
-    assert!((pool_coins / 2..pool_coins * 2).contains(&pool), "{pool} coins");
+    // Each payout gives back one coin more than it takes.
+    let payouts = world.planned().filter(|planned| planned.is_payout()).count() as u64;
+    assert!((pool_coins / 2..pool_coins * 2 + payouts).contains(&pool), "{pool} coins");
     assert!((0..gaps_s.len() as u64).all(|epoch| world.is_retired(epoch)) && world.state.recount());
 }
 
@@ -138,7 +140,7 @@ fn fedimint_5453_a_stuck_payout_gets_a_child_and_is_never_replaced() {
     let mut world = World::small();
     world.pay(&world.address(0), &[150_000], Some(Memo::Account(Key([1; 32]))));
     world.settle();
-    // It leaves so little change that the child, which pays the maximum, needs two more coins.
+    // The change of so small a vault is too little for the child, which needs one more coin.
     world.withdraw(149_000);
     world.market = FeeRate(50);
     world.advance(20);
@@ -146,7 +148,7 @@ fn fedimint_5453_a_stuck_payout_gets_a_child_and_is_never_replaced() {
     let [payout, child] = planned[..] else { panic!("{planned:#?}") };
     assert_eq!(
         (&child.purpose, child.inputs.len()),
-        (&Purpose::Child { parent: payout.txid, urgent: true }, 3)
+        (&Purpose::Child { parent: payout.txid, urgent: true }, 2)
     );
     assert!(payout.fee + child.fee >= FeeRate(50).of(payout.vbytes + child.vbytes));
     assert_eq!(world.state.vault().flights().count(), 0);

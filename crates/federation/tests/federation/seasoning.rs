@@ -171,10 +171,7 @@ fn an_epoch_waits_for_its_young_coins_whether_credited_or_held() {
         world.advance(29);
         assert!(!world.is_retired(0) && world.state.vault().flights().next().is_none());
         assert_eq!(world.state.seasoned_at(Epoch(0)), Some(world.state.settled_height() + 1));
-        assert!(
-            !world.state.has_coins_to_hand_over(world.state.epoch(Epoch(0)).unwrap()),
-            "that would be a stall"
-        );
+        assert!(world.state.vault().pool(Epoch(0)).is_none(), "that would be a stall");
         world.advance(8);
         assert!(world.is_retired(0) && !world.state.books().coins.contains_key(&Epoch(0)));
     }
@@ -191,12 +188,12 @@ fn a_deposit_that_settles_again_waits_afresh_and_a_held_one_is_not_released_befo
         (world.state.young_coins().count(), world.state.check_motion(&world.motion(release.clone())).err())
     };
     world.settle();
-    assert_eq!(waits(&world), (1, Some(Objection::NotMoved)));
+    assert_eq!(waits(&world), (2, Some(Objection::NotMoved)));
     let deposits = rewind(&mut world, fork);
     world.advance(2 * MEMORY);
     world.mine_these(deposits);
     world.advance(5 + MEMORY - 1);
-    assert_eq!(waits(&world), (1, Some(Objection::NotMoved)));
+    assert_eq!(waits(&world), (2, Some(Objection::NotMoved)));
     world.advance(1);
     assert_eq!(waits(&world), (0, None));
 }

@@ -11,7 +11,7 @@ fn is_old(state: &State, flight: &Flight) -> bool {
 
 fn is_overdue(state: &State, flight: &Flight) -> bool {
     let blocks = state.tip().since(flight.planned.planned_tip);
-    state.is_stuck(flight) && blocks > MAX_BLOCKS_TO_MINE && is_old(state, flight)
+    state.is_stuck(flight) && blocks > state.params().fee_patience_blocks && is_old(state, flight)
 }
 
 /// The message of the alarm `transaction_stuck`.
@@ -47,7 +47,7 @@ fn what_stalls(state: &State, record: &EpochRecord) -> Option<String> {
     match awaited().next() {
         Some(oldest) => (is_old(state, oldest) && is_idle_since(oldest.planned.planned_tip))
             .then(|| format!("{} has not been mined, and may not be signed", oldest.planned.txid)),
-        None => (state.has_coins_to_hand_over(record) && is_idle_since(last_grace_height))
+        None => (state.vault().pool(record.epoch).is_some() && is_idle_since(last_grace_height))
             .then(|| "its last coins wait for lower fees or a larger reserve".into()),
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid, transaction::Version};
-use federation::{Params, Planned, transaction::DUST};
+use federation::{Params, Planned};
 use ledger::{
     Wallet,
     model::{FeeMarket, Guards, Rate, Tx},
@@ -11,7 +11,7 @@ use ledger::{
 
 use crate::world::{World, ms};
 
-/// With a block a second payouts have one change output, and with Bitcoin's pace two.
+/// A devnet's pace, and Bitcoin's.
 const PACES_MS: [u64; 2] = [1_000, 600_000];
 
 /// The test mines its blocks itself.
@@ -91,7 +91,7 @@ fn a_payout_outlasts_one_rise_after_another_up_to_the_maximum() {
         assert!(!world.is_mined(&payout));
         world.mine(3);
         assert!(world.is_mined(&payout), "at {pace_ms} ms a block, evicting: {evicts}");
-        assert_eq!(world.children_of(&payout), if pace_ms == 1_000 { 1 } else { 2 });
+        assert_eq!(world.children_of(&payout), 2);
         world.finish();
     }
 }
@@ -109,10 +109,9 @@ fn a_payout_that_the_ledger_refuses_gets_its_child_before_the_next_block() {
 
 /// The change goes to the old key, whose other coins are swept at the new rate before any child is due.
 #[test]
-fn a_payout_with_330_sat_of_change_is_rescued_while_its_key_is_swept() {
+fn a_payout_that_would_leave_330_sat_of_change_is_rescued_while_its_key_is_swept() {
     let mut world = world_with(1_000);
     let payout = world.pay_out(100_000 - 3 * 154 - 330);
-    assert_eq!(payout.change, [DUST]);
     // Nobody's estimate shows why these blocks pass it over, and the sweep gets ahead of it.
     world.rotate(0..4);
     for _ in 0..8 {
@@ -156,7 +155,8 @@ fn our_child_outbids_a_recipients_that_pays_just_too_little_to_be_mined() {
 
 #[test]
 fn a_payment_of_too_many_coins_for_version_3_needs_no_child() {
-    let mut world = World::unfounded_with(Params::default(), 4, 4, 2_000).found(2_000);
+    let priced = Params { fee_cover_percent: 100, ..Params::default() };
+    let mut world = World::unfounded_with(priced, 4, 4, 2_000).found(2_000);
     world.mining = false;
     let payout = world.pay_out(18_000_000);
     assert_eq!(payout.version, 2);
@@ -178,7 +178,7 @@ fn an_evicted_sweep_is_mined_at_a_rate_that_stays() {
 /// The old committee signs the payout and the new one its child, and the ledger takes neither alone.
 #[test]
 fn a_parent_and_its_child_meet_although_their_committees_cannot() {
-    let mut world = World::funded(4, 8, 400);
+    let mut world = World::unfounded_with(Params::default(), 4, 8, 400).found(400);
     world.mining = false;
     world.net.reaches = |one, other| one / 4 == other / 4;
     world.run_for(ms(1_500));
@@ -197,7 +197,9 @@ fn our_last_child_outbids_a_recipients_at_every_rate_up_to_the_maximum() {
     let payout = world.pay_out(1_000_000);
     world.raise_fees(20, false);
     world.mine(1);
-    assert_eq!((payout.change.len(), world.children_of(&payout)), (1, 1));
+    world.raise_fees(40, false);
+    world.mine(1);
+    assert_eq!((payout.change.len(), world.children_of(&payout)), (2, 2));
     world.ledger.evict(Some(&[world.planned.last().unwrap().1.txid]));
     world.pin(&payout, 500);
     world.raise_fees(500, false);

@@ -128,6 +128,6 @@ fn a_stalled_log_calls_up_no_stand_by() {
     world.run_until("a wanted chunk", |world| world.state.wanted_chunks().next().is_some());
     (world.outputs_posted, world.log_stalled) = (0, true);
     world.run_for(ms(20_000));
-    // The lead posts the payout's change at once, and after 2, 6 and 14 s at the soonest.
-    assert!((1..=4).contains(&world.outputs_posted), "{}", world.outputs_posted);
+    // The lead posts the payout's two change outputs at once, and after 2, 6 and 14 s at the soonest.
+    assert!((2..=2 * 4).contains(&world.outputs_posted), "{}", world.outputs_posted);
 }

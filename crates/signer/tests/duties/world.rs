@@ -60,7 +60,8 @@ pub struct World {
 impl World {
     /// Nodes from `members` on are spares. Nothing has happened yet.
     pub fn unfounded(members: usize, nodes: usize, coins: u64) -> Self {
-        Self::unfounded_with(Params::default(), members, nodes, coins)
+        // One of these small coins then funds a payout, with the money for its children.
+        Self::unfounded_with(Params { max_fee_rate: FeeRate(30), ..Params::default() }, members, nodes, coins)
     }
 
     pub fn unfounded_with(params: Params, members: usize, nodes: usize, coins: u64) -> Self {
@@ -78,7 +79,13 @@ impl World {
         let charter = Charter {
             rules: federation::RULES,
             network: bitcoin::Network::Regtest,
-            params: Params { confirmation_depth: 2, grace_blocks: 2, pool_coins: 400, ..params },
+            params: Params {
+                confirmation_depth: 2,
+                grace_blocks: 2,
+                pool_coins: 400,
+                fee_patience_blocks: 3,
+                ..params
+            },
             balances: Some(balances),
             replicas: vec![replica],
             committee: committee(&net, 0..members),
@@ -245,7 +252,7 @@ impl World {
             account: self.depositor.public().into(),
             id: RequestId::new(self.state.now(), self.rng.r#gen()),
             amount: Amount::from_sat(amount),
-            max_fee: None,
+            max_fee: (self.state.params().fee_cover_percent > 0).then_some(Amount::ONE_BTC),
             script: Wallet::new(1).script().clone(),
         };
         self.outbox

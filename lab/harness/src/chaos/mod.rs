@@ -166,6 +166,7 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
         .with("block_vbytes", hostile::BLOCK_VBYTES)
         .with("confirmation_depth", 2)
         .with("grace_blocks", 3)
+        .with("fee_patience_blocks", 3)
         .with("seasoning_blocks", plan.seed % 4)
         .with("pool_coins", 200);
     hostile.set.extend(options.set.iter().cloned());

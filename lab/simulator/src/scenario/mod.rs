@@ -213,6 +213,7 @@ fn draw_params(rng: &mut impl Rng) -> Params {
         liquidity_patience_ms: pick(rng, &[2_000, 20_000]),
         snapshot_interval: pick(rng, &[100, 400, 100_000]),
         pool_coins: 20,
+        fee_patience_blocks: 3,
         ..Params::default()
     }
 }
