@@ -4,7 +4,7 @@
 //! the next child spends the next output and pays for the parent by itself, because the ledger takes no package deeper
 //! than a parent and a child. The earlier child stays valid, and is mined afterwards.
 //!
-//! So a payout has two change outputs, each with the money for a child. The first child bids a little above the market.
+//! So a payout has two change outputs, each with the money for a child. The first child bids above the market.
 //! The last bids `max_fee_rate`, as no other can follow it, and comes as late as `fee_patience_blocks` allows.
 
 use std::{cell::OnceCell, collections::BTreeSet};
@@ -31,10 +31,6 @@ const MAX_CHILDREN_PER_BLOCK: usize = 64;
 /// Core's limit on a transaction of version 2 together with its unconfirmed children. We leave room for four.
 const MAX_CLUSTER_VBYTES: u64 = 101_000;
 
-fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-
 impl State {
     /// What each change output of a payout of this size must hold: a last child's fee, and a coin that is worth keeping.
     pub(super) fn child_money(&self, vbytes: u64) -> Amount {
@@ -60,7 +56,7 @@ impl State {
         due.retain(|(.., flight)| !stranded.contains(&flight.planned.txid));
         due.sort_by_key(|(priority, ..)| *priority);
 
-        let share = self.params.block_vbytes * knob("SHARE", BLOCK_SHARE_PERCENT) / 100;
+        let share = self.params.block_vbytes * BLOCK_SHARE_PERCENT / 100;
         let (mut planned, mut bid_vbytes) = (0, self.vbytes_bid_for());
         for (priority, blocks_payouts, parent) in due {
             if bid_vbytes >= share && !blocks_payouts {
@@ -105,7 +101,8 @@ impl State {
 
     fn is_due_a_child(&self, flight: &Flight, missing: bool, priority: Priority) -> bool {
         let (planned, market) = (&flight.planned, self.market_fee_rate());
-        let may_be_mined = !missing || self.can_sign(planned.signer);
+        // An orphan has been signed already.
+        let may_be_mined = !missing || flight.orphaned || self.can_sign(planned.signer);
         let may_be_awaited = planned.is_best_effort() || !self.awaits_a_retired_key(flight);
         if !may_be_mined || !may_be_awaited || !self.can_sign(planned.destination) {
             return false;
@@ -114,12 +111,10 @@ impl State {
         if priority != Priority::Owed {
             return self.pays_less_than(flight, market.min(self.lasting_fee_rate()), false);
         }
-        // One block is for the first child, and the last is for the last child.
-        let patience = self.params.fee_patience_blocks;
-        let first = knob("FIRST", 1).min((patience - 1) / 2);
+        // The first child follows the first block that passes a payout over, and the last leaves one block to be mined in.
         let (since, blocks) = match self.newest_child(flight) {
-            None => (planned.planned_tip, first),
-            Some(child) => (child.planned_tip, patience - 1 - first),
+            None => (planned.planned_tip, 1),
+            Some(child) => (child.planned_tip, self.params.fee_patience_blocks - 2),
         };
         // P4: patience is for getting mined, and not for getting broadcast.
         let has_waited = self.tip().since(since) >= blocks || self.blocks_payouts(flight, missing);
@@ -142,26 +137,22 @@ impl State {
         fee.to_sat() / vbytes < rate.0
     }
 
-    /// A child that bids the maximum if it is the last and we can pay that, and otherwise a little above the market.
+    /// A child that bids the maximum if it is the last and we can pay that, and otherwise somewhat above the market.
     fn draft_child(&self, parent: &Flight, priority: Priority) -> Option<Draft> {
         let (planned, outputs) = (&parent.planned, self.vault.outputs_for_children(parent));
         let padding = if parent.children.is_empty() && outputs.len() > 1 { 0 } else { padding(planned) };
         let bid = |rate, priority| {
             self.fund_child(planned, &outputs, rate, padding).filter(|it| self.can_pay(priority, it.fee()))
         };
+        let market = self.market_fee_rate();
+        let (usual, priority_of_highest) = match priority {
+            // A second rise would cost the maximum, so there is room for one more.
+            Priority::Owed => (self.params.clamp(market + market.0 * 3 / 4 + 2), Priority::Owed),
+            _ => (self.payout_fee_rate(), Priority::Optional),
+        };
         let is_last = outputs.len() == 1 && !planned.is_best_effort();
-        let highest = match priority {
-            _ if !is_last => None,
-            Priority::Owed => bid(self.params.max_fee_rate, priority),
-            _ => bid(self.params.max_fee_rate, Priority::Optional),
-        };
-        let m = self.market_fee_rate();
-        let rate = if priority == Priority::Owed {
-            self.params.clamp(m + m.0 * knob("BID", 25) / 100 + 2)
-        } else {
-            self.payout_fee_rate()
-        };
-        highest.or_else(|| bid(rate, priority))
+        let highest = is_last.then(|| bid(self.params.max_fee_rate, priority_of_highest));
+        highest.flatten().or_else(|| bid(usual, priority))
     }
 
     /// A child that pays `rate` for itself, its parent and `padding` vbytes more. A sweep of small coins, or a payout of

@@ -47,7 +47,7 @@ fn a_liar_buys_no_child() {
 
 /// The first child pays enough, but no block takes it: a recipient's larger one may be keeping it out.
 #[test]
-fn the_first_child_bids_a_little_above_the_market_and_the_last_the_maximum_when_patience_runs_out() {
+fn the_first_child_bids_above_the_market_and_the_last_the_maximum_when_patience_runs_out() {
     for fee_patience_blocks in [3, 12] {
         let params = Params { fee_patience_blocks, pool_coins: 20, ..Params::default() };
         let mut world = World::funded(params, &[BTC; 40]);
@@ -59,7 +59,7 @@ fn the_first_child_bids_a_little_above_the_market_and_the_last_the_maximum_when_
             world.report();
         }
         let [first, last] = children(&world)[..] else { panic!("two children") };
-        assert_eq!(payout.fee + first.fee, FeeRate(27).of(payout.vbytes + 111));
+        assert_eq!(payout.fee + first.fee, FeeRate(37).of(payout.vbytes + 111));
         assert_eq!(payout.fee + last.fee, FeeRate(500).of(payout.vbytes + 1_111));
         assert_eq!(last.planned_tip.since(payout.planned_tip), fee_patience_blocks - 1);
     }
