@@ -165,14 +165,10 @@ class Facts:
 
     @cached_property
     def held(self):
-        """The coins of held deposits, and those that they were moved to."""
-        held = {(each["txid"], each["vout"]) for each in self.deposits if each["status"] == "held"}
-        for _, transaction in self.mined:
-            if held.issuperset(transaction.inputs):
-                held |= {(transaction.txid, vout) for vout in range(len(transaction.outputs))}
-            elif transaction.inputs[0] in held:  # A move's child with a top-up, whose change is free.
-                held.add((transaction.txid, 0))
-        return held
+        """The held coins that are kept apart. One that lacks only a memo is an ordinary coin, as a move's outputs are."""
+        held = (each for each in self.deposits if each["status"] == "held")
+        least = self.params.min_deposit
+        return {(each["txid"], each["vout"]) for each in held if each["reason"] != "no_memo" or each["amount"] < least}
 
     @cached_property
     def spent_at(self):

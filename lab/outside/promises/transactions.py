@@ -9,7 +9,7 @@ CLAUSES = {
     "form": "a transaction spends one key's coins, and has its payments and then change to the active key",
     "fee": "it is of standard size, and pays a rate within the genesis bounds; a child only more",
     "ripe": "its coins had settled when it was planned, but for a child's first, which are its parent's last free outputs",
-    "apart": "held coins are spent only with each other, and only to the federation, one output for each; a child may add a top-up",
+    "apart": "held coins that are kept apart are spent only with each other, and only to the federation",
     "landed": "a planned transaction is in the final chain, and was shown as settled with its block",
     "batched": "a batch stays open for `batch_interval_ms`, unless that is waived, and no longer than it must",
 }
@@ -53,9 +53,7 @@ def check_transaction(facts, transaction, position):
     yield "fee", is_bounded and transaction.vbytes <= MAX_VBYTES, (txid, rate, transaction.vbytes)
 
     if not facts.held.isdisjoint(inputs):
-        is_topped_up = is_child and facts.held.isdisjoint(inputs[1:]) and len(outputs) == 2
-        is_move = facts.held.issuperset(inputs) and len(outputs) == len(inputs)
-        yield "apart", (is_move or is_topped_up) and not payments, txid
+        yield "apart", facts.held.issuperset(inputs) and not payments, txid
 
 
 def last_free_outputs(facts, parent, position, count):

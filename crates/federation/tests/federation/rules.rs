@@ -85,6 +85,7 @@ fn a_short_life() -> World {
         grace_blocks: 2,
         pool_coins: 200,
         seasoning_blocks: 1,
+        fee_patience_blocks: 5,
         fee_cover_percent: 125,
         min_deposit: sats(40_000),
         snapshot_interval: 200,
@@ -97,7 +98,14 @@ fn a_short_life() -> World {
     let held = world.pay(&old, &[400_000], None);
     pay_for_a_while(&mut world, 2);
 
+    // Blocks pass a payout over until it has had both of its children.
+    world.withdraw(10_000);
+    world.wait(1_000);
     world.market = FeeRate(40);
+    for _ in 0..5 {
+        world.mine_these(Vec::new());
+        world.report();
+    }
     world.advance(6);
     world.market = FeeRate(3);
     world.rotate(1..6);
@@ -107,7 +115,8 @@ fn a_short_life() -> World {
         world.advance(1);
     }
     world.vote(Action::Release { deposit: held, account: world.account() });
-    world.pay(&old, &[500_000], memo);
+    world.pay(&old, &[500_000, 600_000], memo);
+    world.advance(1);
     world.withdraw(1);
     world.withdraw(1_000 * BTC);
     let unbounded = Request { max_fee: None, ..world.request(10_000) };

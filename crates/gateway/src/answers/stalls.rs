@@ -11,7 +11,7 @@ fn is_old(state: &State, flight: &Flight) -> bool {
 
 fn is_overdue(state: &State, flight: &Flight) -> bool {
     let blocks = state.tip().since(flight.planned.planned_tip);
-    state.is_stuck(flight) && blocks > state.params().fee_patience_blocks && is_old(state, flight)
+    state.is_stuck(flight) && blocks > MAX_BLOCKS_TO_MINE && is_old(state, flight)
 }
 
 /// The message of the alarm `transaction_stuck`.

@@ -84,6 +84,7 @@ impl Options {
         Self { signers: 4, coins: 300, depositors: 200, ..Self::default() }
             .with("block_interval_ms", 250)
             .with("confirmation_depth", 3)
+            .with("fee_patience_blocks", 3)
             .with("pool_coins", 200)
     }
 

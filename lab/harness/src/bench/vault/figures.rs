@@ -9,9 +9,6 @@ use serde::Serialize;
 use super::{clients::Clients, miner::Miner};
 use crate::{bench::percentile, history::ENDLESS};
 
-/// A payout is late if it is not mined within this many blocks of its planning, or of the last rise in fees.
-const PROMPT_BLOCKS: u64 = 3;
-
 /// The figures of one scenario. Over several plays, counts add up and the rest are the worst.
 #[derive(Clone, Debug, Default, Serialize)]
 #[allow(missing_docs, reason = "the document says it")]
@@ -157,7 +154,9 @@ impl Meter {
             if planned.parent().is_none() {
                 self.market_fees += miner.rate.fee(planned.vbytes);
             }
-            if miner.tip().since(planned.planned_tip.max(miner.last_rise)) > PROMPT_BLOCKS {
+            if miner.tip().since(planned.planned_tip.max(miner.last_rise))
+                > state.params().fee_patience_blocks
+            {
                 let honest = planned.payments.iter().filter(|it| !clients.hostile.contains(&it.sequence));
                 self.figures.late += honest.count() as u64;
             }

@@ -3,7 +3,7 @@
 use super::{Coins, Figures, Run, Scenario};
 
 fn play_flat(scenario: &Scenario, settings: &[(&str, u64)], seed: u64) -> Figures {
-    let settings = [("fee_cover_percent", 0)].iter().chain(settings);
+    let settings = [("fee_cover_percent", 0), ("fee_patience_blocks", 3)].iter().chain(settings);
     let settings: Vec<_> = settings.map(|(name, value)| (name.to_string(), value.to_string())).collect();
     scenario.play(&settings, seed).unwrap()
 }
@@ -64,5 +64,5 @@ fn deposits_do_not_pile_up() {
 fn a_vault_that_cannot_pay_shows_in_the_figures() {
     let figures = play_flat(&small(1_000), &[("reserve_floor", 10_000_000_000)], 1);
     assert!(figures.refused == figures.sent && figures.wait_p99_ms > 1e12, "{figures:#?}");
-    assert!(!figures.correct, "without a reserve the small coins are never swept");
+    assert!(figures.correct, "the old epoch retires all the same");
 }
