@@ -12,7 +12,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Holds the index. Losing it costs only the time to replay the log.
     pub data_dir: PathBuf,
-    /// How many withdrawals may be on their way to the log. Further ones queue, fairly by account.
+    /// How many withdrawals may be on their way to the log, unless it carries fewer in a second. Further ones queue, fairly by account.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
     /// Beyond this many connections, the address with the most gives way.

@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use follower::{Follower, Options};
+use follower::{Follower, Options, Writer};
 use parking_lot::Mutex;
 use service::{DataDir, Probes, http::Limits};
 use tokio::sync::{Semaphore, watch};
@@ -12,6 +12,8 @@ use crate::{
     shared::Gateway, view::View, waiters::Waiters,
 };
 
+/// What a request takes of the log's budget.
+const REQUEST_BYTES: u64 = 256;
 const MAX_EVENT_STREAMS: usize = 512;
 const CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 const READINESS_INTERVAL: Duration = Duration::from_millis(20);
@@ -34,11 +36,14 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     let follower = Follower::start(&federation, options).await?;
     let view = View { state: follower.state(), index: index.snapshot(), started: false };
     tracing::info!(listen = %config.listen, from = %view.state.position(), indexed = %index.position(), "gateway started");
+    // More places than the log can serve in a second would only move the queue to where it is not fair.
+    let requests_per_s = (view.state.params().log_bytes_per_s / REQUEST_BYTES) as usize;
     let gateway = Arc::new(Gateway {
         views: watch::Sender::new(Arc::new(view)),
         waiters: Waiters::default(),
-        places: Places::new(config.max_in_flight),
-        writer: federation.writer(),
+        places: Places::new(config.max_in_flight.min(requests_per_s)),
+        // An append ends with its place, so the places bound what the replicas are sent.
+        writer: Writer::with_linger(federation.cluster.clone(), Duration::ZERO),
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
         progress: follower.progress(),

@@ -21,7 +21,7 @@ pub(crate) struct Places {
 }
 
 struct Account {
-    /// Three quarters of the places, so that one account alone makes nobody wait.
+    /// A quarter of the places, or four if that is more. So one account alone makes nobody wait.
     share: Arc<Semaphore>,
     /// Held by the account's one request that is in the common queue.
     first_in_line: tokio::sync::Mutex<()>,
@@ -63,7 +63,7 @@ impl Places {
             let left = accounts.len();
             accounts.reserve(left);
         }
-        let share = Arc::new(Semaphore::new(self.capacity - self.capacity / 4));
+        let share = Arc::new(Semaphore::new((self.capacity / 4).max(4)));
         let account = Arc::new(Account { share, first_in_line: Default::default() });
         accounts.insert(key, Arc::downgrade(&account));
         account
@@ -82,7 +82,7 @@ mod tests {
 
     #[test]
     fn one_account_leaves_places_for_the_others() {
-        let places = Places::new(8);
+        let places = Places::new(24);
         let held: Vec<_> = (0..100).filter_map(|_| places.take(account(1)).now_or_never()).collect();
         assert_eq!(held.len(), 6);
         assert!(places.take(account(2)).now_or_never().is_some());

@@ -23,7 +23,7 @@ type Answer = Result<Accepted, Problem>;
 
 /// How long a request waits for a place. With the wait for its decision, that is less than a client waits for an answer.
 const PLACE_TIMEOUT: Duration = Duration::from_millis(1_500);
-const APPEND_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const APPEND_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 impl Gateway {
     pub async fn submit(self: &Arc<Self>, signed: &SignedRequest) -> Answer {

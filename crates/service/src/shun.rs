@@ -1,34 +1,40 @@
 //! The one rule for a peer that has let us down: it is the last choice for a while, and **only time forgives.**
 //!
 //! No good answer and no new connection shortens that while, so a liar can buy nothing with them. It doubles with each
-//! relapse, so liars that relieve one another waste a shrinking share of our time. Times are as for [`crate::Retry`].
+//! relapse, so liars that relieve one another waste a shrinking share of our time. It reads no clock.
 
-use std::time::Duration;
+use std::{ops::Add, time::Duration};
 
 use crate::Backoff;
 
-/// One peer's record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Shun {
-    until: Duration,
-    /// How many terms it has had, each beginning soon after the last one ended.
-    terms: u32,
+/// One peer's record, with times of type `T`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shun<T = Duration> {
+    until: Option<T>,
+    /// How many of its terms in a row began soon after the last one ended.
+    relapses: u32,
 }
 
-impl Shun {
+impl<T> Default for Shun<T> {
+    fn default() -> Self {
+        Self { until: None, relapses: 0 }
+    }
+}
+
+impl<T: Copy + Ord + Add<Duration, Output = T>> Shun<T> {
     /// Shuns the peer for `term.first`, doubled for each relapse up to `term.longest`. A relapse is a fault within
     /// `term.longest` of the last term's end. Faults during a term are no relapse, since one cause often has many.
-    pub fn fault(&mut self, now: Duration, term: Backoff) {
-        if now >= self.until {
-            self.terms = if now < self.until + term.longest { self.terms.saturating_add(1) } else { 1 };
+    pub fn fault(&mut self, now: T, term: Backoff) {
+        if let Some(ended) = self.until.filter(|until| *until <= now) {
+            self.relapses = if now < ended + term.longest { self.relapses.saturating_add(1) } else { 0 };
         }
-        let length = term.first.saturating_mul(2u32.saturating_pow(self.terms - 1)).min(term.longest);
-        self.until = self.until.max(now + length);
+        let length = term.first.saturating_mul(2u32.saturating_pow(self.relapses)).min(term.longest);
+        self.until = self.until.max(Some(now + length));
     }
 
     /// When its term ends, if it has one now. Sort peers by this: the blameless come first.
-    pub fn until(&self, now: Duration) -> Option<Duration> {
-        (now < self.until).then_some(self.until)
+    pub fn until(&self, now: T) -> Option<T> {
+        self.until.filter(|until| now < *until)
     }
 }
 

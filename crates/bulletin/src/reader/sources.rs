@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
+use service::{Backoff, Shun};
 use tokio::time::Instant;
 
 /// How long a source may take over a block that another replica has proved final, beside round trips.
@@ -23,7 +24,7 @@ const STEADY_BYTES_PER_S: u32 = 48 << 10;
 const MAX_EXTENSION: Duration = Duration::from_secs(3);
 /// Round trips within this of each other count as equally near.
 const NEAR: Duration = Duration::from_millis(20);
-/// How long a source that was left is a last resort.
+/// How long a source that was left is a last resort, or twice this after a relapse.
 const SHUN_FOR: Duration = Duration::from_secs(10);
 /// And this many times as long as it had kept us waiting, or liars that are near could keep a reader between them.
 const SHUN_PER_WAIT: u32 = 20;
@@ -41,7 +42,7 @@ struct Standing {
     round_trip: Option<Duration>,
     /// The most that its recent answers took beyond that.
     queueing: Duration,
-    shunned_until: Option<Instant>,
+    shun: Shun<Instant>,
 }
 
 /// A height that is known to be final, and that the source has not delivered.
@@ -179,7 +180,8 @@ impl Sources {
     pub fn leave(&mut self, now: Instant) {
         if let Some(source) = self.current.take() {
             let waited = self.debt.as_ref().map_or(Duration::ZERO, |debt| now - debt.since.0);
-            self.replicas[source].shunned_until = Some(now + SHUN_FOR + waited * SHUN_PER_WAIT);
+            let term = SHUN_FOR + waited * SHUN_PER_WAIT;
+            self.replicas[source].shun.fault(now, Backoff { first: term, longest: 2 * term });
             self.replicas[source].heard_at = None;
         }
         self.debt = None;
@@ -189,13 +191,13 @@ impl Sources {
     pub fn choose(&mut self, now: Instant) -> Option<usize> {
         let distance = |index: usize| self.replicas[index].round_trip.unwrap_or_default();
         let up = (0..self.replicas.len()).filter(|&i| self.is_up(i, now));
-        let shunned_until = |i: usize| self.replicas[i].shunned_until.filter(|&until| now < until);
+        let shunned_until = |i: usize| self.replicas[i].shun.until(now);
         let best = match self.current {
             None => up.min_by_key(|&i| {
-                let turn = (i + self.favourite) % self.replicas.len();
+                let place = (i + self.favourite) % self.replicas.len();
                 let lacks_next =
                     self.replicas[i].height <= self.delivered && self.replicas[i].live_at.is_none();
-                (lacks_next, shunned_until(i), distance(i).as_millis() / NEAR.as_millis(), turn)
+                (lacks_next, shunned_until(i), distance(i).as_millis() / NEAR.as_millis(), place)
             }),
             // What is on its way would be sent twice.
             Some(_) if self.debt.is_some() => None,

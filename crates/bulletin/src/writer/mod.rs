@@ -45,6 +45,7 @@ pub struct Writer {
 
 struct Shared {
     cluster: Cluster,
+    linger: Duration,
     /// For each replica, the tags that have an errand there.
     queues: Vec<mpsc::Sender<u64>>,
     appends: Mutex<Appends>,
@@ -69,6 +70,11 @@ impl Writer {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn new(cluster: Cluster) -> Self {
+        Self::with_linger(cluster, LINGER)
+    }
+
+    /// The same, but an append that nobody waits for is given up at this age.
+    pub fn with_linger(cluster: Cluster, linger: Duration) -> Self {
         metrics::describe_counter!(
             "bulletin_writer_deferrals_total",
             "Times a replica said to append later."
@@ -78,7 +84,7 @@ impl Writer {
         // Tags count up from a random start, with room never to wrap: their order is the sending order.
         let next_tag = rand::random::<u64>() >> 1;
         let appends = Mutex::new(Appends { next_tag, open: BTreeMap::new(), by_entry: HashMap::new() });
-        let shared = Arc::new(Shared { cluster, queues, appends });
+        let shared = Arc::new(Shared { cluster, linger, queues, appends });
         let links = receivers.into_iter().enumerate();
         let links = links.map(|(replica, queue)| link::run(shared.clone(), replica, queue)).collect();
         Self { shared, _links: Arc::new(links) }
@@ -100,11 +106,6 @@ impl Writer {
         let mut outcome = self.shared.join(entry);
         let outcome = outcome.wait_for(Option::is_some).await.expect("an append outlives its callers");
         outcome.clone().expect("it was waited for")
-    }
-
-    /// How many appends are on their way, whether or not anyone still waits for them.
-    pub fn open_appends(&self) -> usize {
-        lock(&self.shared.appends).open.len()
     }
 }
 
@@ -152,7 +153,7 @@ impl Shared {
             let Appends { open, by_entry, .. } = &mut *appends;
             let Some(Open { tally, .. }) = open.get_mut(&tag) else { return };
             // This task holds one receiver.
-            if started.elapsed() >= LINGER && by_entry[&entry].receiver_count() == 1 {
+            if started.elapsed() >= self.linger && by_entry[&entry].receiver_count() == 1 {
                 open.remove(&tag);
                 by_entry.remove(&entry);
                 return;

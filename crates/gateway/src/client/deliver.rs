@@ -16,7 +16,7 @@ use super::{Client, Error, first_success};
 use crate::api::Problem;
 
 /// How many requests a client works on at each gateway. The rest wait in the client, in order, where they cost the
-/// gateway nothing. It is less than a gateway has room for.
+/// gateway nothing.
 pub(super) const WINDOW: usize = 4_096;
 const PAUSES: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(8) };
 /// For a gateway that has no room. It is what `Retry-After` says.
