@@ -44,7 +44,7 @@ impl Config {
 }
 
 fn default_max_in_flight() -> usize {
-    6_000
+    10_000
 }
 
 fn default_max_connections() -> NonZero<usize> {

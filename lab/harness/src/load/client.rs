@@ -57,7 +57,8 @@ pub enum On503 {
 pub(crate) struct Clients {
     urls: Vec<String>,
     client: gateway::Client,
-    slots: Arc<Slots>,
+    /// By gateway.
+    slots: Arc<[Slots]>,
     requests: AtomicUsize,
 }
 
@@ -71,7 +72,7 @@ struct Slots {
 /// One request, and what has happened to it.
 struct Record {
     client: gateway::Client,
-    slots: Arc<Slots>,
+    slots: Arc<[Slots]>,
     request: SignedRequest,
     sent_us: OnceLock<u64>,
     answers: Mutex<Vec<Answer>>,
@@ -82,14 +83,14 @@ impl Clients {
         // Connections stay open to every gateway, and the rest of the process needs descriptors too.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let slots = (descriptors / urls.len().max(1) as u64).clamp(1, MAX_OPEN_CALLS);
-        let slots = Slots {
+        let slots = |_| Slots {
             open: Semaphore::new(slots as usize),
             queueing_repeats: Semaphore::new(QUEUEING_REPEATS),
         };
         Self {
             urls: urls.to_vec(),
             client: gateway::Client::new(urls),
-            slots: Arc::new(slots),
+            slots: urls.iter().map(slots).collect(),
             requests: AtomicUsize::new(0),
         }
     }
@@ -138,7 +139,7 @@ impl Slots {
 
 impl Record {
     async fn send(self: Arc<Self>, gateway: usize) -> Result<Accepted, Error> {
-        let _slot = self.slots.take(self.sent_us.get().is_some()).await;
+        let _slot = self.slots[gateway].take(self.sent_us.get().is_some()).await;
         self.sent_us.get_or_init(service::now_us);
         let answer = self.client.withdraw_at(gateway, &self.request).await;
         lock(&self.answers).push(describe(&answer));
