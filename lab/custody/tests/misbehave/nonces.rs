@@ -20,6 +20,8 @@ async fn no_nonce_answers_twice_across_restarts_rollbacks_and_copies() -> Result
         profile: Default::default(),
         faults: faults.clone(),
         lies,
+        only: Vec::new(),
+        control: false,
     };
     let options = Options { signers: 7, gateways: 2, ..Options::quick() };
     let report = harness::chaos::run(CUSTODY.as_ref(), &options, &plan, |what| eprintln!("{what}")).await?;
