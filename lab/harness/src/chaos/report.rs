@@ -85,7 +85,8 @@ impl Report {
         let count = |test: fn(&Event) -> bool| history.events().filter(|(_, event)| test(event)).count();
         self.handovers = count(|event| matches!(event, Event::Retired { .. }));
         self.aborted_ceremonies = count(|event| matches!(event, Event::CeremonyAborted { .. }));
-        self.accepted = count(|event| matches!(event, Event::Accepted { .. }));
+        let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted(_));
+        self.accepted = history.exchanges.iter().filter(|it| it.answers.iter().any(is_accepted)).count();
         self.sent = history.exchanges.len();
         let answers = history.exchanges.iter().flat_map(|exchange| &exchange.answers);
         self.busy = answers.filter(|it| matches!(it, Answer::Undecided(code) if code == "busy")).count();

@@ -236,6 +236,19 @@ impl Recorder {
         Ok(History { due, ..self.history().await? })
     }
 
+    /// Waits until the log has decided every request so far, or never can. A client may have stopped at a liar's word.
+    pub(crate) async fn await_decisions(&self) -> Result<Arc<State>> {
+        let mut open: Vec<Request> =
+            lock(&self.depositor.exchanges).iter().map(|it| it.request.clone()).collect();
+        let are_decided = |state: &State| {
+            open.retain(|request| {
+                !state.is_decided(request) && !request.id.expired(state.now(), state.params())
+            });
+            open.is_empty()
+        };
+        self.wait_for("every request to be decided", are_decided).await
+    }
+
     /// Waits until every withdrawal before `due` has settled.
     pub(crate) async fn await_settlement(&self, due: Sequence) -> Result<()> {
         let settled = |state: &State| {

@@ -82,11 +82,8 @@ impl Liar {
     pub(super) fn strike_from(&self, history: &mut History) {
         let told = lock(&self.told);
         for exchange in &mut history.exchanges {
-            for lie in told.get(&exchange.request.id).into_iter().flatten() {
-                if let Some(index) = exchange.answers.iter().position(|answer| answer == lie) {
-                    exchange.answers.remove(index);
-                }
-            }
+            let lies = told.get(&exchange.request.id).map_or(&[][..], Vec::as_slice);
+            exchange.answers.retain(|answer| !lies.contains(answer));
         }
     }
 

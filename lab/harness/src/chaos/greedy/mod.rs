@@ -149,7 +149,7 @@ impl Greed {
             say("the old epoch has retired".into());
         }
         load.stop().await;
-        recorder.await_settlement(recorder.catch_up().await?.next_sequence()).await?;
+        recorder.await_settlement(recorder.await_decisions().await?.next_sequence()).await?;
         for node in machines.devnet.nodes().iter().filter(|node| self.is_honest(&node.name)) {
             machines.devnet.await_ready(&node.name).await?;
         }
