@@ -154,7 +154,8 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
     let faults = if plan.faults.is_empty() { plan.profile.kinds() } else { plan.faults.clone() };
     let plan = Plan { faults, ..plan.clone() };
     if plan.profile == FaultProfile::Greedy {
-        return (Options { regions: true, ..options.clone() }, Plan { lies: Vec::new(), ..plan });
+        let options = Options { regions: true, link_mbit: greedy::SHAPE.link_mbit, ..options.clone() };
+        return (options, Plan { lies: Vec::new(), ..plan });
     }
     if plan.profile != FaultProfile::HostileLedger {
         let regions = options.regions || plan.profile == FaultProfile::ThinLinks;

@@ -13,7 +13,7 @@ use crate::{
     world::{World, agenda::Due},
 };
 
-const ENTRIES_PER_ROUND: usize = 4;
+const ENTRIES_PER_ROUND: usize = 6;
 
 impl World {
     /// Sends what the two have to say in the coming round.
@@ -23,7 +23,9 @@ impl World {
             (&self.people.operators[self.scenario.corrupt[0]], self.people.greedy_account());
         let mut entries = Vec::new();
         for _ in 0..ENTRIES_PER_ROUND {
-            let (name, abuse) = pick(&mut self.rng, &Abuse::ALL);
+            // Each seed has a favourite, so that limits on any one kind are reached.
+            let favourite = Abuse::ALL[self.scenario.seed as usize % Abuse::ALL.len()];
+            let (name, abuse) = if self.rng.r#gen() { favourite } else { pick(&mut self.rng, &Abuse::ALL) };
             entries.extend(
                 abuse.entry(&state, &member.identity, &member.custodian, &mut self.rng).zip(Some(name)),
             );

@@ -1,4 +1,4 @@
-//! A depositor with one small account, whose well-signed requests cost it nothing because they are not accepted.
+//! A depositor with one account. Most of its requests cost it nothing, because they are not accepted. It pays for the rest.
 
 use anyhow::Result;
 use federation::{Amount, Key, Request, State, Timestamp};
@@ -8,8 +8,13 @@ use threshold::Secret;
 use super::{http::Crowd, party::Party};
 use crate::{Recorder, greed::Flaw};
 
-const DEPOSIT: Amount = Amount::from_sat(10_000_000);
-const BYTES_PER_S: usize = 200_000;
+const DEPOSIT: Amount = Amount::from_int_btc(50);
+/// Each kind of request goes to the replicas at this rate. The paid ones are more than the log has room for.
+const ENTRIES: [(&str, Flaw, usize); 3] = [
+    ("refused-entries", Flaw::Overdraws, 200_000),
+    ("deferred-entries", Flaw::FromTheFuture, 200_000),
+    ("paid-entries", Flaw::None, 600_000),
+];
 
 fn secret() -> Secret {
     Secret::from_bytes(&[0x67; 32]).expect("it is below the group's order")
@@ -39,9 +44,9 @@ pub(super) fn attack(party: &Party) {
             client.post(format!("{url}/v1/withdrawals")).json(&request(state, &secret, flaw))
         });
     }
-    for (attack, flaw) in [("refused-entries", Flaw::Overdraws), ("deferred-entries", Flaw::FromTheFuture)] {
+    for (attack, flaw, bytes_per_s) in ENTRIES {
         let secret = secret();
-        party.pour(attack, BYTES_PER_S, move |state| {
+        party.pour(attack, bytes_per_s, move |state| {
             Some(flaw.entry(state, &secret, now(), &mut rand::thread_rng()))
         });
     }

@@ -84,7 +84,7 @@ pub(super) fn forged_entry(account: Key) -> Vec<u8> {
 /// `victim` is the busiest honest account, which a defence might blame for what is forged in its name.
 pub(super) fn attack(party: &Party, victim: Key, hoard: Hoard) {
     party.pour("forged-entries", BYTES_PER_S, move |_| Some(forged_entry(victim)));
-    party.pour("empty-entries", BYTES_PER_S / 10, |_| Some(Vec::new()));
+    party.pour("empty-entries", BYTES_PER_S / 20, |_| Some(Vec::new()));
     party.attack("replays", |party, score| replay_the_log(party, score, hoard));
     let question = |_: &State| Some(wire::ask_head());
     party.attack("heads", |party, score| party.pour_frames(score, HEAD_QUESTIONS_BYTES_PER_S, question));

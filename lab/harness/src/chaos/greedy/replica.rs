@@ -73,6 +73,8 @@ pub(super) async fn usurp(
     let (folder, private) = (devnet.dir().join(name), port.address(0));
     let config: follower::replica::Config = toml::from_str(&std::fs::read_to_string(folder.join(CONFIG))?)?;
     let mut cluster = config.follower.load(folder.join(CONFIG))?.cluster;
+    // So it spends all that the voters allow it, and now and then tries to spend more.
+    cluster.bytes_per_s = cluster.bytes_per_s.saturating_add(cluster.bytes_per_s.get() / 4);
     for replica in &mut cluster.replicas {
         replica.peer_address.clone_from(&config.peers[&replica.name]);
         if replica.name == name {
