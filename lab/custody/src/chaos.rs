@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use harness::{
     Options,
-    chaos::{Attack, Plan, Report},
+    chaos::{Attack, Findings, Plan, Report},
 };
 use tokio::runtime::Runtime;
 
@@ -41,8 +41,13 @@ pub fn run(args: Args) -> Result<()> {
     println!("{}", if args.format.json { serde_json::to_string_pretty(&report)? } else { summary(&report) });
     report.violations.iter().for_each(|violation| eprintln!("{violation}"));
     report.failures.iter().for_each(|failure| eprintln!("{failure}"));
-    if let Some(greedy) = &report.greedy {
-        eprintln!("worst_5s_p99_ms={:.1}", greedy.worst_5s_p99_ms);
+    if let Some(Findings { worst_5s_p99_ms, wait_p50_ms, acceptance_p99_ms, keygen_max_s, .. }) =
+        report.greedy
+    {
+        eprintln!(
+            "worst_5s_p99_ms={worst_5s_p99_ms:.0} wait_p50_ms={wait_p50_ms:.0} \
+             acceptance_p99_ms={acceptance_p99_ms:.0} keygen_max_s={keygen_max_s}"
+        );
     }
     ensure!(report.ok, "the run with seed {} has failed", report.seed);
     Ok(())

@@ -14,7 +14,7 @@ fn handover_overhead_vbytes(planned: &Planned) -> Option<u64> {
 }
 
 /// By nearest rank, so it is always one of the values. It is 0 of none.
-fn percentile(values: impl Iterator<Item = f64>, percent: usize) -> f64 {
+pub(crate) fn percentile(values: impl Iterator<Item = f64>, percent: usize) -> f64 {
     let mut values: Vec<f64> = values.collect();
     let Some(rank) = (values.len() * percent).div_ceil(100).checked_sub(1) else { return 0.0 };
     *values.select_nth_unstable_by(rank, f64::total_cmp).1

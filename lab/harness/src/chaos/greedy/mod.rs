@@ -36,7 +36,7 @@ use self::{
 use super::{Plan, World, machines::TWIN};
 use crate::{
     Answer, Devnet, History, Role, Rotation,
-    bench::handover::overall,
+    bench::{handover::overall, percentile},
     devnet::Usage,
     eventually,
     load::{GatewayChoice, Habits, On503, Profile},
@@ -60,6 +60,8 @@ pub struct Findings {
     pub worst_5s_p99_ms: f64,
     /// The median wait.
     pub wait_p50_ms: f64,
+    /// The p99 of the part of a wait that passed before a leader proposed the request.
+    pub acceptance_p99_ms: f64,
     /// The longest time from a last approval to its key's activation.
     pub keygen_max_s: f64,
     /// Every attack that was made. The control has none.
@@ -225,6 +227,7 @@ impl Greed {
         let findings = Findings {
             worst_5s_p99_ms: figures.worst_5s_p99_ms,
             wait_p50_ms: figures.wait_p50_ms,
+            acceptance_p99_ms: percentile(history.waits().iter().map(|wait| wait.acceptance_ms), 99),
             keygen_max_s: (keygen_max_us / 1_000) as f64 / 1e3,
             attacks: self.attacks.so_far(),
         };
