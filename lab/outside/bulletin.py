@@ -91,7 +91,10 @@ def entries(body, position, federation):
             fields = statement(Reader(body)) if entry[0] else {"kind": "request"}
         else:
             fields = {"kind": "forged"}
-        yield SimpleNamespace(position=position, author=author.hex(), entry_signature=signature.hex(), **fields)
+        # No statement is read to its end, and a basis is as long as its kind says.
+        basis = entry[-16:] if fields["kind"] in ("report", "checkpoint") else entry[-32:]
+        signed = {"author": author.hex(), "entry_signature": signature.hex(), "basis": basis}
+        yield SimpleNamespace(position=position, **signed, **fields)
 
 
 def even_y(x):
@@ -111,7 +114,8 @@ def statement(reader):
         case 2:
             return {"kind": "dealing", "ceremony": reader.leb128(), "dealing": counted(reader)}
         case 3:
-            return {"kind": "verdict", "ceremony": reader.leb128(), "good_shares": reader.leb128()}
+            ceremony, good, valid, invalid = (reader.leb128() for _ in range(4))
+            return {"kind": "verdict", "ceremony": ceremony, "good_shares": good, "checked_escrows": valid | invalid}
         case 4:
             ceremony, start = reader.leb128(), reader.at
             tip, _fee_rate = reader.leb128(), reader.leb128()

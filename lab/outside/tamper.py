@@ -239,6 +239,8 @@ TAMPERINGS = {
     "alive": lambda facts: facts.rows["life"][0].update(alive=False),
     "healed": lambda facts: facts.rows["ending"][0].update(failure="a payout is stuck"),
     "version": lambda facts: bump(vars(facts.entries["report"][-1]), "rules"),
+    "based": lambda facts: vars(facts.entries["report"][-1]).update(basis=bytes(16)),
+    "bound": lambda facts: [vars(verdict).update(basis=bytes(32)) for verdict in facts.entries["verdict"]],
     "attested": lambda facts: facts.events.remove(facts.happened("refused")[0]),
     **dict.fromkeys(("risen", "dropped", "pinned", "others"), delay_payouts),
     "handover": lambda facts: facts.happened("retired")[0].update(time=facts.span("handover")["end"] + 1),

@@ -92,18 +92,16 @@ impl Ceremony {
     /// The basis that names this ceremony, on this log, and these things in it. `None` if one of them is missing.
     pub fn basis<'a>(&self, named: impl IntoIterator<Item = Option<&'a Digest>>) -> Option<Basis> {
         let named: Vec<&Digest> = named.into_iter().collect::<Option<_>>()?;
-        let digest = Digest::of("custody/basis/v1", &(self.started_in?, self.context.hash(), named));
+        let digest = Digest::of("custody/basis/v1", &(self.started_in?, self.context_hash, named));
         Some(Basis(digest.0.into()))
     }
 
-    /// Whether the digests are those of the dealings and escrows that are kept. Members check the one and name the other.
+    /// Whether the digests are those of what is kept beside them. Members check the one, and name the other.
     pub(crate) fn is_whole(&self) -> bool {
-        let dealings =
-            self.dealings.iter().map(|(dealer, it)| (&self.dealing_digests, dealer, it.to_bytes()));
-        let escrows = self.escrows.iter().map(|(dealer, it)| (&self.escrow_digests, dealer, it.to_bytes()));
-        dealings
-            .chain(escrows)
-            .all(|(digests, dealer, bytes)| digests.get(dealer) == Some(&digest_of(&bytes)))
+        let fits = |digest: Option<&Digest>, bytes: Vec<u8>| digest == Some(&digest_of(&bytes));
+        self.context_hash == self.context.hash()
+            && self.dealings.iter().all(|(dealer, it)| fits(self.dealing_digests.get(dealer), it.to_bytes()))
+            && self.escrows.iter().all(|(dealer, it)| fits(self.escrow_digests.get(dealer), it.to_bytes()))
     }
 }
 

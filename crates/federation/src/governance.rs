@@ -134,14 +134,18 @@ impl State {
     pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
         self.check_applies(motion)?;
         let Action::Rotate { committee, .. } = &motion.action else { return Ok(()) };
+        let expired: Vec<_> = self.expired_members(committee).map(|card| &*card.name).collect();
+        if !expired.is_empty() {
+            return Err(Objection::ExpiredKeys(expired.join(", ")));
+        }
         // A payout waits behind this, and most cards were checked when the active committee took them in.
         let checked = self.active().map_or(&[][..], |active| &active.committee.members);
         let mut new_cards = committee.members.iter().filter(|card| !checked.contains(card));
         Ok(new_cards.try_for_each(|card| card.check())?)
     }
 
-    /// All but the cards' signatures. Those wait for the last approval, or one custodian, and anyone who copies its
-    /// entry, could keep every node checking them.
+    /// All but the cards' signatures and the keys' ages. Those wait for the last approval, or one custodian, and anyone
+    /// who copies its entry, could keep every node checking them.
     fn check_applies(&self, motion: &Motion) -> Result<(), Objection> {
         let require = |holds: bool, objection| if holds { Ok(()) } else { Err(objection) };
         let newest = self.newest_ceremony().id;
@@ -155,9 +159,7 @@ impl State {
                     self.active().is_some_and(|active| active.epoch == *parent),
                     Objection::Parent(*parent),
                 )?;
-                require(self.running_ceremony().is_none(), Objection::CeremonyRunning)?;
-                let expired: Vec<_> = self.expired_members(committee).map(|card| &*card.name).collect();
-                require(expired.is_empty(), Objection::ExpiredKeys(expired.join(", ")))
+                require(self.running_ceremony().is_none(), Objection::CeremonyRunning)
             }
             Action::Abort => require(self.running_ceremony().is_some(), Objection::NoCeremony),
             Action::Resume { height } => {

@@ -120,6 +120,9 @@ impl State {
         events
     }
 
+    /// No author can keep this thread busy. A statement costs about as much as checking its signature did, for its
+    /// bytes, of which the log gives each author only a share. Any dearer check uses something up, whatever it finds:
+    /// the author's one dealing, escrow or proof, the accused dealer, or the motion that has its last approval.
     fn hear(&mut self, author: &Key, statement: &Statement, basis: &Basis) {
         if self.basis(author, statement).as_ref() != Some(basis) {
             return;

@@ -33,7 +33,7 @@ pub struct Options {
     pub data_dir: Option<PathBuf>,
     /// Whether to keep a signer's [anchor](crate::anchor), which needs `data_dir`.
     pub anchored: bool,
-    /// A member's identity key, which signs each snapshot's checkpoint on the log.
+    /// A member's identity key, which signs each snapshot on its disk, and its checkpoint on the log.
     pub identity: Option<Arc<Secret>>,
     /// For a node that needs every event after this position.
     pub no_later_than: Option<Position>,
@@ -80,7 +80,8 @@ impl Follower {
             Some(dir) => federation.claim(dir).await?,
             None => federation.check_replicas().await?,
         }
-        let store = options.data_dir.as_deref().map(Store::open).transpose()?;
+        let store =
+            options.data_dir.as_deref().map(|dir| Store::open(dir, options.identity.clone())).transpose()?;
         let anchor_path =
             options.anchored.then(|| options.data_dir.as_ref().expect("an anchor needs a folder"));
         let (file, anchor) =

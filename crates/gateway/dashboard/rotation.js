@@ -63,6 +63,7 @@ function memberTile(ceremony, name) {
   const faults = [
     exclusion && `excluded: ${EXCLUSIONS[exclusion.reason]}`,
     among("false_complainers") && "complained falsely",
+    among("false_provers") && "proved falsely",
     among("cheats") && "dealt a bad share",
   ].filter(Boolean);
   const [tone, doing] = {
@@ -71,7 +72,7 @@ function memberTile(ceremony, name) {
     escrow: among("escrowed") ? ["busy", "escrowed"] : among("awaited") ? ["warn", "awaited"] : ["busy", "checked"],
     proving: among("ready") ? ["good", "proven"] : ["warn", "awaited"],
     activated: among("ready") ? ["good", "proven"] : ["warn", among("in_escrow") ? "in escrow" : "unproven"],
-    aborted: among("failed") ? ["bad", "failed"] : ["idle", "no fault"],
+    aborted: among("failed") ? ["bad", "failed"] : among("absent") ? ["warn", "absent"] : ["idle", "not blamed"],
   }[ceremony.phase];
   const notes = faults.map((fault) => h("small.fault", fault));
   return h(`div.tile.${faults.length ? "bad" : tone}`, h("b", name), h("small", doing), notes);

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use tempfile::NamedTempFile;
@@ -39,7 +39,8 @@ pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<(), Problem> {
     }
 }
 
-/// Replaces a file by what `change` makes of it. Writers take turns, so that neither loses the other's key.
+/// Replaces a file by what `change` makes of it, under the same owner and mode. Writers take turns, so that neither loses
+/// the other's key.
 pub(crate) fn update<T>(
     path: &Path,
     change: impl FnOnce(&[u8]) -> Result<(Vec<u8>, T), Problem>,
@@ -49,7 +50,14 @@ pub(crate) fn update<T>(
     let folder = folder(path)?;
     folder.lock()?;
     let (bytes, outcome) = change(&read(path)?)?;
-    draft(path, &bytes)?.persist(path).map_err(|refusal| refusal.error)?;
+    let (draft, old) = (draft(path, &bytes)?, path.metadata()?);
+    // Root may be changing the file of a node that runs as another user.
+    fchown(&draft, Some(old.uid()), None)?;
+    // An owner outside the file's group may not set that, and the group has no access anyway.
+    let _ = fchown(&draft, None, Some(old.gid()));
+    draft.as_file().set_permissions(old.permissions())?;
+    draft.as_file().sync_all()?;
+    draft.persist(path).map_err(|refusal| refusal.error)?;
     folder.sync_all()?;
     Ok(outcome)
 }

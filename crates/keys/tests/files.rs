@@ -1,7 +1,7 @@
 //! Key files on a real disk.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::PathBuf;
 
 use keys::{CustodianKey, KeyFile, Passphrase, Problem, SignerKeys, WorkFactor, change_passphrase};
@@ -79,4 +79,18 @@ fn a_changed_passphrase_opens_the_same_keys_and_the_old_one_does_not() {
     assert_eq!(SignerKeys::open(&path, &next).unwrap().to_secrets(), keys.to_secrets());
     assert!(matches!(SignerKeys::open(&path, &right()).unwrap_err().problem, Problem::WrongPassphrase));
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1, "a copy was left behind");
+}
+
+#[test]
+fn every_rewrite_keeps_the_owner_and_the_mode() {
+    let (_folder, path, _) = signer_file();
+    // Only root can give a file away. For anyone else this tests the mode alone.
+    let _ = chown(&path, Some(65_534), Some(65_534));
+    fs::set_permissions(&path, Permissions::from_mode(0o400)).unwrap();
+    let access = || fs::metadata(&path).map(|file| (file.uid(), file.gid(), file.mode())).unwrap();
+    let before = access();
+    change_passphrase(&path, &right(), &right()).unwrap();
+    assert_eq!(access(), before);
+    SignerKeys::add_encryption_key(&path, &right()).unwrap();
+    assert_eq!(access(), before);
 }

@@ -163,15 +163,16 @@ fn notes(ceremony: &Ceremony) -> Vec<String> {
         ceremony.excluded.iter().map(|e| format!("{}'s dealing is left out: {}", e.member, word(&e.reason)));
     let liars = ceremony.false_complainers.iter().map(|name| format!("{name} complained of a good share"));
     let cheats = ceremony.cheats.iter().map(|name| format!("{name} dealt a bad share"));
+    let provers = ceremony.false_provers.iter().map(|name| format!("{name} posted a false proof"));
     let aborted = ceremony.abort_reason.map(|reason| {
-        format!(
-            "ceremony {} aborted ({}); {} failed",
-            ceremony.ceremony,
-            word(&reason),
-            names(&ceremony.failed)
-        )
+        let blame = match (&ceremony.failed[..], &ceremony.absent[..]) {
+            ([], []) => String::new(),
+            ([], absent) => format!("; absent, but not the cause: {}", names(absent)),
+            (failed, _) => format!("; {} failed", names(failed)),
+        };
+        format!("ceremony {} aborted ({}){blame}", ceremony.ceremony, word(&reason))
     });
-    excluded.chain(liars).chain(cheats).chain(aborted).collect()
+    excluded.chain(liars).chain(provers).chain(cheats).chain(aborted).collect()
 }
 
 impl fmt::Display for Progress {

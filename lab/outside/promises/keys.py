@@ -1,13 +1,16 @@
 """P2. A key activates only if its transcript verifies and a threshold has proven that it can sign."""
 
 import keygen
-from bitcoin import segwit_address, verifies
+from bitcoin import segwit_address, tagged, verifies
+
+from .rules import leb128
 
 CLAUSES = {
     "certified": "a block of the exported log extends the one before, under a quorum's certificate",
     "approved": "a rotation had the votes of a threshold of the active custodians before it started",
     "dealers": "a counted dealer's first dealing is valid, one that all confirmed is counted, and no timely one is blamed",
     "served": "each member confirmed its share from each counted dealer, or has it in a valid escrow",
+    "bound": "the basis of each vote, dealing, escrow, verdict and proof names this log, and what its author checked",
     "derived": "our replay of the dealings gives the published key, address and verification shares",
     "proven": "the key's signature and `min_ready` share proofs were on the log at activation",
     "audited": "the audits of the live log and of the export pass, with the API's epochs",
@@ -76,6 +79,25 @@ def check_epoch(facts, epoch):
 
     dealings = tuple((index, first[index]) for index in sorted(counted & valid))
     transcript, _, key, shares = keygen.derive(dealings, context, threshold, len(names))
+
+    def is_bound(entry, *named):
+        start = facts.log[max(ceremony["started_at"], 1)].hash[:16]
+        return entry.basis == tagged("custody/basis/v1", start + context + leb128(len(named)) + b"".join(named))
+
+    def digests(posted, members):
+        return [tagged("custody/posted/v1", posted[index]) for index in sorted(posted) if members >> index & 1]
+
+    votes = [vote for vote in facts.entries["rotate"] if vote.ceremony == number]
+    named = [(entry, []) for entry in votes + [entry for _, entry in said("dealing", closed)]]
+    named += [(entry, digests(first, 1 << index)) for index, entry in said("escrow", closed)]
+    for _, verdict in said("verdict", closed):
+        checked = verdict.checked_escrows
+        named.append((verdict, digests(first, verdict.good_shares | checked) + digests(escrows, checked)))
+    for kind in ("share_proof", "key_proof"):
+        named += [(proof, [transcript]) for _, proof in said(kind, epoch["activated_at"])]
+    for entry, things in named:
+        yield "bound", is_bound(entry, *things), (number, entry.kind, entry.position)
+
     ours = key.hex(), segwit_address(1, key), names, threshold, [share.format().hex() for share in shares]
     theirs = (
         *(epoch[field] for field in ("group_key", "address", "members", "threshold")),

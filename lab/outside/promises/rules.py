@@ -8,7 +8,8 @@ from itertools import groupby
 from bitcoin import tagged
 
 CLAUSES = {
-    "version": "the genesis file, every `status` and every report name version 1 of the rules",
+    "version": "the genesis file, every `status` and every report name version 2 of the rules",
+    "based": "the basis of a report names this log's block at its position",
     "attested": "a report attests the fingerprint that the decisions and our own books give for its position",
 }
 
@@ -16,9 +17,10 @@ CLAUSES = {
 def check(facts):
     statuses = [row["body"] for row in facts.reads("/v1/status")]
     for said in [facts.genesis, *statuses, *map(vars, facts.entries["report"])]:
-        yield "version", said["rules"] == 1, said
+        yield "version", said["rules"] == 2, said
     positions, chain = zip(*fingerprints(facts))
     for report in facts.entries["report"]:
+        yield "based", report.basis == facts.log[report.attests].hash[:16], report.position
         if report.attests < facts.events[-1]["position"]:
             yield "attested", report.fingerprint == chain[bisect_right(positions, report.attests) - 1], report.attests
 

@@ -37,6 +37,8 @@ pub struct Ceremony {
     pub committee: Arc<Committee>,
     /// What its dealings and complaints are bound to.
     pub context: Arc<Context>,
+    /// The context's hash, which every statement's basis needs.
+    pub(crate) context_hash: [u8; 32],
     /// Where on the log it started.
     pub started_at: Position,
     /// The block there, to which its statements are [bound](crate::basis). Ceremony 0 has none until block 1.
@@ -60,6 +62,8 @@ pub struct Ceremony {
     pub cheats: BTreeSet<MemberIndex>,
     /// Members that complained of a good share. Their complaints are not heard again.
     pub false_complainers: BTreeSet<MemberIndex>,
+    /// Members that posted a false proof of their share or of the key. Their proofs are not checked again.
+    pub false_provers: BTreeSet<MemberIndex>,
     /// Members that have proven their share, and what they saw of the ledger.
     pub ready: BTreeMap<MemberIndex, Observation>,
     /// How far it has come.
@@ -80,7 +84,7 @@ pub enum Phase {
     Proving { deadline: Uptime, key_id: KeyId, key: Arc<GroupKey>, signed: bool },
     /// Its key was activated.
     Activated { key: Arc<GroupKey> },
-    /// It ended without a key, because of the members that `failed`.
+    /// It ended without a key. The members that `failed` were enough to cause that, whatever the others did.
     Aborted { reason: AbortReason, failed: Vec<MemberIndex> },
 }
 
@@ -104,13 +108,14 @@ pub enum Exclusion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// The custodians voted for it.
+    /// The custodians voted for it. No member is blamed.
     Vote,
     /// Fewer than a threshold of dealers could be counted.
     TooFewDealers,
     /// Too few members checked their shares, checked the escrows or proved their share in time.
     TooFewReady,
-    /// The committee did not sign with the key in time.
+    /// Enough members proved their share, and yet the committee did not sign with the key in time. Signing is not on
+    /// the log, so the log cannot tell who refused, and no member is blamed.
     Unsigned,
     /// The dealings sum to no usable key.
     NoKey,
@@ -182,6 +187,15 @@ impl Ceremony {
     /// The members that the current phase still waits for.
     pub fn awaited(&self) -> MemberSet {
         self.members_that(|member| self.awaits(member))
+    }
+
+    /// After an [unsigned](AbortReason::Unsigned) abort, the members that had not proven their share. They did not cause
+    /// it, but with them the committee might have signed.
+    pub fn absent(&self) -> MemberSet {
+        let is_unsigned = matches!(self.phase, Phase::Aborted { reason: AbortReason::Unsigned, .. });
+        self.members_that(|it| {
+            is_unsigned && !self.ready.contains_key(&it) && !self.false_provers.contains(&it)
+        })
     }
 
     fn members_that(&self, test: impl Fn(MemberIndex) -> bool) -> MemberSet {

@@ -37,6 +37,7 @@ impl State {
             id,
             epoch,
             committee,
+            context_hash: context.hash(),
             context: Arc::new(context),
             started_at: self.position,
             started_in: self.block_name(self.position),
@@ -49,6 +50,7 @@ impl State {
             excluded: BTreeMap::new(),
             cheats: BTreeSet::new(),
             false_complainers: BTreeSet::new(),
+            false_provers: BTreeSet::new(),
             ready: BTreeMap::new(),
             phase: Phase::Dealing { deadline: None },
         }));
@@ -170,7 +172,7 @@ impl State {
         ceremony.dealings.retain(|dealer, _| dealers.contains(*dealer));
         ceremony.escrows.retain(|dealer, _| dealers.contains(*dealer));
         let Ok(key) = GroupKey::derive(&ceremony.context, &ceremony.counted()) else {
-            return self.abort_because_of(AbortReason::NoKey, MemberSet::default());
+            return self.abort_ceremony(AbortReason::NoKey);
         };
         let (epoch, dealers) = (ceremony.epoch, dealers.iter().map(|dealer| ceremony.name(dealer)).collect());
         let key_id = self.epochs.watch(key.output_key().into(), epoch);
@@ -189,11 +191,13 @@ impl State {
         self.activate(&ceremony, *key_id);
     }
 
+    /// Operators remove whoever is named, so members are named only if they are too many for any ceremony to do without.
     pub(crate) fn abort_ceremony(&mut self, reason: AbortReason) {
         let ceremony = self.newest_ceremony();
         let failed = match reason {
             AbortReason::TooFewDealers => ceremony.excluded.keys().copied().collect(),
-            _ => ceremony.awaited(),
+            AbortReason::TooFewReady => ceremony.awaited(),
+            AbortReason::Vote | AbortReason::Unsigned | AbortReason::NoKey => MemberSet::default(),
         };
         self.abort_because_of(reason, failed);
     }

@@ -32,6 +32,11 @@ impl Ceremony {
             || complaints.iter().any(|complaint| self.would_judge(author, complaint.dealer()))
     }
 
+    /// Whether this member's proof of its share would be checked. Each check uses the member up, one way or the other.
+    fn takes_share_proof(&self, member: MemberIndex) -> bool {
+        !self.ready.contains_key(&member) && !self.false_provers.contains(&member)
+    }
+
     fn takes_escrow(&self, dealer: MemberIndex) -> bool {
         self.is_gathering() && self.lacks_escrow(dealer)
     }
@@ -64,7 +69,10 @@ impl State {
         findings: Findings,
         complaints: &[Complaint],
     ) {
-        let Some((_, member)) = self.seat(author, id) else { return };
+        let Some((ceremony, member)) = self.seat(author, id) else { return };
+        if !ceremony.takes_verdict(member, findings, complaints) {
+            return;
+        }
         for complaint in complaints {
             self.judge(id, member, complaint);
         }
@@ -141,9 +149,9 @@ impl State {
         proof: &Signature,
     ) {
         let Some((ceremony, member)) = self.seat(author, id) else { return };
-        let Some(key) = ceremony.key() else { return };
-        if ceremony.ready.contains_key(&member) || !key.verify_share_proof(member, &seen.to_bytes(), proof) {
-            return;
+        let Some(key) = ceremony.key().filter(|_| ceremony.takes_share_proof(member)) else { return };
+        if !key.verify_share_proof(member, &seen.to_bytes(), proof) {
+            return self.note_false_proof(id, member);
         }
         let name = ceremony.name(member);
         self.ceremony_mut(id).ready.insert(member, seen);
@@ -152,17 +160,24 @@ impl State {
     }
 
     pub(crate) fn take_key_proof(&mut self, author: &Key, id: CeremonyId, signature: &Signature) {
-        if self.seat(author, id).is_none() {
+        let Some((ceremony, member)) = self.seat(author, id) else { return };
+        let Phase::Proving { key, signed: false, .. } = &ceremony.phase else { return };
+        if ceremony.false_provers.contains(&member) {
             return;
         }
-        let Phase::Proving { key, signed: signed @ false, .. } = &mut self.ceremony_mut(id).phase else {
-            return;
-        };
-        if threshold::verify(&key.output_key(), &key.proving_message(), signature) {
+        if !threshold::verify(&key.output_key(), &key.proving_message(), signature) {
+            return self.note_false_proof(id, member);
+        }
+        if let Phase::Proving { signed, .. } = &mut self.ceremony_mut(id).phase {
             *signed = true;
-            self.emit(Event::KeyProven { ceremony: id });
-            self.activate_if_proven();
         }
+        self.emit(Event::KeyProven { ceremony: id });
+        self.activate_if_proven();
+    }
+
+    /// The proof's basis names this very key, so it is no stray copy: its author has lied.
+    fn note_false_proof(&mut self, id: CeremonyId, author: MemberIndex) {
+        self.ceremony_mut(id).false_provers.insert(author);
     }
 
     /// The ceremony that an entry names, unless it has aborted, and its author's place there.
@@ -189,9 +204,11 @@ impl State {
                 stale(ceremony, &|c, member| !c.takes_escrow(member) && !c.takes_dealing(member))
             }
             Statement::ShareProof { ceremony, .. } => {
-                stale(ceremony, &|c, member| c.ready.contains_key(&member))
+                stale(ceremony, &|c, member| !c.takes_share_proof(member))
             }
-            Statement::KeyProof { ceremony, .. } => stale(ceremony, &|c, _| !c.is_running()),
+            Statement::KeyProof { ceremony, .. } => {
+                stale(ceremony, &|c, member| !c.is_running() || c.false_provers.contains(&member))
+            }
             _ => false,
         }
     }

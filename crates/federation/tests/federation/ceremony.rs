@@ -1,8 +1,9 @@
 //! P2, and what liars and sleepers can do to a ceremony.
 
 use federation::{
-    CeremonyId, Epoch, Event, MemberIndex, Params, Statement,
+    CeremonyId, Entry, Epoch, Event, MemberIndex, Params, Statement,
     ceremony::{AbortReason, Exclusion, Findings, Phase},
+    governance::Action,
 };
 use threshold::keygen::{Dealing, misbehave};
 
@@ -177,4 +178,44 @@ fn a_founder_that_withholds_its_proof_causes_ever_fewer_attempts() {
         world.finish_ceremony();
     }
     assert!(world.state.ceremonies().count() < 12, "{}", world.state.ceremonies().count());
+}
+
+/// Each proof costs the state machine's one thread a signature check, so none may be free to repeat.
+#[test]
+fn a_false_proof_is_the_last_of_its_author_that_is_checked() {
+    let mut world = dealing();
+    world.play_phase();
+    world.play_phase();
+    let (ceremony, observation) = (world.ceremony().id, world.observation());
+    let signature = world.members[0].identity.sign(&[0; 32]);
+    world.say(0, Statement::KeyProof { ceremony, signature });
+    world.say(1, Statement::ShareProof { ceremony, observation, proof: signature });
+    world.step();
+
+    world.prove_key();
+    (0..2).for_each(|liar| world.prove(MemberIndex(liar), liar.into()));
+    let is_refused = |bytes: &Vec<u8>| world.state.is_stale(&Entry::open(bytes, world.state.id()).unwrap());
+    assert!(world.outbox.iter().all(is_refused));
+    assert!(world.step().is_empty(), "their true proofs were looked at");
+}
+
+/// Five liars do all that the log can see, and do not sign. One honest member is away.
+#[test]
+fn an_abort_that_liars_cause_unseen_blames_nobody() {
+    let mut world = World::rotating_to(16);
+    world.members[15].up = false;
+    while world.ceremony().is_gathering() {
+        world.play_phase();
+    }
+    (0..15).for_each(|seat| world.prove(MemberIndex(seat), seat.into()));
+    world.step();
+    let mut voted = world.clone();
+    world.wait(60_000);
+    voted.vote(Action::Abort);
+
+    for (world, expected) in [(&world, AbortReason::Unsigned), (&voted, AbortReason::Vote)] {
+        let Phase::Aborted { reason, failed } = &world.ceremony().phase else { panic!("nobody signed") };
+        assert_eq!((*reason, &failed[..]), (expected, &[][..]));
+    }
+    assert_eq!(Vec::from_iter(world.ceremony().absent().iter()), [MemberIndex(15)]);
 }

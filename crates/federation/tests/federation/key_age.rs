@@ -88,3 +88,16 @@ fn a_key_stays_old_under_another_name_in_another_role_and_after_an_absence() {
         assert_eq!(objection(&world, world.rotation(5..9)), Some(Objection::ExpiredKeys("newcomer".into())));
     }
 }
+
+/// Ages take a walk through every epoch, which one custodian could otherwise ask for as often as the log allows.
+#[test]
+fn a_keys_age_is_looked_at_only_when_the_last_approval_comes() {
+    let mut world = World::small();
+    world.step_by(400 * DAY_MS);
+    let motion = world.motion(world.rotation(0..4));
+    let failures = [0, 1, 2].map(|custodian| {
+        world.custodian_says(custodian, Statement::Propose(motion.clone()));
+        world.step().iter().any(|event| matches!(event, federation::Event::MotionFailed { .. }))
+    });
+    assert_eq!((failures, world.state.running_ceremony().is_none()), ([false, false, true], true));
+}

@@ -3,8 +3,8 @@
 use std::{fs, path::PathBuf};
 
 use federation::{
-    Entry, FeeRate, Genesis, Height, Params, RULES, Request, Rules, State, Timestamp, accounts::Accounts,
-    genesis::BadGenesis, governance::Action, rules::OtherRules, settlement::Memo,
+    Basis, Entry, FeeRate, Genesis, Height, Params, RULES, Request, Rules, State, Statement, Timestamp,
+    accounts::Accounts, genesis::BadGenesis, governance::Action, rules::OtherRules, settlement::Memo,
 };
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -108,6 +108,13 @@ fn a_short_life() -> World {
     }
     world.advance(6);
     world.market = FeeRate(3);
+    world.vote(world.rotation(1..6));
+    (0..2).for_each(|_| world.play_phase());
+    let (ceremony, signature) = (world.ceremony().id, world.depositor.sign(&[0; 32]));
+    world.say(5, Statement::KeyProof { ceremony, signature });
+    let report = Statement::Report(world.honest_report());
+    world.outbox.push(report.seal_on(world.state.id(), &Basis(vec![0; 16]), &world.members[0].identity));
+    world.vote(Action::Abort);
     world.rotate(1..6);
     pay_for_a_while(&mut world, 2);
     while !world.is_retired(0) {

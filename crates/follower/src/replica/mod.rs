@@ -120,7 +120,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let data = DataDir::lock(resolve(file, &config.data_dir))?;
     federation.claim(data.path()).await?;
     let probes = Probes::install();
-    let routes = probes.router().merge(snapshots::router(snapshots::Store::open(data.path())?));
+    let routes = probes.router().merge(snapshots::router(snapshots::Store::open(data.path(), None)?));
     let serving = http::serve(service::bind(config.metrics)?, routes, http::Limits::METRICS);
 
     let (states, hook) = watch::channel(None);

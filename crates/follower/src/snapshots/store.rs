@@ -2,13 +2,21 @@
 //!
 //! Files are not synced: all nodes write theirs at the same moment, and payouts wait for other syncs on the same
 //! disks. After a power cut the newest may be torn. Its checksum shows that, and an older one takes its place.
+//!
+//! A checksum does not stop whoever can write to the folder, and an altered state can hide from every later comparison.
+//! So a signer ends each file with its own signature, and believes no file without one. Other nodes gain nothing by
+//! that: whoever can write a replica's votes or a gateway's index has made it one of the liars already.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use federation::{Checkpoint, Position, State};
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{Checkpoint, Digest, Key, Position, State};
+use threshold::Secret;
 
 use super::Snapshot;
 use crate::Error;
@@ -19,13 +27,14 @@ const KEPT: usize = 3;
 #[derive(Clone)]
 pub(crate) struct Store {
     folder: PathBuf,
+    identity: Option<Arc<Secret>>,
 }
 
 impl Store {
-    pub fn open(data_dir: &Path) -> Result<Self, Error> {
+    pub fn open(data_dir: &Path, identity: Option<Arc<Secret>>) -> Result<Self, Error> {
         let folder = data_dir.join("snapshots");
         fs::create_dir_all(&folder).map_err(|error| Error::file(&folder, error))?;
-        Ok(Self { folder })
+        Ok(Self { folder, identity })
     }
 
     pub fn path(&self, checkpoint: Checkpoint) -> PathBuf {
@@ -45,21 +54,37 @@ impl Store {
     /// The newest sound snapshot at or before `limit`. Damaged ones are deleted; the replay takes them again.
     pub fn newest(&self, limit: Position, opening: &State) -> Result<Option<Snapshot>, Error> {
         for checkpoint in self.list()?.into_iter().filter(|checkpoint| checkpoint.position <= limit) {
-            let bytes = fs::read(self.path(checkpoint)).unwrap_or_default();
-            if let Some(snapshot) = Snapshot::decode(checkpoint, &bytes, opening) {
+            let file = fs::read(self.path(checkpoint)).unwrap_or_default();
+            let bytes = self.authenticate(checkpoint, &file);
+            if let Some(snapshot) = bytes.and_then(|bytes| Snapshot::decode(checkpoint, bytes, opening)) {
                 return Ok(Some(snapshot));
             }
-            tracing::warn!(%checkpoint, "deleting a damaged snapshot");
+            tracing::warn!(%checkpoint, "deleting a snapshot that is damaged, or that this signer did not make");
             metrics::counter!("follower_damaged_snapshots_total").increment(1);
             self.delete(checkpoint)?;
         }
         Ok(None)
     }
 
+    /// The snapshot's bytes in a file, if that needs no signature or has ours.
+    fn authenticate<'a>(&self, checkpoint: Checkpoint, file: &'a [u8]) -> Option<&'a [u8]> {
+        let Some(identity) = &self.identity else { return Some(file) };
+        let (bytes, signature) = file.split_last_chunk::<64>()?;
+        let signature = Signature::from_slice(signature).ok()?;
+        Key::from(identity.public()).signed(&message(checkpoint), &signature).then_some(bytes)
+    }
+
     pub fn save(&self, checkpoint: Checkpoint, bytes: &[u8]) -> Result<(), Error> {
         let draft = self.folder.join("draft");
-        let saved = fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, self.path(checkpoint)));
-        saved.map_err(|error| {
+        let write = || {
+            let mut file = fs::File::create(&draft)?;
+            file.write_all(bytes)?;
+            if let Some(identity) = &self.identity {
+                file.write_all(&identity.sign(&message(checkpoint).0).serialize())?;
+            }
+            fs::rename(&draft, self.path(checkpoint))
+        };
+        write().map_err(|error| {
             // On a full disk, leave the operator the room that there was.
             let _ = fs::remove_file(&draft);
             Error::file(draft, error)
@@ -76,4 +101,9 @@ impl Store {
         let path = self.path(checkpoint);
         fs::remove_file(&path).map_err(|error| Error::file(path, error))
     }
+}
+
+/// What a signer signs to know a snapshot as its own. The checkpoint's digest covers the federation's id.
+fn message(checkpoint: Checkpoint) -> Digest {
+    Digest::of("custody/own-snapshot/v1", &checkpoint)
 }

@@ -3,7 +3,7 @@
 use std::{fs, net::TcpStream};
 
 use federation::{Checkpoint, Digest, Position, Statement};
-use follower::{Error, Follower, Options};
+use follower::{Error, Follower, Options, snapshots::Snapshot};
 
 use crate::site::{Site, eventually, patiently, until};
 
@@ -57,6 +57,29 @@ async fn damaged_snapshots_are_detected_and_taken_again() {
             && theirs.is_ok_and(|theirs| fs::read(path(own)).is_ok_and(|own| own == theirs))
     };
     eventually(|| site.snapshots("again").into_iter().any(as_the_replicas)).await;
+}
+
+/// Whoever can write to the folder can make a file whose name fits. This one even keeps the signature of a true one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_starts_only_from_a_snapshot_that_it_has_signed() {
+    let site = Site::new();
+    site.start_replica();
+    let as_signer = |node| Options { identity: Some(site.founder.identity.clone()), ..site.node(node) };
+    let mut follower = site.follow(as_signer("n")).await;
+    let (_, due) = tokio::join!(site.fill(), until(&mut follower, |update| update.state.is_snapshot_due()));
+    let due = due.unwrap().state.position();
+    eventually(|| site.snapshots("n").iter().any(|own| own.position == due)).await;
+    let own = site.snapshots("n")[0];
+    let file = fs::read(site.snapshot_path("n", own)).unwrap();
+
+    let later = until(&mut follower, |update| update.state.position() > due).await.unwrap();
+    let (planted, bytes) = Snapshot { state: later.state, hash: later.hash }.encode();
+    for (node, signature) in [("bare", &[][..]), ("borrowed", &file[file.len() - 64..])] {
+        fs::create_dir_all(site.path(node).join("snapshots")).unwrap();
+        fs::write(site.snapshot_path(node, own), &file).unwrap();
+        fs::write(site.snapshot_path(node, planted), [&bytes, signature].concat()).unwrap();
+        assert_eq!(site.follow(as_signer(node)).await.state().position(), own.position);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use federation::{Card, State, books::Books, ceremony::Phase, drain::Drain, withdrawals::Deferral};
+use federation::{
+    Card, State,
+    books::Books,
+    ceremony::{AbortReason, Phase},
+    drain::Drain,
+    withdrawals::Deferral,
+};
 
 use super::{members, names, stalls};
 use crate::api::{
@@ -195,9 +201,19 @@ fn absent_replicas(Replicas { items, margin, .. }: &Replicas) -> Option<String> 
 
 fn aborted(state: &State) -> Option<String> {
     let ceremony = state.newest_ceremony();
-    let Phase::Aborted { failed, .. } = &ceremony.phase else { return None };
+    let Phase::Aborted { reason, failed } = &ceremony.phase else { return None };
     let failed = names(&ceremony.committee, |member| failed.contains(&member)).join(", ");
-    let blame = if failed.is_empty() { String::new() } else { format!(" It lacked: {failed}.") };
+    let absent = names(&ceremony.committee, |member| ceremony.absent().contains(member)).join(", ");
+    let blame = match reason {
+        AbortReason::TooFewDealers | AbortReason::TooFewReady => format!(" It lacked: {failed}."),
+        AbortReason::Unsigned if absent.is_empty() => " Its members did not sign with the key.".into(),
+        AbortReason::Unsigned => {
+            format!(
+                " Members that were present did not sign with the key. Absent, but not the cause: {absent}."
+            )
+        }
+        AbortReason::Vote | AbortReason::NoKey => String::new(),
+    };
     Some(format!("Ceremony {} aborted, and the old committee carries on.{blame}", ceremony.id))
 }
 

@@ -99,7 +99,7 @@ pub(crate) fn sweeps(view: &View) -> Vec<Sweep> {
 
 pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
     let committee = &record.committee;
-    let excluded = record.excluded.iter();
+    let (excluded, absent) = (record.excluded.iter(), record.absent());
     let mut shown = Ceremony {
         ceremony: record.id,
         epoch: record.epoch,
@@ -113,6 +113,7 @@ pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
             .map(|(dealer, why)| Excluded { member: record.name(*dealer), reason: why.clone() })
             .collect(),
         false_complainers: names(committee, |member| record.false_complainers.contains(&member)),
+        false_provers: names(committee, |member| record.false_provers.contains(&member)),
         ready: names(committee, |member| record.ready.contains_key(&member)),
         cheats: names(committee, |member| record.cheats.contains(&member)),
         escrowed: names(committee, |member| record.escrows.contains_key(&member)),
@@ -126,6 +127,7 @@ pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
         verification_shares: Vec::new(),
         abort_reason: None,
         failed: Vec::new(),
+        absent: names(committee, |member| absent.contains(member)),
     };
     match &record.phase {
         Phase::Dealing { .. } => {}

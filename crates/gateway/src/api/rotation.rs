@@ -113,6 +113,8 @@ pub struct Ceremony {
     pub excluded: Vec<Excluded>,
     /// Members that complained of a good share.
     pub false_complainers: Vec<String>,
+    /// Members that posted a false proof of their share or of the key.
+    pub false_provers: Vec<String>,
     /// Members that have proven their share.
     pub ready: Vec<String>,
     /// Counted dealers that were proven, once the key was fixed, to have dealt a bad share. Their escrows make up for it.
@@ -134,8 +136,11 @@ pub struct Ceremony {
     pub verification_shares: Vec<String>,
     /// Why it aborted.
     pub abort_reason: Option<AbortReason>,
-    /// The members that it aborted because of.
+    /// The members that it aborted because of: they were enough to cause that, whatever the others did. Empty after a
+    /// vote, and if the committee did not sign, since the log does not show who refused.
     pub failed: Vec<String>,
+    /// If the committee did not sign, the members that took no part. They are not the cause: bring them back, and try again.
+    pub absent: Vec<String>,
 }
 
 /// A dealer that does not count. It is still a shareholder.

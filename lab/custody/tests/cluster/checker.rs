@@ -10,7 +10,10 @@ use bitcoin::{
     hashes::Hash,
     secp256k1::{Keypair, Message, SECP256K1},
 };
-use federation::{Amount, Body, Event, Height, Key, Planned, Sequence, Statement, deposits::HoldReason};
+use federation::{
+    Amount, Basis, Body, CeremonyId, Entry, Event, Height, Key, Planned, Sequence, Statement,
+    ceremony::AbortReason, deposits::HoldReason,
+};
 use harness::{
     Answer, Devnet, History, Options, Promise, Recorder, Rotation, check,
     history::{Bait, NonceUse, Submitted},
@@ -41,6 +44,12 @@ const LIES: &[Lie] = &[
     })),
     (Promise::P2, "does not verify", |history| silence(history, |said| matches!(said, Statement::Dealing { .. }))),
     (Promise::P2, "nor a valid escrow", |history| silence(history, |said| matches!(said, Statement::Verdict { .. }))),
+    (Promise::P2, "nor a valid escrow", give_verdicts_on_other_dealings),
+    (Promise::P2, "too few to have aborted it", |history| {
+        let (reason, failed) = (AbortReason::Unsigned, vec!["s1".into()]);
+        history.genesis.charter.committee.min_ready = history.genesis.charter.committee.threshold;
+        history.log[0].events.push(Event::CeremonyAborted { ceremony: CeremonyId(0), reason, failed });
+    }),
     (Promise::P2, "never signed", |history| silence(history, |said| matches!(said, Statement::KeyProof { .. }))),
     (Promise::P2, "too few members", |history| silence(history, |said| matches!(said, Statement::ShareProof { .. }))),
     (Promise::P2, "too few custodians", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),
@@ -229,6 +238,15 @@ fn repeat_first(history: &mut History, test: fn(&Event) -> bool) {
 }
 
 /// Takes statements off the log, and leaves the events that they caused.
+#[expect(clippy::disallowed_methods, reason = "this forges a history")]
+fn give_verdicts_on_other_dealings(history: &mut History) {
+    for entry in history.log.iter_mut().flat_map(|block| &mut block.entries) {
+        if matches!(entry.body(), Body::Statement(Statement::Verdict { .. })) {
+            *entry = Entry::presumed_signed(*entry.author(), entry.body().clone(), Basis(vec![0; 32]));
+        }
+    }
+}
+
 fn silence(history: &mut History, test: fn(&Statement) -> bool) {
     for block in &mut history.log {
         block.entries.retain(|entry| !matches!(entry.body(), Body::Statement(said) if test(said)));

@@ -4,10 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use federation::{
-    Body, CeremonyId, Committee, Epoch, Event, Key, MemberIndex, MemberSet, Position, Statement,
+    Body, CeremonyId, Committee, Digest, Epoch, Event, Key, MemberIndex, MemberSet, Position, Statement,
     governance::{Action, Motion},
 };
-use threshold::keygen::{Complaint, Context, Dealing, Escrow, GroupKey};
+use threshold::{
+    keygen::{Complaint, Context, Dealing, Escrow, GroupKey},
+    tagged_hash,
+};
 
 use crate::{History, history::LogBlock};
 
@@ -26,13 +29,18 @@ pub(super) struct Activation<'a> {
     activated: Position,
 }
 
-pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
-    let proposals: HashMap<_, _> =
-        statements(&history.log)
-            .filter_map(|(_, said)| {
+fn proposals(history: &History) -> HashMap<Digest, &Motion> {
+    statements(&history.log)
+        .filter_map(
+            |(_, said)| {
                 if let Statement::Propose(motion) = said { Some((motion.id(), motion)) } else { None }
-            })
-            .collect();
+            },
+        )
+        .collect()
+}
+
+pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
+    let proposals = proposals(history);
     let (mut all, mut carried, mut fixed) = (Vec::new(), None, Position(0));
     let (mut id, mut motion, mut started, mut dealers) = (CeremonyId(0), None, Position(0), BTreeSet::new());
     for (block, event) in history.events() {
@@ -82,7 +90,35 @@ pub(super) fn check(history: &History, activations: &[Activation]) -> Vec<String
     };
     let failures =
         activations.iter().enumerate().filter_map(|one| Some((one.1.epoch, check_one(one).err()?)));
-    failures.map(|(epoch, problem)| format!("epoch {epoch} was activated, but {problem}")).collect()
+    let failures = failures.map(|(epoch, problem)| format!("epoch {epoch} was activated, but {problem}"));
+    failures.chain(false_blame(history)).collect()
+}
+
+/// Operators remove whoever an abort names, so those must be too many for the ceremony to have done without.
+fn false_blame(history: &History) -> Vec<String> {
+    let (proposals, mut found) = (proposals(history), Vec::new());
+    let mut committee = &history.genesis.charter.committee;
+    for (_, event) in history.events() {
+        match event {
+            Event::MotionCarried { motion } => {
+                if let Some(Action::Rotate { committee: next, .. }) =
+                    proposals.get(motion).map(|it| &it.action)
+                {
+                    committee = next;
+                }
+            }
+            Event::CeremonyAborted { ceremony, failed, .. }
+                if (1..=committee.members.len() - usize::from(committee.min_ready))
+                    .contains(&failed.len()) =>
+            {
+                found.push(format!(
+                    "ceremony {ceremony} blames {failed:?}, who are too few to have aborted it"
+                ));
+            }
+            _ => {}
+        }
+    }
+    found
 }
 
 type Verdict = Result<(), &'static str>;
@@ -114,9 +150,7 @@ fn check_transcript(history: &History, activation: &Activation, committee: &Comm
         encryption_keys: committee.members.iter().filter_map(|card| card.encryption.point()).collect(),
     };
     let said_until = |last| -> Vec<(MemberIndex, &Statement)> {
-        statements(between(history, activation.started, last))
-            .filter_map(|(author, statement)| Some((committee.member(author)?, statement)))
-            .collect()
+        said_in_ceremony(between(history, activation.started.max(Position(1)), last), &context, committee)
     };
     let (said, said_in_time) = (said_until(activation.activated), said_until(activation.fixed));
 
@@ -154,6 +188,52 @@ fn check_transcript(history: &History, activation: &Activation, committee: &Comm
         }
     }
     Err(if signed { "too few members proved their share" } else { "its committee never signed with it" })
+}
+
+/// What members said in these blocks, the first of which started the ceremony. Dealings, escrows and verdicts count only
+/// if they were made on this log, and on the dealings and escrows that it holds.
+fn said_in_ceremony<'a>(
+    blocks: &'a [LogBlock],
+    context: &Context,
+    committee: &Committee,
+) -> Vec<(MemberIndex, &'a Statement)> {
+    let (mut said, mut dealings, mut escrows) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    let digest = |bytes: &[u8]| tagged_hash("custody/posted/v1", &[bytes]);
+    for entry in blocks.iter().flat_map(|block| &block.entries) {
+        let (Some(member), Body::Statement(statement)) = (committee.member(entry.author()), entry.body())
+        else {
+            continue;
+        };
+        let names = |named: Vec<Option<&[u8; 32]>>| {
+            let named: Option<Vec<_>> = named.into_iter().collect();
+            let start = blocks[0].hash.first_chunk::<16>().expect("a hash is longer");
+            named.is_some_and(|named| {
+                entry.basis().0 == Digest::of("custody/basis/v1", &(start, context.hash(), named)).0
+            })
+        };
+        match statement {
+            Statement::Dealing { dealing, .. } if names(Vec::new()) => {
+                dealings.entry(member).or_insert_with(|| digest(dealing));
+            }
+            Statement::Escrow { escrow, .. } if names(vec![dealings.get(&member)]) => {
+                escrows.entry(member).or_insert_with(|| digest(escrow));
+            }
+            Statement::Verdict { findings, complaints, .. } => {
+                let checked: BTreeSet<_> =
+                    findings.valid_escrows.iter().chain(findings.invalid_escrows.iter()).collect();
+                let mut dealers: BTreeSet<_> = complaints.iter().map(Complaint::dealer).collect();
+                dealers.extend(findings.good_shares.iter().chain(checked.iter().copied()));
+                let dealt = dealers.iter().map(|dealer| dealings.get(dealer));
+                if !names(dealt.chain(checked.iter().map(|dealer| escrows.get(dealer))).collect()) {
+                    continue;
+                }
+            }
+            Statement::Dealing { .. } | Statement::Escrow { .. } => continue,
+            _ => {}
+        }
+        said.push((member, statement));
+    }
+    said
 }
 
 /// Every member had said that its share from this dealer was good, or has it in a valid escrow.

@@ -56,6 +56,8 @@ pub const MAX_WAIT_MS: u64 = 120_000;
 pub struct LogBlock {
     /// Its height.
     pub position: Position,
+    /// Its hash.
+    pub hash: [u8; 32],
     /// Its timestamp.
     pub time_us: u64,
     /// Its well-signed entries.

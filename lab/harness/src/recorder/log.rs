@@ -103,8 +103,9 @@ fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
     }
     kept.growth.log_stall_max_ms = kept.growth.log_stall_max_ms.max(gap_ms);
     kept.clock_offset_us = Some(kept.clock_offset_us.map_or(offset_us, |least| least.min(offset_us)));
-    if !entries.is_empty() || !events.is_empty() {
-        kept.blocks.push(LogBlock { position: state.position(), time_us, entries, events });
+    // The founding ceremony is bound to the first block.
+    if !entries.is_empty() || !events.is_empty() || block.height == 1 {
+        kept.blocks.push(LogBlock { position: state.position(), hash: block.hash, time_us, entries, events });
     }
 }
 

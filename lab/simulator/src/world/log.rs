@@ -34,7 +34,13 @@ pub(crate) struct Block {
 
 impl Log {
     pub fn new(state: State) -> Self {
-        let record = LogBlock { position: Position(0), time_us: 0, entries: Vec::new(), events: Vec::new() };
+        let record = LogBlock {
+            position: Position(0),
+            hash: [0; 32],
+            time_us: 0,
+            entries: Vec::new(),
+            events: Vec::new(),
+        };
         let (hash, state) = (state.id().0, Arc::new(state));
         let genesis =
             Arc::new(Block { hash, made_at: Time::ZERO, bytes: 0, timestamp: Timestamp(0), state, record });
