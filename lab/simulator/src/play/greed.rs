@@ -33,7 +33,9 @@ impl World {
             entries.push((flaw.entry(&state, &account, now, &mut self.rng), name));
         }
         // Its payouts must come to an end, as the honest load does.
-        if self.people.schedule.is_some() && !self.has_handed_over(&state) && self.rng.gen_ratio(1, 4) {
+        let is_load_on =
+            (1..self.scenario.max_orders).contains(&self.people.orders) && !self.has_handed_over(&state);
+        if is_load_on && self.rng.gen_ratio(1, 4) {
             entries.push((Flaw::None.entry(&state, &account, now, &mut self.rng), "paid-requests"));
         }
         for (entry, name) in entries {
