@@ -64,6 +64,7 @@ fn main() -> ExitCode {
             (None, FaultProfile::Classic) => Scenario::draw(seed),
             (None, FaultProfile::ThinLinks) => Scenario::thin_links(seed),
             (None, FaultProfile::HostileLedger) => Scenario::hostile_ledger(seed),
+            (None, FaultProfile::PatientLedger) => Scenario::patient_ledger(seed),
             (None, FaultProfile::Greedy) => Scenario::greedy(seed),
         };
         let outcome = simulator::run(scenario, trace);

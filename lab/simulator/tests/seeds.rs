@@ -45,6 +45,7 @@ fn a_member_that_has_not_seen_the_activation_may_still_prove_the_key() {
 #[test]
 fn the_first_seeds_of_a_hostile_ledger_keep_every_guarantee() {
     (0..16).into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
+    (16..24).into_par_iter().map(Scenario::patient_ledger).for_each(passes);
 }
 
 /// In turn: a request was refused after a rewind; a sweep was evicted during a split; an eviction was taken back for

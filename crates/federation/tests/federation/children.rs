@@ -150,6 +150,26 @@ fn the_log_keeps_a_childs_signatures_only_if_they_are_valid_and_gives_a_liar_one
     }
 }
 
+/// Found by the simulator. The sweep is signed already, so it does not matter that its key has retired.
+#[test]
+fn a_retired_keys_sweep_that_a_deep_reorganisation_undoes_gets_a_child() {
+    let mut world = World::funded(Params { pool_coins: 20, grace_blocks: 0, ..Params::default() }, &[BTC]);
+    let fork = world.tip();
+    world.rotate(4..8);
+    while !world.is_retired(0) {
+        world.advance(1);
+    }
+    world.operators_leave = true;
+    world.reorganise(world.tip().since(fork) as usize);
+    world.market = FeeRate(50);
+    while !world.state.is_halted() {
+        world.advance(1);
+    }
+    world.vote(Action::Resume { height: fork });
+    world.advance(2);
+    assert!(!children(&world).is_empty());
+}
+
 #[test]
 fn a_payout_that_a_deep_reorganisation_undoes_gets_a_child_if_its_change_is_unspent() {
     let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 40]);

@@ -157,17 +157,19 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
         let options = Options { regions: true, link_mbit: greedy::SHAPE.link_mbit, ..options.clone() };
         return (options, Plan { lies: Vec::new(), ..plan });
     }
-    if plan.profile != FaultProfile::HostileLedger {
+    if !plan.profile.is_hostile_ledger() {
         let regions = options.regions || plan.profile == FaultProfile::ThinLinks;
         let link_mbit = thin_links(options).link_mbit.filter(|_| plan.profile == FaultProfile::ThinLinks);
         return (Options { regions, link_mbit, ..options.clone() }, plan);
     }
+    let is_patient = plan.profile == FaultProfile::PatientLedger;
+    let patience = if is_patient { federation::Params::default().fee_patience_blocks } else { 3 };
     let mut hostile = Options { set: Vec::new(), ..options.clone() }
         .with("block_interval_ms", 2_000)
         .with("block_vbytes", hostile::BLOCK_VBYTES)
         .with("confirmation_depth", 2)
         .with("grace_blocks", 3)
-        .with("fee_patience_blocks", 3)
+        .with("fee_patience_blocks", patience)
         .with("seasoning_blocks", plan.seed % 4)
         .with("pool_coins", 200);
     hostile.set.extend(options.set.iter().cloned());
@@ -224,7 +226,7 @@ impl World {
             report.failures.extend(failures);
         }
         report.judge(&history);
-        if plan.profile == FaultProfile::HostileLedger {
+        if plan.profile.is_hostile_ledger() {
             let breaches = hostile::judge(&history, &lock(&self.upsets_us));
             report.failures.extend(breaches.iter().map(ToString::to_string));
         }

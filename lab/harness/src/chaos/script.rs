@@ -71,6 +71,8 @@ pub enum FaultProfile {
     Classic,
     /// Fees rise, transactions are evicted and pinned, dust arrives, blocks are slow, and the committees are split.
     HostileLedger,
+    /// The same with the default `fee_patience_blocks`, where `hostile-ledger` has three.
+    PatientLedger,
     /// The classic faults, where every node's link has so little capacity that a handover fills it.
     ThinLinks,
     /// One member, replica, gateway, account and outsider each take all that they can, in four regions at 100 Mbit/s.
@@ -138,6 +140,11 @@ impl Kind {
 }
 
 impl FaultProfile {
+    /// Whether a run is also held to the guarantees of a hostile ledger.
+    pub(super) fn is_hostile_ledger(self) -> bool {
+        matches!(self, Self::HostileLedger | Self::PatientLedger)
+    }
+
     /// The kinds that it draws from.
     pub(super) fn kinds(self) -> Vec<Kind> {
         match self {
@@ -146,7 +153,7 @@ impl FaultProfile {
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }
             Self::Greedy => Vec::new(),
-            Self::HostileLedger => {
+            Self::HostileLedger | Self::PatientLedger => {
                 [&Kind::OUTSIDERS[..], &[Kind::Reorganisation, Kind::LostMempool]].concat()
             }
         }

@@ -8,9 +8,7 @@ use federation::{Event, Height, Planned, withdrawals::Refusal};
 
 use crate::{History, history::ledger::Ledger};
 
-/// A payout is in one of this many blocks after the ledger's last upset.
-const INCLUSION_BLOCKS: usize = 3;
-/// A block counts toward those only this long after the upset or the block before. Seeing a block, reporting it,
+/// A block counts toward a payout's patience only this long after the upset or the block before. Seeing a block, reporting it,
 /// signing a child and submitting that takes a few round trips, and random blocks can come at any moment.
 const REACTION_US: u64 = 1_500_000;
 /// What a taproot input adds to a transaction.
@@ -21,7 +19,7 @@ const MAX_BREACHES_PER_GUARANTEE: usize = 5;
 /// The guarantees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guarantee {
-    /// Every payout is mined within three blocks of its planning, or of the last rise in fees or eviction.
+    /// Every payout is mined within `fee_patience_blocks` of its planning, or of the last rise in fees or eviction.
     Inclusion,
     /// No request is refused for lack of coins or of reserve.
     Liquidity,
@@ -66,6 +64,7 @@ pub fn judge(history: &History, upsets_us: &[u64]) -> Vec<Breach> {
 }
 
 fn inclusion(history: &History, ledger: &Ledger, upsets_us: &[u64]) -> Vec<String> {
+    let patience = history.genesis.charter.params.fee_patience_blocks;
     let late = |planned_us, payout: &Planned| {
         let mined = ledger.get(&payout.txid).and_then(|seen| seen.mined);
         let without = blocks_without(&history.tips, planned_us, mined);
@@ -78,10 +77,10 @@ fn inclusion(history: &History, ledger: &Ledger, upsets_us: &[u64]) -> Vec<Strin
             if time_us >= last_us + REACTION_US {
                 (counted, last_us) = (counted + 1, time_us);
             }
-            if counted == INCLUSION_BLOCKS {
+            if counted == patience {
                 let (number, txid) = (payout.number, payout.txid);
                 return Some(format!(
-                    "payout #{number} {txid} is not mined by block {height}, the third in a calm"
+                    "payout #{number} {txid} is not mined by block {height}, after {patience} in a calm"
                 ));
             }
         }

@@ -43,6 +43,13 @@ impl Scenario {
         if rng.gen_ratio(1, 8) { scenario.lean() } else { scenario }
     }
 
+    /// The same with the default patience, which is then how long a payout may take to be mined.
+    pub fn patient_ledger(seed: u64) -> Self {
+        let hostile = Self::hostile_ledger(seed);
+        let fee_patience_blocks = Params::default().fee_patience_blocks;
+        Self { params: Params { fee_patience_blocks, ..hostile.params }, ..hostile }
+    }
+
     /// Fees are high from the start, and the reserve pays for the handover but not for all the dust that comes.
     fn lean(mut self) -> Self {
         self.committees.truncate(2);
