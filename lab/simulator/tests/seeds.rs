@@ -53,7 +53,7 @@ fn the_first_seeds_of_a_hostile_ledger_keep_every_guarantee() {
 /// one waited for an orphaned split that was in no hurry.
 #[test]
 fn a_hostile_ledger_has_broken_these_seeds_before() {
-    [18, 19, 161, 294, 389].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
+    [18, 19, 39, 59, 161, 294, 389, 655].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
 }
 
 #[test]

@@ -57,15 +57,17 @@ impl State {
         due.sort_by_key(|(priority, ..)| *priority);
 
         let share = self.params.block_vbytes * BLOCK_SHARE_PERCENT / 100;
-        let (mut planned, mut bid_vbytes) = (0, self.vbytes_bid_for());
+        // Payouts bid more than the others, and so have a share of their own.
+        let (mut planned, mut bid_vbytes) = (0, [false, true].map(|payouts| self.vbytes_bid_for(payouts)));
         for (priority, blocks_payouts, parent) in due {
-            if bid_vbytes >= share && !blocks_payouts {
+            let bid_vbytes = &mut bid_vbytes[usize::from(parent.planned.is_payout())];
+            if *bid_vbytes >= share && !blocks_payouts {
                 continue;
             }
             let Some(draft) = self.draft_child(&parent, priority) else { continue };
             let settled = draft.inputs.iter().filter(|coin| coin.outpoint.txid != parent.planned.txid);
             self.vault.take(draft.signer, &settled.copied().collect::<Vec<_>>());
-            bid_vbytes += parent.planned.vbytes + Size::of(draft.inputs.len(), 1).vbytes();
+            *bid_vbytes += parent.planned.vbytes + Size::of(draft.inputs.len(), 1).vbytes();
             self.launch(draft);
             planned += 1;
             if planned == MAX_CHILDREN_PER_BLOCK {
@@ -74,12 +76,15 @@ impl State {
         }
     }
 
-    /// The size of the children that were planned since the ledger's last block, with their parents.
-    fn vbytes_bid_for(&self) -> u64 {
+    /// The size of the payouts, or the others, that were given a child since the ledger's last block, with those children.
+    fn vbytes_bid_for(&self, payouts: bool) -> u64 {
         let with_parent =
             |child: &Planned| Some(child.vbytes + self.vault.flight_of(&child.parent()?)?.planned.vbytes);
         let planned = self.vault.flights().map(|flight| &*flight.planned);
-        planned.filter(|it| it.planned_tip >= self.tip()).filter_map(with_parent).sum()
+        planned
+            .filter(|it| it.planned_tip >= self.tip() && it.is_urgent() == payouts)
+            .filter_map(with_parent)
+            .sum()
     }
 
     fn priority_of_child(&self, flight: &Flight, ancestors: &OnceCell<BTreeSet<Txid>>) -> Priority {
@@ -95,7 +100,7 @@ impl State {
     }
 
     /// Whether the ledger has never taken this payout, so that all later ones wait for it.
-    fn blocks_payouts(&self, flight: &Flight, missing: bool) -> bool {
+    pub(crate) fn blocks_payouts(&self, flight: &Flight, missing: bool) -> bool {
         missing && flight.holds_back_payouts() && flight.planned.number >= self.relayed()
     }
 
@@ -144,13 +149,17 @@ impl State {
         let bid = |rate, priority| {
             self.fund_child(planned, &outputs, rate, padding).filter(|it| self.can_pay(priority, it.fee()))
         };
+        // A move's key may retire, and then no second child would come. Nor may fees eat what we still owe.
+        if planned.is_best_effort() {
+            return bid(self.params.max_fee_rate, priority).filter(|child| child.fee() <= child.change[0]);
+        }
         let market = self.market_fee_rate();
         let (usual, priority_of_highest) = match priority {
             // A second rise would cost the maximum, so there is room for one more.
             Priority::Owed => (self.params.clamp(market + market.0 * 3 / 4 + 2), Priority::Owed),
             _ => (self.payout_fee_rate(), Priority::Optional),
         };
-        let is_last = outputs.len() == 1 && !planned.is_best_effort();
+        let is_last = outputs.len() == 1;
         let highest = is_last.then(|| bid(self.params.max_fee_rate, priority_of_highest));
         highest.flatten().or_else(|| bid(usual, priority))
     }

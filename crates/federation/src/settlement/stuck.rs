@@ -60,11 +60,12 @@ impl State {
                 let may_stay = planned.is_best_effort()
                     || self.awaits_a_retired_key(flight)
                     || stranded.contains(&planned.txid);
-                let priority = (may_stay, !is_underpaid, !is_payout);
+                let priority = (may_stay, !is_underpaid, !is_payout, !self.blocks_payouts(flight, missing));
                 listed.push((priority, Stuck { number: planned.number, missing }));
             }
         }
-        // If there are too many, those that a child would help come first, and payouts before the others.
+        // If there are too many, those that a child would help come first: the payouts that hold others back, the other
+        // payouts, and then the rest.
         // Those that may stay for ever come last, since anyone can make more by paying a retired key.
         listed.sort_by_key(|(priority, _)| *priority);
         let mut stuck: Vec<Stuck> = listed.into_iter().take(MAX_STUCK).map(|(_, stuck)| stuck).collect();

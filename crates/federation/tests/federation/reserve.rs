@@ -64,6 +64,25 @@ fn dust_sent_to_a_retired_key_crowds_no_sweep_out_of_the_reports() {
     assert!(listed.iter().any(|stuck| stuck.number == sweep.number));
 }
 
+/// More payouts wait for a child than a report can list. All later ones wait for the one that the ledger has refused.
+#[test]
+fn a_backlog_crowds_no_refused_payout_out_of_the_reports() {
+    let params = Params { batch_interval_ms: 0, pool_coins: 2_000, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 2_000]);
+    for _ in 0..1_010 {
+        world.report();
+        world.withdraw(10_000);
+        while world.state.batch_deadline().is_some() {
+            world.step_by(1_000);
+        }
+    }
+    let refused = world.planned().last().unwrap().number;
+    let seen = Observation { tip: world.tip(), fee_rate: FeeRate(50) };
+    let listed = world.state.stuck_flights(&seen, |_| Sighting::Missing);
+    assert_eq!(listed.len(), 1_000);
+    assert!(listed.iter().any(|stuck| stuck.number == refused));
+}
+
 /// A hundred moves of dust are stuck for good, as none can pay for a child. The reserve need not last for theirs.
 #[test]
 fn stuck_dust_does_not_lower_the_bid_of_a_payouts_last_child() {
