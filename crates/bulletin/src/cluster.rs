@@ -8,6 +8,8 @@ use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::MAX_ENTRY_BYTES;
+
 /// Bounds the size of a certificate.
 pub(crate) const MAX_REPLICAS: usize = 31;
 /// One block takes at most this long of the log's budget, beside one large entry that its leader has saved up for.
@@ -64,6 +66,11 @@ impl Cluster {
     /// What the budget has room for in this time.
     pub(crate) fn bytes_in(&self, time: Duration) -> usize {
         (time * self.bytes_per_s.get()).as_secs() as usize
+    }
+
+    /// How long the budget takes to earn the largest block, and so the longest that sending it to all readers can take.
+    pub(crate) fn time_for_largest_block(&self) -> Duration {
+        BURST + Duration::from_secs(MAX_ENTRY_BYTES as u64) / self.bytes_per_s.get()
     }
 
     /// Checks the number of replicas, their keys and the form of their addresses.

@@ -17,11 +17,6 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(10);
 const MAX_QUEUEING: Duration = Duration::from_millis(500);
 /// A source that delivers this much before its deadline is not slow, although it still owes blocks: we are far behind.
 const FAST_ENOUGH_BYTES: usize = 512 << 10;
-/// A source that keeps sending this fast gets more time. It may be passing a large block to many readers through a thin
-/// link, as the others then are too, and to start again elsewhere would only add to that.
-const STEADY_BYTES_PER_S: u32 = 48 << 10;
-/// It gets this much more at most, which doubles as patience does. A liar can trickle junk for as long.
-const MAX_EXTENSION: Duration = Duration::from_secs(3);
 /// Round trips within this of each other count as equally near.
 const NEAR: Duration = Duration::from_millis(20);
 /// How long a source that was left is a last resort, or twice this after a relapse.
@@ -50,8 +45,7 @@ struct Debt {
     height: u64,
     due: Instant,
     paid_bytes: usize,
-    /// When it arose, and how much had come from the source by then.
-    since: (Instant, u64),
+    since: Instant,
     /// How much had come at the last deadline.
     received_bytes: u64,
 }
@@ -64,13 +58,16 @@ pub(super) struct Sources {
     delivered: u64,
     debt: Option<Debt>,
     least_patience: Duration,
+    /// A source that keeps sending gets this much more time, which doubles as patience does. It may be passing large blocks
+    /// through a thin link, and to start again elsewhere would only add to that. A liar can trickle junk for as long.
+    extension: Duration,
     failures: u32,
     /// When `failures` last changed.
     failed_at: Option<Instant>,
 }
 
 impl Sources {
-    pub fn new(replicas: usize, favourite: usize, delivered: u64) -> Self {
+    pub fn new(replicas: usize, favourite: usize, delivered: u64, extension: Duration) -> Self {
         let replicas = vec![Standing::default(); replicas];
         Self {
             replicas,
@@ -79,6 +76,7 @@ impl Sources {
             delivered,
             debt: None,
             least_patience: PATIENCE,
+            extension,
             failures: 0,
             failed_at: None,
         }
@@ -142,20 +140,17 @@ impl Sources {
         let due = now + self.patience()?;
         let height = self.replicas.iter().map(|standing| standing.height).max()?;
         if self.debt.is_none() && height > self.delivered {
-            self.debt =
-                Some(Debt { height, due, paid_bytes: 0, since: (now, received_bytes), received_bytes });
+            self.debt = Some(Debt { height, due, paid_bytes: 0, since: now, received_bytes });
         }
         self.debt.as_ref().map(|debt| debt.due)
     }
 
-    /// At a deadline, sets another if the source is sending steadily, and says whether it did.
+    /// At a deadline, sets another if the source is still sending, and says whether it did.
     pub fn extend(&mut self, now: Instant, received_bytes: u64) -> bool {
         let (Some(patience), Some(debt)) = (self.patience(), &mut self.debt) else { return false };
-        let earned = Duration::from_secs(received_bytes - debt.since.1) / STEADY_BYTES_PER_S;
         let is_sending = std::mem::replace(&mut debt.received_bytes, received_bytes) < received_bytes;
         debt.due = now + patience;
-        let is_kept =
-            is_sending && now < debt.since.0 + patience + earned.min(MAX_EXTENSION) * (1 << self.failures);
+        let is_kept = is_sending && now < debt.since + patience + self.extension * (1 << self.failures);
         if !is_kept {
             (self.failures, self.failed_at) = ((self.failures + 1).min(MAX_DOUBLINGS), Some(now));
         }
@@ -179,7 +174,7 @@ impl Sources {
     /// Gives up on the source.
     pub fn leave(&mut self, now: Instant) {
         if let Some(source) = self.current.take() {
-            let waited = self.debt.as_ref().map_or(Duration::ZERO, |debt| now - debt.since.0);
+            let waited = self.debt.as_ref().map_or(Duration::ZERO, |debt| now - debt.since);
             let term = SHUN_FOR + waited * SHUN_PER_WAIT;
             self.replicas[source].shun.fault(now, Backoff { first: term, longest: 2 * term });
             self.replicas[source].heard_at = None;
@@ -215,6 +210,9 @@ impl Sources {
 mod tests {
     use super::*;
 
+    /// About that of the thinnest links.
+    const EXTENSION: Duration = Duration::from_secs(3);
+
     /// Four replicas at `height`. Replica 2 is near, and the others are 100 ms away.
     fn hear_all(sources: &mut Sources, height: u64, now: Instant) {
         for (replica, round_trip_ms) in [100, 100, 0, 100].into_iter().enumerate() {
@@ -224,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_trickle_of_blocks_does_not_put_off_the_deadline() {
-        let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
+        let (mut sources, now) = (Sources::new(4, 0, 0, EXTENSION), Instant::now());
         hear_all(&mut sources, 10, now);
         assert_eq!(sources.choose(now), Some(2));
         assert_eq!(sources.deadline(now, 0), Some(now + PATIENCE));
@@ -236,7 +234,7 @@ mod tests {
 
     #[test]
     fn a_source_is_not_blamed_for_a_long_history_or_a_slow_caller() {
-        let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
+        let (mut sources, now) = (Sources::new(4, 0, 0, EXTENSION), Instant::now());
         hear_all(&mut sources, 1_000_000, now);
         sources.choose(now);
         sources.deadline(now, 0);
@@ -248,7 +246,7 @@ mod tests {
 
     /// For how many times its patience a source is kept that sends this much in each, and never the block that it owes.
     fn terms_served(bytes_in_term: impl Fn(u32) -> u64) -> u32 {
-        let (mut sources, now, mut received) = (Sources::new(4, 0, 0), Instant::now(), 0);
+        let (mut sources, now, mut received) = (Sources::new(4, 0, 0, EXTENSION), Instant::now(), 0);
         hear_all(&mut sources, 10, now);
         sources.choose(now);
         sources.deadline(now, 0);
@@ -260,16 +258,16 @@ mod tests {
     }
 
     #[test]
-    fn a_source_is_kept_for_a_while_if_it_sends_steadily_and_not_if_it_trickles_or_stops() {
+    fn a_source_is_kept_for_a_while_if_it_keeps_sending_and_not_if_it_stops() {
         assert_eq!(terms_served(|_| 10_000), 21);
-        assert_eq!(terms_served(|_| 100), 2);
         assert_eq!(terms_served(|term| if term == 1 { 100_000 } else { 0 }), 2);
         assert_eq!(terms_served(|_| 0), 1);
     }
 
     #[test]
     fn patience_allows_for_queues_unless_only_the_source_claims_one() {
-        let (mut sources, now, queue) = (Sources::new(4, 0, 0), Instant::now(), Duration::from_millis(300));
+        let (mut sources, now, queue) =
+            (Sources::new(4, 0, 0, EXTENSION), Instant::now(), Duration::from_millis(300));
         hear_all(&mut sources, 10, now);
         sources.choose(now);
         sources.heard(2, 10, true, now, queue);
@@ -280,7 +278,7 @@ mod tests {
 
     /// The share of an hour for which a reader has an honest source, if the nearest `liars` send only junk, steadily.
     fn share_with_an_honest_source(liars: usize, failures: u32) -> f64 {
-        let (mut sources, start) = (Sources::new(3 * liars + 1, 0, 0), Instant::now());
+        let (mut sources, start) = (Sources::new(3 * liars + 1, 0, 0, EXTENSION), Instant::now());
         (sources.failures, sources.failed_at) = (failures, Some(start));
         let (mut received, mut served) = (0, 0);
         for height in 1..=36_000 {
@@ -312,7 +310,7 @@ mod tests {
 
     #[test]
     fn the_near_replica_is_shunned_for_a_while_and_then_preferred_again() {
-        let (mut sources, now) = (Sources::new(4, 0, 0), Instant::now());
+        let (mut sources, now) = (Sources::new(4, 0, 0, EXTENSION), Instant::now());
         hear_all(&mut sources, 10, now);
         sources.choose(now);
         sources.leave(now);

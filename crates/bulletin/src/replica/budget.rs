@@ -2,7 +2,7 @@
 //!
 //! A replica sends every block to each of its readers, and every reader checks every entry. So the log must grow no
 //! faster than links and processors allow, whoever writes and whoever leads. The cluster fixes that rate, and nothing
-//! that happens later moves it. Each leader earns an equal share. Every voter keeps an account for each leader, and
+//! that happens later moves it. Each leader earns an equal share. Every voter keeps a token bucket for each leader, and
 //! gives no vote to a block that would overdraw it.
 
 use std::time::Duration;
@@ -36,16 +36,16 @@ pub(super) struct Room {
     pub saved_bytes: usize,
 }
 
-/// One leader's account, as one replica sees it: a token bucket.
-pub(super) struct Account {
+/// What one leader may still spend, as one replica sees it.
+pub(super) struct Bucket {
     bytes_per_s: f64,
     max_earned_bytes: f64,
     balance_bytes: f64,
-    /// A new account is as if it had been earning for ever.
+    /// A new bucket is as if it had been earning for ever.
     updated_at: Option<Instant>,
 }
 
-impl Account {
+impl Bucket {
     pub fn new(cluster: &Cluster, leaders: usize) -> Self {
         let max_earned_bytes = cluster.bytes_in(BURST).min(MAX_BODY_BYTES - MAX_SAVED_BYTES) as f64;
         let bytes_per_s = f64::from(cluster.bytes_per_s.get()) / leaders as f64;
@@ -63,7 +63,7 @@ impl Account {
         Room { earned_bytes: earned as usize, saved_bytes }
     }
 
-    /// Charges a block's entries, and says whether the account could pay. If not, it is left as it was.
+    /// Charges a block's entries, and says whether the bucket could pay. If not, it is left as it was.
     pub fn spend(&mut self, appends: impl Iterator<Item = Tagged>) -> bool {
         let left = self.balance_bytes - appends.map(|append| cost(&append)).sum::<usize>() as f64;
         let can_pay = left >= -JITTER.as_secs_f64() * self.bytes_per_s;
@@ -83,10 +83,10 @@ mod tests {
         let cluster =
             Cluster { namespace: [0; 32], replicas: Vec::new(), bytes_per_s: 100_000.try_into().unwrap() };
         let (start, entry) = (Instant::now(), Tagged { tag: 0, entry: vec![0; entry_bytes].into() });
-        let mut account = Account::new(&cluster, 2);
+        let mut bucket = Bucket::new(&cluster, 2);
         let passes = |view: &u32| {
-            account.earn(start + Duration::from_millis(25) * *view);
-            account.spend(std::iter::repeat_n(entry.clone(), entries))
+            bucket.earn(start + Duration::from_millis(25) * *view);
+            bucket.spend(std::iter::repeat_n(entry.clone(), entries))
         };
         (0..4_000).filter(passes).count() * entries * cost(&entry)
     }

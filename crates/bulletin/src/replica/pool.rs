@@ -85,7 +85,7 @@ impl Pool {
         let bulk_bytes = cluster.bytes_in(QUEUE_TIME).min(MAX_QUEUE_BYTES);
         let doubtful_bytes = bulk_bytes / DOUBTFUL_PARTS;
         let queues = [
-            // Its authors are few, so their lanes bound it, and none is ever kept out by the others.
+            // Its authors are few, so their flows bound it, and none is ever kept out by the others.
             Queue::new(Order::Fair, usize::MAX, 2 * MAX_ENTRY_BYTES),
             Queue::new(Order::Arrival, bulk_bytes, bulk_bytes.div_ceil(AUTHOR_PARTS)),
             Queue::new(Order::Fair, doubtful_bytes, doubtful_bytes.div_ceil(AUTHOR_PARTS)),

@@ -11,15 +11,15 @@ use crate::{
 pub(super) type Place = (usize, u64);
 
 /// An author, and whether these are its attachments, which wait apart from its other entries.
-type LaneId = ([u8; 32], bool);
+type FlowId = ([u8; 32], bool);
 
-fn lane_id(admitted: &Admitted) -> LaneId {
+fn flow_id(admitted: &Admitted) -> FlowId {
     (admitted.author, admitted.class == Class::Attachment)
 }
 
-/// The entries of one author.
+/// One author's entries, as fair queueing calls them.
 #[derive(Default)]
-struct Lane {
+struct Flow {
     bytes: usize,
     /// When the last of them is due.
     due: usize,
@@ -32,7 +32,7 @@ struct Lane {
 pub(super) enum Order {
     #[default]
     Arrival,
-    /// Weighted fair queueing: an entry is due when it would be through, if all lanes were served at once and evenly.
+    /// Weighted fair queueing: an entry is due when it would be through, if all flows were served at once and evenly.
     Fair,
 }
 
@@ -40,18 +40,18 @@ pub(super) enum Order {
 pub(super) struct Queue {
     order: Order,
     max_bytes: usize,
-    max_lane_bytes: usize,
+    max_flow_bytes: usize,
     entries: BTreeMap<Place, Hash>,
-    lanes: HashMap<LaneId, Lane>,
+    flows: HashMap<FlowId, Flow>,
     bytes: usize,
     arrivals: u64,
-    /// How many bytes a lane that always had entries would have been served.
+    /// How many bytes a flow that always had entries would have been served.
     served: usize,
 }
 
 impl Queue {
-    pub fn new(order: Order, max_bytes: usize, max_lane_bytes: usize) -> Self {
-        Self { order, max_bytes, max_lane_bytes, ..Self::default() }
+    pub fn new(order: Order, max_bytes: usize, max_flow_bytes: usize) -> Self {
+        Self { order, max_bytes, max_flow_bytes, ..Self::default() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -66,8 +66,8 @@ impl Queue {
     /// Whether this entry would come to nothing after those of its author that are here.
     pub fn defeats(&self, admitted: &Admitted) -> bool {
         let Class::Bulk { subject, stake } = admitted.class else { return false };
-        let lane = self.lanes.get(&lane_id(admitted));
-        lane.is_some_and(|lane| lane.stake + stake > 1.0 || lane.subjects.contains(&subject))
+        let flow = self.flows.get(&flow_id(admitted));
+        flow.is_some_and(|flow| flow.stake + stake > 1.0 || flow.subjects.contains(&subject))
     }
 
     /// The last entry may overrun a limit, so that one of any size gets in.
@@ -75,37 +75,37 @@ impl Queue {
         if self.bytes >= self.max_bytes {
             return Err(Refusal::retry_later("the queue is full"));
         }
-        let lane = self.lanes.entry(lane_id(admitted)).or_default();
-        if lane.bytes >= self.max_lane_bytes {
+        let flow = self.flows.entry(flow_id(admitted)).or_default();
+        if flow.bytes >= self.max_flow_bytes {
             return Err(Refusal::retry_later("the author has too much waiting"));
         }
         if self.order == Order::Fair {
-            lane.due = lane.due.max(self.served) + cost;
+            flow.due = flow.due.max(self.served) + cost;
         }
         if let Class::Bulk { subject, stake } = admitted.class {
-            lane.stake += stake;
-            lane.subjects.insert(subject);
+            flow.stake += stake;
+            flow.subjects.insert(subject);
         }
-        lane.bytes += cost;
+        flow.bytes += cost;
         self.bytes += cost;
         self.arrivals += 1;
-        self.entries.insert((lane.due, self.arrivals), hash);
-        Ok((lane.due, self.arrivals))
+        self.entries.insert((flow.due, self.arrivals), hash);
+        Ok((flow.due, self.arrivals))
     }
 
     /// Undoes [`Self::push`], for an entry that has been served.
     pub fn remove(&mut self, place: Place, admitted: &Admitted, cost: usize) {
         self.entries.remove(&place);
         self.bytes -= cost;
-        self.served += cost.div_ceil(self.lanes.len());
-        let lane = self.lanes.get_mut(&lane_id(admitted)).expect("every entry has a lane");
-        lane.bytes -= cost;
+        self.served += cost.div_ceil(self.flows.len());
+        let flow = self.flows.get_mut(&flow_id(admitted)).expect("every entry has a flow");
+        flow.bytes -= cost;
         if let Class::Bulk { subject, stake } = admitted.class {
-            lane.stake -= stake;
-            lane.subjects.remove(&subject);
+            flow.stake -= stake;
+            flow.subjects.remove(&subject);
         }
-        if lane.bytes == 0 {
-            self.lanes.remove(&lane_id(admitted));
+        if flow.bytes == 0 {
+            self.flows.remove(&flow_id(admitted));
         }
     }
 }

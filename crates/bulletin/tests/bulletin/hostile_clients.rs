@@ -1,11 +1,12 @@
 //! Malformed, oversized and flooding input.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bulletin::{MAX_ENTRY_BYTES, Writer};
+use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::{
-    io::{AsyncWriteExt, BufReader},
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
     sync::watch,
     task::JoinSet,
@@ -103,10 +104,38 @@ async fn one_connection_too_many_is_told_so() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_client_that_holds_every_connection_gives_way_to_another_address() {
     let (net, _held) = filled().await;
+    assert!(is_served(&net, &mut connect_from_afar(&net).await).await);
+}
+
+#[cfg(target_os = "linux")]
+async fn connect_from_afar(net: &Testnet) -> TcpStream {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
-    let mut newcomer = socket.connect(net.setups[0].config.client_listen.unwrap()).await.unwrap();
-    assert!(is_served(&net, &mut newcomer).await);
+    socket.connect(net.setups[0].config.client_listen.unwrap()).await.unwrap()
+}
+
+/// A slower host only makes this pass more easily.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_address_has_one_ration_each_way_however_many_connections_it_opens() {
+    const BYTES: usize = 100_000;
+    const CONNECTIONS: usize = 20;
+    let mut net = Testnet::new(4).with_budget(200_000);
+    net.start_all();
+    let height = eventually("an entry", Writer::new(net.only(0)).append(vec![1; BYTES])).await.unwrap();
+    let follow = framed(&[&[FOLLOW][..], &height.to_be_bytes()].concat());
+    let junk = append(1, &[&b"never:"[..], &[0; BYTES]].concat());
+    for (request, answer_bytes) in [(follow, BYTES), (junk, 1)] {
+        let exchange = async |_| {
+            let mut stream = connect_from_afar(&net).await;
+            stream.write_all(&[&hello(&net.cluster.namespace)[..], &request].concat()).await.unwrap();
+            stream.read_exact(&mut vec![0; answer_bytes]).await.unwrap();
+        };
+        let started = Instant::now();
+        eventually("the answers", join_all((0..CONNECTIONS).map(exchange))).await;
+        let allowed = f64::from(512 << 10) + started.elapsed().as_secs_f64() * 3.1 * 200_000.0;
+        assert!((CONNECTIONS * BYTES) as f64 <= allowed, "only {allowed} bytes were allowed");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
