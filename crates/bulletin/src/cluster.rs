@@ -13,7 +13,8 @@ use crate::MAX_ENTRY_BYTES;
 /// Bounds the size of a certificate.
 pub(crate) const MAX_REPLICAS: usize = 31;
 /// One block takes at most this long of the log's budget, beside one large entry that its leader has saved up for.
-pub(crate) const BURST: Duration = Duration::from_millis(200);
+/// With less, a leader that stalls until its timeout would cost the next one much of its share.
+pub(crate) const BURST: Duration = Duration::from_millis(400);
 
 /// The replicas of one bulletin. Their keys and the namespace are all that a verifier trusts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,7 +58,7 @@ pub(super) struct Sources {
     delivered: u64,
     debt: Option<Debt>,
     least_patience: Duration,
-    /// A source that keeps sending gets this much more time, which doubles as patience does. It may be passing large blocks
+    /// A source that keeps sending gets this much more time, which doubles as patience does. It may be passing a large block
     /// through a thin link, and to start again elsewhere would only add to that. A liar can trickle junk for as long.
     extension: Duration,
     failures: u32,

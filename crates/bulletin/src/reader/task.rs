@@ -49,7 +49,7 @@ impl Task {
         output: mpsc::Sender<Result<Vec<Record>, Fork>>,
     ) -> Self {
         let replicas = cluster.replicas.len();
-        let extension = 2 * cluster.time_for_largest_block();
+        let extension = cluster.time_for_largest_block();
         let sources = Sources::new(replicas, rand::random::<u16>().into(), chain.height(), extension)
             .with_patience(patience);
         let (feed, ahead) = (Feed::none(), vec![None; replicas]);

@@ -14,8 +14,8 @@ use crate::{
 const LIAR: usize = 3;
 /// That is 1,000 small entries a second.
 const BYTES_PER_S: u32 = 256_000;
-/// A fifth of a second of the budget, one entry that was saved up for, and a quarter of a second of one leader's share.
-const MAX_BLOCK_BYTES: usize = 51_200 + MAX_ENTRY_BYTES + 12 + 16_000;
+/// Two fifths of a second of the budget, one entry that was saved up for, and a quarter of a second of one leader's share.
+const MAX_BLOCK_BYTES: usize = 102_400 + MAX_ENTRY_BYTES + 12 + 16_000;
 
 fn cost(entry: &[u8]) -> usize {
     (entry.len() + 12).max(256)
@@ -74,6 +74,10 @@ async fn flood(mut net: Testnet, junk_bytes: usize) -> (Vec<Block>, f64) {
     let load = Load::start(&net.cluster).await;
     let (started, _junk) = (Instant::now(), JoinSet::from_iter([send_junk(&net, LIAR, "", junk_bytes, 64)]));
     load.flows(80).await;
+    // Long enough for the rate to matter, and not only what a leader has saved up.
+    while started.elapsed() < Duration::from_secs(4) {
+        load.flows(10).await;
+    }
     let (height, seconds) = (load.height(), started.elapsed().as_secs_f64());
     (read(net.cluster.clone(), height).await, seconds)
 }
