@@ -1,5 +1,7 @@
 //! The hook through which the application decides what may enter the log.
 
+use std::net::IpAddr;
+
 /// Judges entries for one replica.
 ///
 /// It protects the log from junk, and promises readers nothing: a lying leader can include any bytes.
@@ -10,6 +12,11 @@ pub trait Admission: Send + Sync {
     /// What [`Self::admit`] says of each, for an application that checks many for less.
     fn admit_all(&self, entries: &[&[u8]]) -> Vec<Result<Admitted, Refusal>> {
         entries.iter().map(|entry| self.admit(entry)).collect()
+    }
+
+    /// Whether one of the application's own nodes is at this address. It must not block.
+    fn knows(&self, _address: IpAddr) -> bool {
+        false
     }
 
     /// Whether the application wants blocks at full pace although no entry waits. A leader asks this

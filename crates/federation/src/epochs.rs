@@ -123,9 +123,13 @@ impl State {
 
     /// Whether the signer with this identity is still needed: in an unretired epoch, or the running ceremony.
     pub fn is_serving(&self, identity: &Key) -> bool {
+        self.serving_committees().any(|committee| committee.member(identity).is_some())
+    }
+
+    /// The committees of the epochs that have not retired, and of the running ceremony.
+    pub fn serving_committees(&self) -> impl Iterator<Item = &Arc<Committee>> {
         let proposed = self.running_ceremony().map(|ceremony| &ceremony.committee);
-        let mut committees = self.unretired_epochs().map(|record| &record.committee).chain(proposed);
-        committees.any(|committee| committee.member(identity).is_some())
+        self.unretired_epochs().map(|record| &record.committee).chain(proposed)
     }
 
     /// For the planner, which runs only once there is an active key, and only on epochs that hold coins.

@@ -133,7 +133,8 @@ impl Timing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Limits {
-    /// Open client connections. A reader or a writer takes one, and a reader one more at its source.
+    /// Open connections of strangers, and as many again of known addresses.
+    /// A reader or a writer takes one, and a reader one more at its source.
     pub connections: usize,
     /// What one address may send, and be sent, as a multiple of the log's budget.
     pub budgets_per_address: NonZeroU32,

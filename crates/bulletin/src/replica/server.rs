@@ -50,20 +50,22 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
     let address_bytes_per_s = node.cluster.bytes_per_s.saturating_mul(limits.budgets_per_address);
     let [inbound, outbound] = [address_bytes_per_s; 2].map(Ration::new);
     let server = Arc::new(Server { node, admission_threads, address_bytes_per_s, inbound, outbound });
-    let mut seats = Seats::new(limits.connections.min(spare_descriptors()));
+    // A crowd of addresses can hold all the strangers' seats for good, so known addresses have their own.
+    let mut rooms = [(); 2].map(|()| Seats::new(limits.connections.min(spare_descriptors() / 2)));
     loop {
-        match listener.accept().await {
-            Ok((stream, from)) if seats.make_room(from.ip()).await => {
-                seats.seat(from.ip(), |seat| Session::run(server.clone(), stream, seat));
-            }
-            Ok((stream, _)) => {
-                let frame = Response::Error("too many connections".to_owned()).frame();
-                let _ = stream.into_std().and_then(|mut stream| io::Write::write(&mut stream, &frame));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                sleep(Duration::from_millis(100)).await;
-            }
+        let accepted = listener.accept().await;
+        let Ok((stream, from)) =
+            accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept a client"))
+        else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let seats = &mut rooms[usize::from(server.node.admission.knows(from.ip()))];
+        if seats.make_room(from.ip()).await {
+            seats.seat(from.ip(), |seat| Session::run(server.clone(), stream, seat));
+        } else {
+            let frame = Response::Error("too many connections".to_owned()).frame();
+            let _ = stream.into_std().and_then(|mut stream| io::Write::write(&mut stream, &frame));
         }
     }
 }

@@ -36,6 +36,18 @@ fn a_request_is_decided_once_and_cannot_be_replayed_before_or_after_it_expires()
 }
 
 #[test]
+fn a_charge_is_foreseen_only_for_a_request_that_will_pay_it() {
+    let mut world = World::small();
+    let (sound, dust, too_much) = (world.request(10_000), world.request(1), world.request(u64::MAX));
+    let early = Request { id: RequestId::new(world.state.now() + 60_000, [0; 10]), ..sound.clone() };
+    let charges = [&sound, &dust, &too_much, &early].map(|request| world.state.foresee_charge(request));
+    assert_eq!(charges, [Some(sats(11_000)), None, None, None]);
+    world.step_by(590_000);
+    assert_eq!(world.state.foresee_charge(&sound), None, "it could expire on its way, and cost nothing");
+    assert!(matches!(world.ask(&sound), Some(Event::Accepted { .. })));
+}
+
+#[test]
 fn a_refusal_stands_when_the_money_arrives() {
     let mut world = World::small();
     let request = world.request(world.balance(world.account()) - 999);

@@ -1,13 +1,16 @@
 //! What the bulletin lets on to the log: well-signed entries, from keys that the federation knows.
 
-use std::sync::Arc;
+use std::{collections::HashSet, net::IpAddr, sync::Arc};
 
 use bulletin::{Admission, Admitted, Class, Refusal};
 use federation::{Body, Entry, Request, State, Statement};
 use tokio::sync::watch;
 
 /// Judges by the newest state that the replica's own follower has, which may lag the log.
-pub(super) struct Hook(pub watch::Receiver<Option<Arc<State>>>);
+pub(super) struct Hook {
+    pub state: watch::Receiver<Option<Arc<State>>>,
+    pub known: watch::Receiver<HashSet<IpAddr>>,
+}
 
 impl Admission for Hook {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
@@ -15,18 +18,22 @@ impl Admission for Hook {
     }
 
     fn admit_all(&self, entries: &[&[u8]]) -> Vec<Result<Admitted, Refusal>> {
-        let Some(state) = self.0.borrow().clone() else {
+        let Some(state) = self.state.borrow().clone() else {
             return vec![Err(Refusal::retry_later("the replica is starting")); entries.len()];
         };
         admit_all(&state, entries)
     }
 
+    fn knows(&self, address: IpAddr) -> bool {
+        self.known.borrow().contains(&service::network(address))
+    }
+
     fn urgent(&self) -> bool {
-        self.0.borrow().as_ref().is_some_and(|state| state.is_urgent())
+        self.state.borrow().as_ref().is_some_and(|state| state.is_urgent())
     }
 
     fn deadline_ms(&self) -> Option<u64> {
-        Some(self.0.borrow().as_ref()?.batch_deadline()?.0)
+        Some(self.state.borrow().as_ref()?.batch_deadline()?.0)
     }
 }
 

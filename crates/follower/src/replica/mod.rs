@@ -2,12 +2,13 @@
 //!
 //! The replica does not wait for its follower, which needs a running bulletin to get anywhere.
 
+mod addresses;
 mod admission;
 
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -49,6 +50,9 @@ pub struct Config {
     /// Peer addresses by replica name, where this node must use others than the genesis file's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<String, String>,
+    /// Where gateways call from, and members whose cards name other addresses. Strangers cannot keep these out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub known_clients: Vec<IpAddr>,
     /// What clients may use, if not the defaults.
     pub limits: Option<Limits>,
     /// The federation.
@@ -74,6 +78,7 @@ impl Config {
             metrics,
             timing: Preset::default(),
             peers: BTreeMap::new(),
+            known_clients: Vec::new(),
             limits: None,
             follower: crate::Config::new(genesis),
         }
@@ -123,10 +128,12 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let routes = probes.router().merge(snapshots::router(snapshots::Store::open(data.path(), None)?));
     let serving = http::serve(service::bind(config.metrics)?, routes, http::Limits::METRICS);
 
-    let (states, hook) = watch::channel(None);
+    let (states, known) = (watch::Sender::new(None), watch::Sender::default());
+    let hook = Hook { state: states.subscribe(), known: known.subscribe() };
+    let addresses =
+        addresses::keep_current(&federation.cluster, &config.known_clients, states.subscribe(), known);
     let key = bulletin::ReplicaKey::from_bytes(*key.0);
-    let replica =
-        Replica::start(config.engine(&data), federation.cluster.clone(), key, Arc::new(Hook(hook)))?;
+    let replica = Replica::start(config.engine(&data), federation.cluster.clone(), key, Arc::new(hook))?;
     let status = replica.status();
     // Else, if this future were dropped, its runtime would wait for the replica for ever.
     let running = status.stop_on_drop();
@@ -134,6 +141,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let outcome = tokio::select! {
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
         Err(error) = follow(&federation, &data, states, &status, &probes) => Err(error.into()),
+        never = addresses => match never {},
         never = serving => match never {},
         () = stop => Ok(()),
     };

@@ -1,12 +1,16 @@
 //! What gets on to the log, and what a follower does with junk that should not have.
 
-use bulletin::Class;
+use bulletin::{Class, Limits, Sighting};
 use federation::{Event, Statement};
 use follower::{
     Options,
     replica::{admit, admit_all},
 };
 use futures::future::join_all;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpSocket,
+};
 
 use crate::{
     member::Member,
@@ -80,4 +84,26 @@ async fn junk_among_many_entries_is_skipped_and_their_order_is_kept() {
     };
     until(&mut site.follow(Options::default()).await, done).await.unwrap();
     assert_eq!((decided.len(), &decided), (300, &logged));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crowd_of_addresses_that_holds_a_replicas_connections_keeps_none_of_our_own_out() {
+    let site = Site::new();
+    site.start_replica_with(Some(Limits { connections: 16, ..Limits::default() }));
+    site.make_key(&site.founder).await;
+    let (cluster, mut crowd) = (&site.federation.cluster, Vec::new());
+    let hello_and_ask_head =
+        [&[0, 0, 0, 34, 1, 1], &cluster.namespace[..], &[0, 0, 0, 17], &[3; 17]].concat();
+    for host in 1..=17 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 1, host], 0).into()).unwrap();
+        let mut stream = socket.connect(cluster.replicas[0].client_address.parse().unwrap()).await.unwrap();
+        let _ = stream.write_all(&hello_and_ask_head).await;
+        let mut answer = [0; 5];
+        let _ = patiently(stream.read_exact(&mut answer)).await;
+        crowd.push((answer[4] == 0x82, stream));
+    }
+    assert!(crowd[0].0 && !crowd[16].0, "the crowd has taken every connection that it can");
+    assert_eq!(cluster.sight(&cluster.replicas[0]).await, Sighting::Ours);
 }

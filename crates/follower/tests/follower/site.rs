@@ -92,6 +92,10 @@ impl Site {
 
     /// Runs what `custody bulletin` runs, until the test ends.
     pub fn start_replica(&self) -> AbortHandle {
+        self.start_replica_with(None)
+    }
+
+    pub fn start_replica_with(&self, limits: Option<replica::Limits>) -> AbortHandle {
         let passphrase = Passphrase::new("test");
         self.key.create(self.path("key"), &passphrase, WorkFactor::DEVNET).unwrap();
         passphrase.save(self.path("passphrase")).unwrap();
@@ -99,6 +103,7 @@ impl Site {
         let mut config =
             replica::Config::new("genesis.toml".into(), "key".into(), "b1".into(), peer, client, metrics);
         config.passphrase_file = Some("passphrase".into());
+        config.limits = limits;
         let file = self.path("config.toml");
         // A starting replica flushes its whole file system. What other programs have written must not count against it.
         rustix::fs::syncfs(fs::File::open(self.path("key")).unwrap()).unwrap();

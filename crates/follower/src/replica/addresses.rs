@@ -1,0 +1,40 @@
+//! Where the federation's own nodes call from. A replica keeps connections apart for them, which no crowd of strangers
+//! can use up.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    convert::Infallible,
+    net::IpAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use bulletin::Cluster;
+use federation::State;
+use futures::future::join_all;
+use tokio::{net::lookup_host, sync::watch, time::sleep};
+
+const LOOK_UP_EVERY: Duration = Duration::from_secs(10);
+/// A member chooses what its name stands for, and must not bring a crowd in with it.
+const ADDRESSES_PER_HOST: usize = 2;
+
+/// Keeps `known` at the addresses of the replicas, of the serving members, and of the operator's `others`.
+pub(super) async fn keep_current(
+    cluster: &Cluster,
+    others: &[IpAddr],
+    states: watch::Receiver<Option<Arc<State>>>,
+    known: watch::Sender<HashSet<IpAddr>>,
+) -> Infallible {
+    loop {
+        let mut hosts: BTreeSet<_> = cluster.replicas.iter().map(|it| it.client_address.clone()).collect();
+        if let Some(state) = &*states.borrow() {
+            let members = state.serving_committees().flat_map(|committee| &committee.members);
+            hosts.extend(members.map(|card| card.endpoint.clone()));
+        }
+        let found = join_all(hosts.into_iter().map(lookup_host)).await;
+        let found = found.into_iter().flatten().flat_map(|all| all.take(ADDRESSES_PER_HOST));
+        let addresses = found.map(|address| address.ip()).chain(others.iter().copied());
+        known.send_replace(addresses.map(service::network).collect());
+        sleep(LOOK_UP_EVERY).await;
+    }
+}
