@@ -59,7 +59,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     let indexer = Indexer { gateway: Arc::clone(&gateway), index }.spawn(follower, shutdown);
     tokio::select! {
         stopped = indexer => stopped.expect("a panic ends the process"),
-        never = service::http::serve(listener, http::router(&gateway, &probes), limits) => match never {},
+        Err(error) = service::http::serve_apart(listener, http::router(&gateway, &probes), limits) => Err(error.into()),
         never = gateway.replica_watch.run() => match never {},
         never = report_readiness(&gateway, &probes) => never,
     }

@@ -1,6 +1,6 @@
 //! Serving HTTP to strangers: connections are counted, no address can keep them all, and none may idle or stall for long.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, io, thread, time::Duration};
 
 use axum::Router;
 use hyper::{
@@ -12,7 +12,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use rustix::process::{Resource, getrlimit};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, runtime::Builder, sync::oneshot, task::yield_now};
 
 use crate::Seats;
 
@@ -45,6 +45,28 @@ pub fn spare_descriptors() -> usize {
     limit.saturating_sub(RESERVED_DESCRIPTORS).max(limit / 2)
 }
 
+/// Like [`serve`], but on threads of its own, so that no flood of calls keeps the node's other tasks from running.
+/// Calls that block share one more thread for each processor.
+pub async fn serve_apart(listener: TcpListener, router: Router, limits: Limits) -> io::Result<Infallible> {
+    let (listener, processors) = (listener.into_std()?, thread::available_parallelism()?.get());
+    let (mut report, failure) = oneshot::channel();
+    let run = move || {
+        let mut threads = Builder::new_multi_thread();
+        let runtime = threads.thread_name("http").max_blocking_threads(processors).enable_all().build();
+        let outcome = runtime.and_then(|runtime| {
+            runtime.block_on(async {
+                tokio::select! {
+                    never = serve(TcpListener::from_std(listener)?, router, limits) => match never {},
+                    () = report.closed() => Ok(()),
+                }
+            })
+        });
+        drop(outcome.map_err(|error| report.send(error)));
+    };
+    thread::Builder::new().name("http".into()).spawn(run)?;
+    Err(failure.await.expect("the thread reports why it ends"))
+}
+
 /// Serves HTTP/1.1 until it is dropped.
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) -> Infallible {
     let mut seats = Seats::new(limits.connections.min(spare_descriptors()));
@@ -64,7 +86,9 @@ pub async fn serve(listener: TcpListener, router: Router, limits: Limits) -> Inf
         seats.seat(from.ip(), |seat| {
             let answer = move |request| {
                 seat.set_in_use();
-                router.call(request)
+                let answer = router.call(request);
+                // A client that sends many calls ahead gets no more of the processor than one that waits for answers.
+                async { (answer.await, yield_now().await).0 }
             };
             http1::Builder::new()
                 .timer(TokioTimer::new())
@@ -72,5 +96,31 @@ pub async fn serve(listener: TcpListener, router: Router, limits: Limits) -> Inf
                 .max_buf_size(limits.buffer_bytes)
                 .serve_connection(TokioIo::new(stream), service_fn(answer))
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Barrier};
+
+    use tokio::{io::AsyncWriteExt, net::TcpStream, sync::Notify};
+
+    use super::*;
+
+    /// The test has one thread, so it would hang if the call ran there.
+    #[tokio::test]
+    async fn a_call_that_keeps_its_thread_holds_up_none_of_the_nodes_own_tasks() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (has_begun, may_end) = (Arc::new(Notify::new()), Arc::new(Barrier::new(2)));
+        let (begin, end) = (Arc::clone(&has_begun), Arc::clone(&may_end));
+        let router = Router::new().fallback(async move || {
+            begin.notify_one();
+            end.wait();
+        });
+        tokio::spawn(serve_apart(listener, router, Limits::METRICS));
+        client.write_all(b"GET / HTTP/1.1\r\nhost: node\r\n\r\n").await.unwrap();
+        has_begun.notified().await;
+        may_end.wait();
     }
 }
