@@ -4,16 +4,12 @@
 //! **nothing that one gateway says or withholds changes what another is sent.** The log decides a request once, however
 //! many pass it on.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use service::Backoff;
 use tokio::{
-    sync::{Semaphore, SetOnce},
-    time::{Instant, sleep, timeout, timeout_at},
+    sync::Semaphore,
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::{Client, Error, first_success};
@@ -22,8 +18,6 @@ use crate::api::Problem;
 /// How many requests a client works on at each gateway. The rest wait in the client, in order, where they cost the
 /// gateway nothing. It allows for 20,000 a second, with answers after 0.4 s.
 pub(super) const WINDOW: usize = 8_192;
-/// The others are called when the first gateway has answered, or after this long. Then they mostly have the decision already.
-const HEAD_START: Duration = Duration::from_millis(250);
 const PAUSES: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(8) };
 /// For a gateway that has no room. It is what `Retry-After` says.
 const PAUSES_WHILE_FULL: Backoff = Backoff { first: Duration::from_secs(1), ..PAUSES };
@@ -40,23 +34,14 @@ impl Client {
         send: impl Fn(usize) -> F + Send + Sync + 'static,
     ) -> Result<T, Error> {
         let (send, deadline) = (Arc::new(send), Instant::now() + patience);
-        let (first, has_answered) = (self.shared.send_first_to.load(Relaxed), Arc::new(SetOnce::new()));
         let start = |gateway: usize| {
-            let (shared, send, has_answered) =
-                (Arc::clone(&self.shared), Arc::clone(&send), Arc::clone(&has_answered));
+            let (shared, send) = (Arc::clone(&self.shared), Arc::clone(&send));
             let is_open = shared.deliveries.subscribe();
             let task = tokio::spawn(async move {
                 let _is_open = is_open;
-                if gateway != first {
-                    let _ = timeout(HEAD_START, has_answered.wait()).await;
-                }
-                let send = || send(gateway).inspect(|_| _ = has_answered.set(()));
-                repeat(&shared.gateways[gateway].window, deadline, send).await
+                repeat(&shared.gateways[gateway].window, deadline, || send(gateway)).await
             });
-            async move {
-                let answer = task.await.expect("a delivery is never aborted");
-                answer.inspect(|_| self.shared.send_first_to.store(gateway, Relaxed))
-            }
+            async { task.await.expect("a delivery is never aborted") }
         };
         first_success((0..self.shared.gateways.len()).map(start)).await.map_err(verdict)
     }

@@ -96,8 +96,6 @@ struct Shared {
     gateways: Vec<Gateway>,
     /// The one that answered the last read.
     read_from: AtomicUsize,
-    /// The one that was first to accept the last request.
-    send_first_to: AtomicUsize,
     /// Has a receiver for each request and gateway, until that gateway is no longer called about it.
     deliveries: watch::Sender<()>,
 }
