@@ -48,6 +48,11 @@ fn the_first_seeds_of_a_hostile_ledger_keep_every_guarantee() {
     (16..24).into_par_iter().map(Scenario::patient_ledger).for_each(passes);
 }
 
+#[test]
+fn the_first_seeds_with_prices_charge_what_is_documented() {
+    (0..8).into_par_iter().map(Scenario::priced).for_each(passes);
+}
+
 /// In turn: a request was refused after a rewind; a sweep was evicted during a split; an eviction was taken back for
 /// a moment at a new block; a payout from the new key's only coin could not pay for its child; and
 /// one waited for an orphaned split that was in no hurry.

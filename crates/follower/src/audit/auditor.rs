@@ -4,12 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bulletin::Block;
 use federation::{
-    CeremonyId, Checkpoint, Entry, Epoch, Event, Key, Position, State, Timestamp, transaction::Payment,
+    CeremonyId, Checkpoint, Entry, Epoch, Event, FeeRate, Key, Position, State, Timestamp,
+    transaction::Payment,
 };
 use serde::Serialize;
 use threshold::keygen::GroupKey;
 
 use super::{
+    charges::Charges,
     failure::{Check, Failure, require},
     spending::Spending,
 };
@@ -37,6 +39,7 @@ pub struct Auditor {
     state: Arc<State>,
     counts: Counts,
     spending: Spending,
+    charges: Charges,
     snapshots: BTreeMap<Position, Checkpoint>,
 }
 
@@ -44,6 +47,7 @@ impl Auditor {
     /// Starts from the state at position 0.
     pub fn new(opening: State) -> Self {
         Self {
+            charges: Charges { balances: opening.accounts().total() },
             state: Arc::new(opening),
             counts: Counts::default(),
             spending: Spending::default(),
@@ -69,13 +73,14 @@ impl Auditor {
         }
         self.counts.entries += entries.len() as u64;
         self.counts.junk_entries += (block.entries.len() - entries.len()) as u64;
+        let rate = self.state.payout_fee_rate();
         let events =
             Arc::make_mut(&mut self.state).apply(&block.hash, Timestamp(block.timestamp_ms), entries);
         if self.state.is_snapshot_due() {
             let (checkpoint, _) = Snapshot { state: Arc::clone(&self.state), hash: block.hash }.encode();
             self.snapshots.insert(checkpoint.position, checkpoint);
         }
-        self.check(&events).map_err(|reason| Failure::at(position, reason))
+        self.check(&events, rate).map_err(|reason| Failure::at(position, reason))
     }
 
     /// Adds up every account and coin afresh, which is too slow to do at each block. A dispute that has passed does no
@@ -97,11 +102,17 @@ impl Auditor {
         )
     }
 
-    fn check(&mut self, events: &[Event]) -> Check {
+    /// `rate` is that of payouts before the block. An activation can change it, and so can the block's reports.
+    fn check(&mut self, events: &[Event], rate: FeeRate) -> Check {
+        let mut rate = rate.min(self.state.payout_fee_rate());
         require(!self.state.is_outvoted(), || self.dispute())?;
         for event in events {
+            self.charges.take(event, self.state.params(), rate)?;
             match event {
-                Event::Activated { epoch, group_key, .. } => self.check_key(*epoch, group_key)?,
+                Event::Activated { epoch, group_key, .. } => {
+                    rate = self.state.params().min_fee_rate;
+                    self.check_key(*epoch, group_key)?;
+                }
                 Event::ProvingOpened { ceremony, .. } => self.check_escrows(*ceremony)?,
                 Event::DepositCredited { .. } => self.counts.deposits += 1,
                 Event::Accepted { request, sequence, .. } => {
@@ -123,6 +134,9 @@ impl Auditor {
                 _ => {}
             }
         }
+        require(self.state.accounts().total() == self.charges.balances, || {
+            "the balances do not follow from the events".into()
+        })?;
         // Money never moves without an event.
         require(events.is_empty() || self.state.books().is_balanced(), || "the books do not balance".into())
     }

@@ -64,6 +64,10 @@ const LIES: &[Lie] = &[
         Event::DepositCredited { deposit } => Some(deposit.amount += SAT),
         _ => None,
     })),
+    (Promise::P3, "is charged", |history| change(history, |event| match event {
+        Event::DepositCredited { deposit } => Some(deposit.fee += SAT),
+        _ => None,
+    })),
     (Promise::P3, "in no settled block", |history| change(history, |event| match event {
         Event::DepositCredited { deposit } => Some(deposit.outpoint.vout += 7),
         _ => None,
@@ -95,6 +99,11 @@ const LIES: &[Lie] = &[
         Event::Accepted { request, .. } => Some(request.script = Key([1; 32]).script()),
         _ => None,
     })),
+    (Promise::P4, "has not allowed", |history| change(history, |event| match event {
+        Event::Accepted { fee, .. } => Some(*fee += SAT),
+        _ => None,
+    })),
+    (Promise::P4, "is charged", |history| history.genesis.charter.params.fee_cover_percent = 100),
     (Promise::P4, "overdrawn", |history| history.opening = Default::default()),
     (Promise::P4, "showed", |history| history.readings[0].balance += SAT),
     (Promise::P4, "never took it", |history| {

@@ -135,7 +135,7 @@ impl<'a> Client<'a> {
 
     /// Appends requests of random depositors, and gives the last position that holds one.
     fn send(&self, count: u64) -> impl Future<Output = Result<Position>> + use<> {
-        let (depositors, writer, federation) = (self.depositors, self.writer.clone(), *self.state().id());
+        let (depositors, writer, state) = (self.depositors, self.writer.clone(), self.state());
         let sign = move |_| {
             let secret = depositors.secret(rand::random::<u64>() % depositors.count);
             let request = Request {
@@ -145,7 +145,8 @@ impl<'a> Client<'a> {
                 max_fee: None,
                 script: ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(rand::random())),
             };
-            request.seal(&secret.sign(&request.message(&federation).0))
+            let request = crate::load::quoted(request, &state);
+            request.seal(&secret.sign(&request.message(state.id()).0))
         };
         let sending = tokio::spawn(async move {
             let entries: Vec<_> =

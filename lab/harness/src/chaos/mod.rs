@@ -171,6 +171,7 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
         .with("grace_blocks", 3)
         .with("fee_patience_blocks", patience)
         .with("seasoning_blocks", plan.seed % 4)
+        .with("fee_cover_percent", if plan.profile == FaultProfile::Priced { 125 } else { 0 })
         .with("pool_coins", 200);
     hostile.set.extend(options.set.iter().cloned());
     (hostile, Plan { replace: options.signers, lies: Vec::new(), ..plan })

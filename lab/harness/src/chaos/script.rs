@@ -75,6 +75,8 @@ pub enum FaultProfile {
     PatientLedger,
     /// The classic faults, where every node's link has so little capacity that a handover fills it.
     ThinLinks,
+    /// The faults of `hostile-ledger`, while each user pays for what it adds.
+    Priced,
     /// One member, replica, gateway, account and outsider each take all that they can, in four regions at 100 Mbit/s.
     Greedy,
 }
@@ -142,7 +144,7 @@ impl Kind {
 impl FaultProfile {
     /// Whether a run is also held to the guarantees of a hostile ledger.
     pub(super) fn is_hostile_ledger(self) -> bool {
-        matches!(self, Self::HostileLedger | Self::PatientLedger)
+        matches!(self, Self::HostileLedger | Self::PatientLedger | Self::Priced)
     }
 
     /// The kinds that it draws from.
@@ -153,7 +155,7 @@ impl FaultProfile {
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }
             Self::Greedy => Vec::new(),
-            Self::HostileLedger | Self::PatientLedger => {
+            Self::HostileLedger | Self::PatientLedger | Self::Priced => {
                 [&Kind::OUTSIDERS[..], &[Kind::Reorganisation, Kind::LostMempool]].concat()
             }
         }

@@ -6,6 +6,7 @@
 mod coins;
 mod deposits;
 mod keys;
+mod prices;
 mod secrets;
 mod withdrawals;
 
@@ -25,9 +26,9 @@ pub enum Promise {
     P1,
     /// A key activates only once its transcript verifies and its committee has proven that it can sign.
     P2,
-    /// A deposit is credited exactly once, after the confirmation depth, or held and reported.
+    /// A deposit is credited exactly once, less its fee, after the confirmation depth, or held and reported.
     P3,
-    /// An accepted withdrawal is paid, in order.
+    /// An accepted withdrawal is paid, in order, and its account pays the price.
     P4,
     /// Nothing reveals a signing key.
     P5,
@@ -55,8 +56,8 @@ pub fn check(history: &History) -> Vec<Violation> {
     let parts = [
         (Promise::P1, coins::check(history, &ledger)),
         (Promise::P2, keys::check(history, &ceremonies)),
-        (Promise::P3, deposits::check(history)),
-        (Promise::P4, withdrawals::check(history, &ledger)),
+        (Promise::P3, [deposits::check(history), prices::check_deposits(history)].concat()),
+        (Promise::P4, [withdrawals::check(history, &ledger), prices::check_withdrawals(history)].concat()),
         (Promise::P5, secrets::check(history, &ledger, &ceremonies)),
     ];
     let label = |(promise, found): (Promise, Vec<String>)| {

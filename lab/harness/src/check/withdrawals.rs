@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::Txid;
 use federation::{Amount, Body, Event, Key, Request, Sequence};
 
+use super::prices::{YoungCredit, credit_for};
 use crate::{Answer, History, history::ledger::Ledger};
 
 /// The log's accepted requests, by sequence, each with its time.
@@ -71,18 +72,19 @@ fn check_answers(history: &History, accepted: &Accepted, found: &mut Vec<String>
     }
 }
 
-/// No account is overdrawn, and each balance that was read is the sum of what the log shows up to its position.
+/// No account spends more than is available, and each balance that was read is the sum of what the log shows up to its position.
 fn check_balances(history: &History, found: &mut Vec<String>) {
-    let fee = history.genesis.charter.params.withdrawal_fee;
+    let mut young = YoungCredit::default();
     let opening = |account: &Key| history.opening.balance(account).unwrap_or_default();
     let mut changes: HashMap<Key, Vec<_>> = HashMap::new();
     for (block, event) in history.events() {
+        young.follow(event, &history.genesis.charter.params);
         let (account, credit, debit) = match event {
             Event::DepositCredited { deposit } => {
-                (deposit.account.unwrap_or_default(), deposit.amount, Amount::ZERO)
+                (deposit.account.unwrap_or_default(), credit_for(deposit), Amount::ZERO)
             }
-            Event::DepositReleased { deposit, account } => (*account, deposit.amount, Amount::ZERO),
-            Event::Accepted { request, .. } => (request.account, Amount::ZERO, request.amount + fee),
+            Event::DepositReleased { deposit, account } => (*account, credit_for(deposit), Amount::ZERO),
+            Event::Accepted { request, fee, .. } => (request.account, Amount::ZERO, request.amount + *fee),
             _ => continue,
         };
         let changes = changes.entry(account).or_default();
@@ -90,6 +92,8 @@ fn check_balances(history: &History, found: &mut Vec<String>) {
         let after = (before + credit).checked_sub(debit);
         if after.is_none() {
             found.push(format!("account {account} is overdrawn at position {}", block.position));
+        } else if debit > Amount::ZERO && after < Some(young.of(&account)) {
+            found.push(format!("account {account} withdraws young credit at position {}", block.position));
         }
         changes.push((block.position, after.unwrap_or_default()));
     }

@@ -130,7 +130,10 @@ fn solvency(history: &History) -> Vec<String> {
                 0
             }
             Event::ReserveFunded { deposit } => deposit.amount.to_sat() as i64,
-            Event::Accepted { .. } => params.withdrawal_fee.to_sat() as i64,
+            Event::Accepted { fee, .. } => fee.to_sat() as i64,
+            Event::DepositCredited { deposit } | Event::DepositReleased { deposit, .. } => {
+                deposit.fee.to_sat() as i64
+            }
             Event::Planned { transaction } => -(transaction.fee.to_sat() as i64),
             Event::CoinLeft { coin, .. } => -(coin.amount.to_sat() as i64),
             _ => 0,

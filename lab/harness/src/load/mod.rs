@@ -10,7 +10,7 @@ use std::{
 };
 
 pub use client::{GatewayChoice, Habits, On503};
-pub use schedule::{Order, Pen, Profile, Schedule};
+pub use schedule::{Order, Pen, Profile, Schedule, quoted};
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 

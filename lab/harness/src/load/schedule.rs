@@ -7,7 +7,7 @@ use std::{
 };
 
 use bitcoin::{Address, Network, PubkeyHash, ScriptBuf, ScriptHash, WPubkeyHash, WScriptHash, hashes::Hash};
-use federation::{Amount, Digest, Key, Request, RequestId, State, Timestamp, accounts::Accounts};
+use federation::{Amount, Digest, Key, Request, RequestId, State, Timestamp};
 use gateway::api::SignedRequest;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -52,7 +52,7 @@ impl Default for Profile {
 pub enum Order {
     /// Sends a request until it is decided.
     Withdraw {
-        /// The request.
+        /// The request, before it is [`quoted`].
         request: Request,
         /// What it takes to sign it.
         pen: Pen,
@@ -78,6 +78,12 @@ pub struct Pen {
     secret: Arc<Secret>,
 }
 
+/// The request with the bound that an honest client would sign now. With a flat fee it needs none.
+pub fn quoted(request: Request, state: &State) -> Request {
+    let is_priced = state.params().fee_cover_percent > 0;
+    Request { max_fee: is_priced.then(|| state.quote(request.amount, &request.script).max_fee), ..request }
+}
+
 impl Pen {
     /// The request as the API takes it.
     pub fn sign(&self, request: &Request) -> SignedRequest {
@@ -101,10 +107,12 @@ pub struct Schedule {
     rng: ChaCha8Rng,
     federation: Digest,
     network: Network,
+    /// What is set aside for the price of each withdrawal.
     fee: Amount,
     min_deposit: Amount,
     depositors: Depositors,
-    balances: Accounts,
+    /// At the start.
+    state: State,
     spent: HashMap<u64, Amount>,
     start_us: u64,
     spell: Spell,
@@ -123,10 +131,10 @@ impl Schedule {
         Self {
             federation: *state.id(),
             network: state.network(),
-            fee: state.params().withdrawal_fee,
+            fee: state.quote(MIN_AMOUNT, &Key::default().script()).max_fee,
             min_deposit: state.params().min_deposit,
             depositors,
-            balances: state.accounts().clone(),
+            state: state.clone(),
             spent: HashMap::new(),
             start_us,
             spell: CALM,
@@ -191,7 +199,7 @@ impl Schedule {
         let (secret, amount) = (0..1_000).find_map(|_| {
             let (index, wanted) = (self.depositor(), self.amount(50_000.0));
             let (secret, spent) = (self.depositors.secret(index), self.spent.entry(index).or_default());
-            let left = self.balances.balance(&secret.public().into())?.checked_sub(*spent + self.fee)?;
+            let left = self.state.available(&secret.public().into()).checked_sub(*spent + self.fee)?;
             let amount = Some(wanted.min(left / 4).max(MIN_AMOUNT)).filter(|amount| *amount <= left)?;
             *spent += amount + self.fee;
             Some((secret, amount))

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::{
     Answer,
     history::Exchange,
-    load::{Habits, Order, client::Clients},
+    load::{Habits, Order, client::Clients, quoted},
     lock,
 };
 
@@ -27,6 +27,7 @@ impl Depositor {
     pub(super) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, habits: Habits) {
         match order {
             Order::Withdraw { request, pen, repeat } => {
+                let request = quoted(request, &self.state.borrow());
                 let signed = pen.sign(&request);
                 self.withdraw(request, &signed, scheduled_us, repeat, habits).await;
             }

@@ -218,7 +218,7 @@ impl Recorder {
             for account in &accounts {
                 self.deposit(*account, OPENING_DEPOSIT).await?;
             }
-            let known = |state: &State| accounts.iter().all(|it| state.accounts().balance(it).is_some());
+            let known = |state: &State| accounts.iter().all(|it| state.available(it) > Amount::ZERO);
             self.wait_for("the load's accounts to be credited", known).await?;
         }
         let schedule = Schedule::new(profile, depositors, &*self.catch_up().await?, service::now_us());

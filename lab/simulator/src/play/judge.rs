@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
-use federation::{Digest, Event, Height, Purpose, State, ceremony::Exclusion};
+use federation::{Digest, Event, Height, Purpose, State, ceremony::Exclusion, withdrawals::Refusal};
+use follower::audit::{Auditor, Failure};
 use harness::{
     History, Promise,
-    history::{LogBlock, MAX_WAIT_MS, Sighting, Submitted},
+    history::{LogBlock, MAX_WAIT_MS, Reading, Sighting, Submitted},
 };
 use signer::{Call, misbehave::Lie};
 
@@ -183,6 +184,9 @@ impl World {
                 harness::hostile::judge(&history, &self.findings.upsets_us).iter().map(ToString::to_string),
             );
         }
+        if self.scenario.params.fee_cover_percent > 0 {
+            failures.extend(self.audit().err().map(|failure| format!("Audit is broken: {failure}")));
+        }
         if self.findings.signed_without_mandate {
             failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
         }
@@ -236,14 +240,19 @@ impl World {
         check(both, Promise::P1).chain(each).collect()
     }
 
-    /// There are no gateways here, so clients have no answers, readings or listings to hold against the log.
+    /// There are no gateways here, so clients have no answers or listings to hold against the log. They read the last state.
     fn history(&self, log: Vec<LogBlock>) -> History {
+        let state = self.log.state();
+        let read = |account| {
+            let balance = state.accounts().balance(&account).unwrap_or_default();
+            Reading { account, position: state.position(), balance }
+        };
         History {
             genesis: self.genesis.clone(),
             opening: self.opening.clone(),
             log,
             exchanges: Vec::new(),
-            readings: Vec::new(),
+            readings: self.people.depositors.accounts().into_iter().map(read).collect(),
             listings: Vec::new(),
             submissions: self.chain.submissions.clone(),
             chain: (0..).map_while(|height| self.chain.block_at(Height(height)).cloned()).collect(),
@@ -254,6 +263,25 @@ impl World {
             due: self.log.state().next_sequence(),
             max_wait_ms: (self.scenario.climate == Climate::Tolerable).then_some(MAX_WAIT_MS),
         }
+    }
+
+    fn audit(&self) -> Result<(), Failure> {
+        let mut auditor = Auditor::new(State::new(&self.genesis, self.opening.clone()));
+        for (parent, block) in self.log.branches[0].blocks.iter().zip(&self.log.branches[0].blocks[1..]) {
+            let LogBlock { position, entries, .. } = &block.record;
+            // The auditor only counts the bytes.
+            let bytes = vec![Default::default(); entries.len()];
+            let (height, timestamp_ms) = (position.0, block.timestamp.0);
+            let ordered = bulletin::Block {
+                height,
+                hash: block.hash,
+                parent: parent.hash,
+                timestamp_ms,
+                entries: bytes,
+            };
+            auditor.apply(&ordered, entries)?;
+        }
+        auditor.finish()
     }
 
     fn replays_alike(&self) -> bool {
@@ -297,6 +325,8 @@ fn records(branch: &Branch) -> impl Iterator<Item = LogBlock> {
 fn milestone(event: &Event) -> Option<&'static str> {
     Some(match event {
         Event::Accepted { .. } => "withdrawals accepted",
+        Event::Refused { reason: Refusal::FeeTooLow, .. } => "withdrawals refused for their price",
+        Event::Refused { reason: Refusal::NotAvailable, .. } => "withdrawals refused for young credit",
         Event::Refused { .. } => "withdrawals refused",
         Event::DepositCredited { .. } => "deposits credited",
         Event::DepositHeld { .. } => "deposits held",

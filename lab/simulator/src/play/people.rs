@@ -8,7 +8,7 @@ use federation::{
     governance::{Action, Motion},
     settlement::Memo,
 };
-use harness::load::{Order, Profile, Schedule};
+use harness::load::{Order, Profile, Schedule, quoted};
 use rand::{Rng, seq::IteratorRandom};
 
 use crate::{
@@ -98,6 +98,7 @@ impl World {
         match order {
             Order::Withdraw { request, pen, .. } => {
                 let request = self.choose_recipient(request);
+                let request = self.overreach(quoted(request, &state), &state);
                 let signed = pen.sign(&request);
                 let entry = request.seal(&signed.signature);
                 self.people.undecided.insert(request.id, (request, entry.clone(), self.now));
@@ -106,6 +107,21 @@ impl World {
             Order::Deposit { account, amount, stale } => self.deposit(&state, account, amount, stale),
         }
         self.plan_order();
+    }
+
+    /// With prices on, some requests allow a satoshi less than the price of a payout, and some reach into young credit.
+    fn overreach(&mut self, request: Request, state: &State) -> Request {
+        if state.params().fee_cover_percent == 0 || !self.rng.gen_ratio(1, 4) {
+            return request;
+        }
+        let available = state.available(&request.account);
+        if Some(available) < state.accounts().balance(&request.account) {
+            return quoted(Request { amount: available, ..request }, state);
+        }
+        Request {
+            max_fee: Some(state.quote(request.amount, &request.script).fee - Amount::ONE_SAT),
+            ..request
+        }
     }
 
     fn send_request(&mut self, entry: Vec<u8>) {

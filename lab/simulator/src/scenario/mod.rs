@@ -3,6 +3,7 @@
 mod faults;
 mod greedy;
 mod hostile;
+mod priced;
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -303,6 +303,10 @@ impl<'a> World<'a> {
     /// One block of the ledger, with the deposits that have come since the last.
     fn mine(&mut self, now: Timestamp) -> Result<()> {
         let Scenario { deposit_rate, median_deposit, block_interval_ms, random_blocks, .. } = *self.scenario;
+        // The worst moment for a rise is just before a block: all of ours that has waited for it pays too little.
+        let is_open = self.clients.sent > 0;
+        self.miner.move_market(self.scenario, if is_open { self.blocks } else { 0 });
+
         let mut deposits = Vec::new();
         while self.next_deposit_ms < self.next_block.0 as f64 {
             self.next_deposit_ms += 1_000.0 / deposit_rate * self.rng.sample::<f64, _>(Exp1);
@@ -314,9 +318,6 @@ impl<'a> World<'a> {
         self.send_hostile_coins(now)?;
         self.clients.note_block(&self.state, now);
 
-        // The worst moment for a rise is just before a block: all that has waited for it pays too little.
-        let is_open = self.clients.sent > 0;
-        self.miner.move_market(self.scenario, if is_open { self.blocks } else { 0 });
         self.miner.mine(now);
         self.meter.mined(
             &self.relayer.take_mined(&self.miner.ledger),

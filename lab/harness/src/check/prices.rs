@@ -1,0 +1,135 @@
+//! What users are charged, by the arithmetic of `docs/protocol.md`, and that young credit stays in its account.
+//!
+//! The market's rate is a median of what members have reported, so it lies between the least and the most that any has.
+//! While they all report the same, that leaves a price no room.
+
+use std::collections::{HashMap, HashSet};
+
+use federation::{
+    Amount, Body, Event, FeeRate, Height, Key, Params, Request, Sequence, Statement, deposits::Deposit,
+};
+
+use crate::History;
+
+const INPUT_VBYTES: u64 = 58;
+/// A payout's header, its first input and two change outputs, and the input of the coin that the vault gains.
+const PAYOUT_VBYTES: u64 = 11 + 57 + 2 * 43 + INPUT_VBYTES;
+/// A withdrawal pays for at most one further input for each such amount, unless its payout is oversized.
+const AMOUNT_PER_INPUT: u64 = 1_000_000;
+const MAX_PAYOUT_VBYTES: u64 = 10_000;
+
+/// The least and the most that a payout's fee rate can have been.
+#[derive(Clone, Copy)]
+struct Rates(FeeRate, FeeRate);
+
+/// Every event, with the rates up to the end of its block.
+fn events(history: &History) -> impl Iterator<Item = (Rates, &Event)> {
+    let (params, mut rates) = (&history.genesis.charter.params, Rates(FeeRate(u64::MAX), FeeRate(0)));
+    history.log.iter().flat_map(move |block| {
+        for entry in &block.entries {
+            let market = params.clamp(match entry.body() {
+                Body::Statement(Statement::Report(report)) => report.observation.fee_rate,
+                Body::Statement(Statement::ShareProof { observation, .. }) => observation.fee_rate,
+                _ => continue,
+            });
+            let rate = params.clamp(market + market.0 / 4 + 2);
+            rates = Rates(rates.0.min(rate), rates.1.max(rate));
+        }
+        let rates = Rates(rates.0.min(rates.1), rates.1);
+        block.events.iter().map(move |event| (rates, event))
+    })
+}
+
+fn cover(params: &Params, ledger_fee: Amount) -> Amount {
+    ledger_fee * params.fee_cover_percent / 100
+}
+
+pub(super) fn check_deposits(history: &History) -> Vec<String> {
+    let params = &history.genesis.charter.params;
+    let wrong = events(history).filter_map(|(Rates(least, most), event)| {
+        let (Event::DepositCredited { deposit } | Event::DepositReleased { deposit, .. }) = event else {
+            return None;
+        };
+        let &Deposit { outpoint, amount, fee, .. } = deposit;
+        let least = cover(params, least.of(INPUT_VBYTES)).min(amount);
+        let most = cover(params, most.of(INPUT_VBYTES) + amount / 20).min(amount);
+        (!(least..=most).contains(&fee))
+            .then(|| format!("deposit {outpoint} is charged {fee}, not {least} to {most}"))
+    });
+    wrong.collect()
+}
+
+pub(super) fn check_withdrawals(history: &History) -> Vec<String> {
+    let params = &history.genesis.charter.params;
+    let (mut found, mut unplanned) = (Vec::new(), HashMap::<Sequence, (&Request, Amount, Rates)>::new());
+    for (rates, event) in events(history) {
+        match event {
+            Event::Accepted { request, sequence, fee } => {
+                if *fee > request.max_fee.unwrap_or(params.withdrawal_fee) {
+                    found.push(format!("withdrawal {sequence} is charged {fee}, which it has not allowed"));
+                }
+                unplanned.insert(*sequence, (request, *fee, rates));
+            }
+            Event::Refused { request, price: Some(price), .. }
+                if *price <= request.max_fee.unwrap_or(params.withdrawal_fee) =>
+            {
+                found.push(format!("request {} is refused for a price that it has allowed", request.id));
+            }
+            Event::Planned { transaction } => {
+                for (place, payment) in transaction.payments.iter().enumerate() {
+                    let Some((request, fee, rates)) = unplanned.remove(&payment.sequence) else { continue };
+                    let own = 9 + request.script.len() as u64 + if place == 0 { PAYOUT_VBYTES } else { 0 };
+                    let price = |rate: FeeRate, inputs: u64| {
+                        params.withdrawal_fee + cover(params, rate.of(own + inputs * INPUT_VBYTES))
+                    };
+                    let (least, most) = if transaction.vbytes > MAX_PAYOUT_VBYTES {
+                        let price = price(params.max_fee_rate, transaction.inputs.len() as u64 - 1);
+                        (price, price)
+                    } else {
+                        (price(rates.0, 0), price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT))
+                    };
+                    if !(least..=most).contains(&fee) {
+                        let sequence = payment.sequence;
+                        found.push(format!("withdrawal {sequence} is charged {fee}, not {least} to {most}"));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    found
+}
+
+/// The credits that have not waited for `seasoning_blocks` yet.
+#[derive(Default)]
+pub(super) struct YoungCredit {
+    /// Each with the settled height from which it is available.
+    credits: Vec<(Height, Key, Amount)>,
+    accounts: HashSet<Key>,
+}
+
+impl YoungCredit {
+    pub(super) fn follow(&mut self, event: &Event, params: &Params) {
+        match event {
+            Event::BlockSettled { height, .. } => {
+                self.credits.retain(|(from, ..)| from > height);
+                self.accounts = self.credits.iter().map(|(_, account, _)| *account).collect();
+            }
+            Event::DepositCredited { deposit } if params.seasoning_blocks > 0 => {
+                let (account, credit) = (deposit.account.unwrap_or_default(), credit_for(deposit));
+                self.credits.push((deposit.height + params.seasoning_blocks, account, credit));
+                self.accounts.insert(account);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn of(&self, account: &Key) -> Amount {
+        let credits = if self.accounts.contains(account) { &self.credits[..] } else { &[] };
+        credits.iter().filter(|(_, its, _)| its == account).map(|(.., credit)| *credit).sum()
+    }
+}
+
+pub(super) fn credit_for(deposit: &Deposit) -> Amount {
+    deposit.amount.checked_sub(deposit.fee).unwrap_or_default()
+}
