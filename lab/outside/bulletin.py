@@ -84,11 +84,11 @@ def entries(body, position, federation):
         entry = reader.take(reader.number(4))
         if not entry:
             continue
-        author, signature, body = entry[1:33], entry[33:97], entry[97 if entry[0] else 161 :]
-        tag = "custody/statement/v1" if entry[0] else "ledgerline/withdrawal/v1"
+        author, signature, body = entry[1:33], entry[33:97], entry[97 if entry[0] == 1 else 161 :]
+        tag = {0: "ledgerline/withdrawal/v1", 2: "ledgerline/withdrawal/v2"}.get(entry[0], "custody/statement/v1")
         is_valid = verifies(author, tagged(tag, federation + author + body), signature)
-        if is_valid and (entry[0] or entry[97:161] == even_y(author) + even_y(signature[:32])):
-            fields = statement(Reader(body)) if entry[0] else {"kind": "request"}
+        if is_valid and (entry[0] == 1 or entry[97:161] == even_y(author) + even_y(signature[:32])):
+            fields = statement(Reader(body)) if entry[0] == 1 else {"kind": "request"}
         else:
             fields = {"kind": "forged"}
         # No statement is read to its end, and a basis is as long as its kind says.

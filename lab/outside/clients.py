@@ -23,10 +23,12 @@ class Account:
         self.secret = PrivateKey(rng.randbytes(32))
         self.key = self.secret.public_key.format()[1:].hex()
 
-    def sign(self, federation, id, address, script, amount):
-        signed = bytes.fromhex(federation + self.key) + id.bytes + amount.to_bytes(8) + script
-        signature = self.secret.sign_schnorr(tagged("ledgerline/withdrawal/v1", signed)).hex()
-        return {"account": self.key, "id": str(id), "address": address, "amount": amount, "signature": signature}
+    def sign(self, federation, id, address, script, amount, max_fee=None):
+        amounts = {"amount": amount} if max_fee is None else {"amount": amount, "max_fee": max_fee}
+        numbers = b"".join(number.to_bytes(8) for number in amounts.values())
+        signed = bytes.fromhex(federation + self.key) + id.bytes + numbers + script
+        signature = self.secret.sign_schnorr(tagged(f"ledgerline/withdrawal/v{len(amounts)}", signed)).hex()
+        return {"account": self.key, "id": str(id), "address": address, **amounts, "signature": signature}
 
 
 def uuid7(rng, time_ms):

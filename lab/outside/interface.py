@@ -208,12 +208,12 @@ class Interface:
         limits = [re.search(r"Max core file size +0 +0 ", Path(f"/proc/{pid}/limits").read_text()) for pid in pids]
         self.expect("no node can dump its core", len(pids) == len(self.nodes) and all(limits), pids)
 
-    def request(self, amount=50_000, age_s=0, account=None, to=None):
+    def request(self, amount=50_000, age_s=0, account=None, to=None, max_fee=None):
         id, (address, script, _) = (
             uuid7(self.rng, (time.time() - age_s) * 1000),
             to or bitcoin.random_destination(self.rng),
         )
-        return (account or self.account).sign(self.manifest["federation_id"], id, address, script, amount)
+        return (account or self.account).sign(self.manifest["federation_id"], id, address, script, amount, max_fee)
 
     def post(self, body):
         return fetch(self.manifest["gateways"][1] + "/v1/withdrawals", body)
@@ -361,6 +361,35 @@ class Interface:
         (self.folder / "log.bin").write_bytes(data)
         self.expect("a flipped bit fails it", self.custody(f"audit {genesis} --log log.bin", 1)["ok"] is False)
 
+    def prices(self):
+        """On a devnet of its own, where payouts pay 14 sat/vB."""
+        words = "--signers 4 --gateways 2 --coins-file coins --balances-file balances --set block_interval_ms=250"
+        self.custody(f"devnet up priced {words} --set fee_cover_percent=150")
+        self.manifest = json.loads((self.folder / "priced" / "devnet.json").read_text())
+        self.rpc("sim_fee_market", 10, 0.5)
+        until(lambda: all(self.get("status", gateway)["fee_rate"] == 10 for gateway in (0, 1)))
+        to = bitcoin.random_destination(self.rng)
+        quote = self.get(f"quote?amount=50000&address={to[0]}")
+        price = 1000 + 14 * (212 + 9 + len(to[1])) * 150 // 100
+        self.expect("the quote is the documented price", quote["fee"] == price < quote["max_fee"], quote)
+
+        def decided(request):
+            return until(lambda: (answer := self.post(request))[0] != 503 and answer)
+
+        for max_fee in (None, price - 1):
+            status, _, body = decided(self.request(to=to, max_fee=max_fee))
+            self.expect("422 fee_too_low", (status, body["code"], body["price"]) == (422, "fee_too_low", price), body)
+        good = self.request(to=to, max_fee=quote["max_fee"])
+        self.expect("a signed max_fee", decided(good)[0] == 200)
+        self.expect("the withdrawal's fee", self.get("withdrawals/{account}/{id}".format(**good), 1)["fee"] == price)
+        vault, memo = "5120" + self.get("epochs")["items"][0]["group_key"], "6a234c4c01" + self.account.key
+        self.rpc("sim_pay", [{"script": vault, "amount": 60_000}, {"script": memo, "amount": 0}], True)
+        (deposit,) = until(lambda: self.get("deposits", 1)["items"])
+        self.expect("the deposit's fee", (deposit["amount"], deposit["fee"]) == (60_000, 14 * 58 * 150 // 100), deposit)
+        account, left = self.get(f"accounts/{self.account.key}", 1), 5_010_000 - price - deposit["fee"]
+        self.expect("the account pays both", account["balance"] == account["available"] == left, account)
+        self.expect("and the audit agrees", self.custody("audit --genesis priced/" + self.manifest["genesis"])["ok"])
+
     def down_and_up(self):
         epochs = self.get("epochs")["items"]
         for host in HOSTS:
@@ -377,10 +406,10 @@ def report(binary, folder):
         for step in (run.usage, run.init, run.bundles, run.secrets, run.reads, run.limits, run.withdrawals, run.ledger):
             step()
         restarted = run.rotations()
-        for step in (run.bench, run.deep_reorganisation, run.audit, run.mute_connection, run.down_and_up):
+        for step in (run.bench, run.deep_reorganisation, run.audit, run.mute_connection, run.down_and_up, run.prices):
             step()
     finally:
-        for host in HOSTS:
+        for host in [*HOSTS, "priced"]:
             subprocess.run([binary, "devnet", "down", folder / host], capture_output=True)
         if restarted:
             restarted.kill()

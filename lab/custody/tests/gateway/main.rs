@@ -5,4 +5,5 @@ mod bank;
 mod liquidity;
 mod outage;
 mod overload;
+mod prices;
 mod reads;

@@ -17,6 +17,9 @@ const NAMES: [&str; 5] = ["alice", "bob", "carol", "dave", "erin"];
 const PORTS_EACH: usize = 5;
 pub const RECIPIENT: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
+/// What the first deposit of 1,000,000 sat leaves, once it has paid for its input and ten pieces at 3 sat/vB.
+pub const FIRST_BALANCE: u64 = 1_000_000 - 3 * (58 + 10 * 101) * 125 / 100;
+
 pub struct Operator {
     pub name: &'static str,
     pub hot: Machine,
@@ -176,7 +179,7 @@ impl Founders {
 
     pub async fn fund_account(&self) {
         self.pay(&self.depositor.step("deposit").await, 1_000_000).await;
-        self.await_balance(1_000_000).await;
+        self.await_balance(FIRST_BALANCE).await;
     }
 
     pub fn alice(&self) -> &Machine {

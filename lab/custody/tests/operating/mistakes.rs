@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::documents::step;
-use crate::founders::{Founders, RECIPIENT};
+use crate::founders::{FIRST_BALANCE, Founders, RECIPIENT};
 use crate::machine::{Machine, eventually};
 
 const ROLES: [&str; 3] = ["signer", "bulletin", "gateway"];
@@ -76,7 +76,7 @@ async fn a_node_that_is_started_wrongly_says_why_and_changes_nothing() {
 
     ROLES.into_iter().for_each(|role| alice.start(role));
     founders.operators[1].hot.kill("signer").await;
-    founders.await_balance(1_000_000).await;
+    founders.await_balance(FIRST_BALANCE).await;
     founders.assert_pays().await;
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::documents::step;
-use crate::founders::{Founders, Operator, RECIPIENT};
+use crate::founders::{FIRST_BALANCE, Founders, Operator, RECIPIENT};
 use crate::machine::{Machine, eventually, labelled};
 
 const BOB: usize = 1;
@@ -113,7 +113,7 @@ async fn a_deep_reorganisation_halts_until_the_custodians_resume() {
     assert!(motion.contains(&format!("the block after {}\n", settled - 2)), "{motion}");
     founders.vote([BOB, CAROL, DAVE]).await;
     founders.alice().await_json("status", "/alarms", [(); 0]).await;
-    founders.await_balance(1_000_000).await;
+    founders.await_balance(FIRST_BALANCE).await;
     founders.assert_pays().await;
 }
 
@@ -125,7 +125,7 @@ async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retire
     founders.sim.mining(0).await.unwrap();
     let deposit = founders.pay(&founders.depositor.step("deposit").await, 100_000_000).await;
     let lost_block = founders.sim.mine(3).await.unwrap()[0];
-    founders.await_balance(101_000_000).await;
+    founders.await_balance(FIRST_BALANCE + 100_000_000 - 3 * (58 + 500 * 101) * 125 / 100).await;
     let withdraw =
         format!("custody account withdraw --to {RECIPIENT} --amount 50000000 --request lost.request");
     founders.depositor.run(&withdraw).await;
@@ -205,6 +205,9 @@ async fn the_evidence_is_saved_while_the_log_stands_still() {
 async fn a_rotation_that_the_reserve_cannot_pay_for_fails_its_check_until_it_is_topped_up() {
     let founders = Founders::found_without_money().await;
     founders.fund_account().await;
+    // The deposit has paid for its sweep, but not at this rate.
+    founders.sim.fee_market(50.0, 0.0).await.unwrap();
+    founders.alice().await_json("status", "/fee_rate", 50).await;
     let instructions = founders.alice().step("top-up").await;
     founders.alice().run("custody motion new rotate").await;
     founders.alice().assert_fails(step("review"), "reserve: the sweep costs").await;

@@ -3,12 +3,15 @@
 use bitcoin::OutPoint;
 
 use crate::documents::step;
-use crate::founders::{Founders, RECIPIENT};
+use crate::founders::{FIRST_BALANCE, Founders, RECIPIENT};
 use crate::machine::labelled;
 
 const BOB: usize = 1;
 const DAVE: usize = 3;
 const ERIN: usize = 4;
+
+/// What a withdrawal costs on a quiet ledger.
+const PRICE: u64 = 1_000 + 3 * 243 * 125 / 100;
 
 #[tokio::test]
 async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
@@ -38,10 +41,10 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     let listed = founders.alice().step("held").await;
     let deposit = listed.lines().nth(1).unwrap().split(' ').next().unwrap();
     assert_eq!(deposit.parse::<OutPoint>().unwrap(), late);
-    founders.await_balance(849_000).await;
+    founders.await_balance(FIRST_BALANCE - 150_000 - PRICE).await;
     founders.operators[0].hot.set("DEPOSIT", deposit).step("propose-release").await;
     founders.vote([0, BOB, ERIN]).await;
-    founders.await_balance(919_000).await;
+    founders.await_balance(FIRST_BALANCE - 150_000 - PRICE + 70_000 - 3 * (58 + 70) * 125 / 100).await;
 
     founders.assert_pays().await;
     founders.alice().step("evidence").await;
@@ -63,7 +66,13 @@ async fn mistype_the_account(Founders { depositor, account, .. }: &Founders) {
 async fn withdraw_twice_and_be_paid_once(founders: &Founders) {
     let first = founders.assert_pays().await;
     assert_eq!(founders.depositor.step("withdraw").await, first);
-    assert!(first.ends_with("\n849000\n"), "{first}");
+    assert!(first.ends_with(&format!("\n{}\n", FIRST_BALANCE - 150_000 - PRICE)), "{first}");
+    assert!(first.contains(&format!("Its price was {PRICE} sat")), "{first}");
+    assert!(founders.depositor.step("quote").await.starts_with("The price is 1,911 sat now"));
+    let thrifty = format!(
+        "custody account withdraw --to {RECIPIENT} --amount 5000 --max-fee 1910 --request no.request"
+    );
+    founders.depositor.assert_fails(&thrifty, "more than `--max-fee`").await;
     let output: OutPoint = labelled(first.lines().nth(1).unwrap(), "Withdrawal").parse().unwrap();
     let paid = founders.sim.client().get_tx_out(output, false).await.unwrap().unwrap();
     assert_eq!(paid.value.to_sat(), 150_000);
