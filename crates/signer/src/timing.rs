@@ -118,12 +118,13 @@ pub(crate) const STALE_PONG: Duration = secs(1);
 
 // Peers that have failed us.
 
-/// After a fault a peer is left out of every session for this long, so that the next one is tried without it.
-pub(crate) const SHUNNED_FOR: Duration = secs(1);
-/// Each bad answer doubles that, up to this. A session with a liar in it wastes every other member's work.
-pub(crate) const MAX_SHUNNED_FOR: Duration = secs(32);
-/// An honest member may refuse, so at first it is the last choice only for this long.
-pub(crate) const FIRST_DOUBT: Duration = secs(10);
+/// After a fault a peer is left out of every session, so that the next one is tried without it. This does not double,
+/// since honest members refuse in bursts.
+pub(crate) const LEFT_OUT: Backoff = Backoff { first: secs(1), longest: secs(1) };
+/// After a bad answer it does. A session with a liar in it wastes every other member's work.
+pub(crate) const LIAR_LEFT_OUT: Backoff = Backoff { first: secs(1), longest: secs(32) };
+/// A peer that has refused is then the last choice. That doubles, or liars could relieve one another for ever.
+pub(crate) const LAST_CHOICE: Backoff = Backoff { first: secs(10), longest: SUSPECT_FOR };
 /// A liar is the last choice for this long, which outlasts a sweep.
 pub(crate) const SUSPECT_FOR: Duration = secs(600);
 

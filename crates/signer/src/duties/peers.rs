@@ -6,12 +6,13 @@ use std::{
 };
 
 use federation::Key;
+use service::{Backoff, Shun};
 use threshold::signing::PublicNonce;
 
 use crate::{
     Action, Call, Lane, LinkId, SessionId, Time,
     duties::step::Step,
-    timing::{FIRST_DOUBT, MAX_SHUNNED_FOR, SHUNNED_FOR, STALE_PONG, SUSPECT_FOR, WRITE_OFF_AFTER},
+    timing::{LAST_CHOICE, LEFT_OUT, LIAR_LEFT_OUT, STALE_PONG, SUSPECT_FOR, WRITE_OFF_AFTER},
 };
 
 #[derive(Default)]
@@ -32,12 +33,11 @@ pub(crate) struct Peer {
     pinged_at: Option<Time>,
     /// When it last held up background work.
     late_at: Option<Time>,
-    shunned_until: Time,
-    suspect_until: Time,
-    /// Its bad answers, since it last went unsuspected.
-    lies: u32,
-    /// How long its last refusal made it a suspect for.
-    doubt: Duration,
+    /// When it last gave an answer that no honest member gives.
+    lied_at: Option<Time>,
+    /// While it is asked nothing, and while it is asked only if nobody else will do.
+    left_out: Shun,
+    last_choice: Shun,
 }
 
 /// Our end of a dialled link.
@@ -147,7 +147,8 @@ impl Peers {
                 }
             }
             if defaulted {
-                peer.suspect(now);
+                peer.shun(now);
+                peer.last_choice.fault(now, Backoff { first: SUSPECT_FOR, ..LAST_CHOICE });
             }
         }
     }
@@ -199,50 +200,34 @@ impl Peer {
         (self.latency, self.heard_at) = (Some(now - asked), now);
     }
 
-    /// It refused, which an honest member may do. Each relapse doubles the doubt, or liars could take turns for ever.
+    /// It refused or never answered, which an honest member may do.
     pub fn shun(&mut self, now: Time) {
-        if !self.is_suspect(now) {
-            let is_relapse = now < self.suspect_until + SUSPECT_FOR;
-            self.doubt =
-                if is_relapse { (2 * self.doubt).clamp(FIRST_DOUBT, SUSPECT_FOR) } else { FIRST_DOUBT };
-        }
-        self.shunned_until = self.shunned_until.max(now + SHUNNED_FOR);
-        self.suspect_until = self.suspect_until.max(now + self.doubt);
-    }
-
-    /// It never answered.
-    fn suspect(&mut self, now: Time) {
-        self.shun(now);
-        self.suspect_until = now + SUSPECT_FOR;
+        self.left_out.fault(now, LEFT_OUT);
+        self.last_choice.fault(now, LAST_CHOICE);
     }
 
     /// It gave an answer that no honest member gives.
     pub fn blame(&mut self, now: Time) {
-        let earlier = if self.has_lied(now) { self.lies } else { 0 };
-        let shunned_for = MAX_SHUNNED_FOR.min(SHUNNED_FOR.saturating_mul(2_u32.saturating_pow(earlier)));
-        (self.shunned_until, self.suspect_until) = (now + shunned_for, now + SUSPECT_FOR);
-        self.lies = earlier.saturating_add(1);
+        self.left_out.fault(now, LIAR_LEFT_OUT);
+        self.lied_at = Some(now);
     }
 
     pub fn has_lied(&self, now: Time) -> bool {
-        self.lies > 0 && self.is_suspect(now)
+        self.lied_at.is_some_and(|at| now < at + SUSPECT_FOR)
     }
 
     pub fn is_shunned(&self, now: Time) -> bool {
-        now < self.shunned_until
+        self.left_out.until(now).is_some()
     }
 
     /// Orders the suspects: whoever failed us longest ago comes first.
     pub fn last_fault(&self, now: Time) -> Option<Time> {
-        self.is_suspect(now).then_some(self.shunned_until)
+        let is_suspect = self.has_lied(now) || self.last_choice.until(now).is_some();
+        self.left_out.until(Time::ZERO).filter(|_| is_suspect)
     }
 
     pub fn last_late(&self, now: Time) -> Option<Time> {
         self.late_at.filter(|at| now < *at + SUSPECT_FOR)
-    }
-
-    fn is_suspect(&self, now: Time) -> bool {
-        now < self.suspect_until
     }
 }
 

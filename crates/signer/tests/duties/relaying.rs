@@ -147,3 +147,25 @@ fn a_payout_gets_past_members_on_call_that_never_submit() {
     world.net.nodes[..3].iter_mut().for_each(|node| node.vice = Some(Vice::NeverSubmits));
     assert!(worst(&world.waits_over(ms(8_000))) < 3_500);
 }
+
+/// Our own ledger node holds it all along, but others may have dropped it.
+#[test]
+fn a_stuck_payout_is_announced_again_after_each_block() {
+    let mut world = World::funded(4, 4, 400);
+    world.mining = false;
+    world.waits_over(ms(100));
+    let payout = world.planned[0].1.clone();
+    world.ledger.set_fee_market(FeeMarket { rate: Rate(100_000_000), share: 1.0 });
+    let mut mine = |blocks| {
+        for _ in 0..blocks {
+            world.ledger.mine(world.now_us());
+            world.run_for(ms(2_000));
+        }
+        assert!(world.ledger.mempool().get(payout.txid).is_some());
+        world.submissions[&payout.txid]
+    };
+    // By then it has had its last child.
+    let before = mine(8);
+    let again = mine(5) - before;
+    assert!((5..=10).contains(&again), "{again} submissions");
+}

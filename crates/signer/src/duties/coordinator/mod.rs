@@ -1,29 +1,28 @@
 //! Gathers signatures. A coordinator holds no secret and is not trusted, so any number may work at once.
 //!
-//! Three policies decide what we should coordinate: one for a new key's `proof`, one for `payouts`, and one for
-//! `sweeps` and all else that can wait. Each goes by our role in the committee concerned, and by how many waves of
-//! stand-bys are due. `sessions` then gets the signatures.
+//! Two policies decide what we should coordinate: one for payouts and other `urgent` work, and one for `sweeps` and all
+//! else that can wait. Each goes by our role in the committee concerned, and by how many waves of stand-bys are due.
+//! `sessions` then gets the signatures.
 
-mod payouts;
-mod proof;
 mod sessions;
 mod sweeps;
+mod urgent;
 
 use std::time::Duration;
 
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::Statement;
-use payouts::Payouts;
-use proof::Proof;
 use sessions::Sessions;
 use sweeps::Sweeps;
 use threshold::signing;
+use urgent::Urgent;
 
 use crate::{
     Action, LinkId, Reply, SessionId, Subject,
     duties::{peers::Peers, relayer::Relayer, roles::Roles, step::Step},
     timing::{
-        PING_AT_REST, PING_IN_SWEEP, PING_ON_CALL, PING_WHEN_OVERDUE, TICK_IN_SESSION, TICK_STANDING_BY,
+        ON_ITS_WAY, PING_AT_REST, PING_IN_SWEEP, PING_ON_CALL, PING_WHEN_OVERDUE, TICK_IN_SESSION,
+        TICK_STANDING_BY,
     },
 };
 
@@ -34,8 +33,7 @@ const STOCK: usize = 32;
 #[derive(Default)]
 pub(crate) struct Coordinator {
     pub sessions: Sessions,
-    proof: Proof,
-    payouts: Payouts,
+    urgent: Urgent,
     sweeps: Sweeps,
 }
 
@@ -52,8 +50,7 @@ impl Coordinator {
         lags: bool,
     ) {
         self.sessions.drop_finished(step, relayer);
-        self.proof.reconcile(step, roles, &mut self.sessions);
-        self.payouts.reconcile(step, roles, relayer, &mut self.sessions);
+        self.urgent.reconcile(step, roles, relayer, &mut self.sessions);
         self.sweeps.reconcile(step, roles, relayer, &mut self.sessions, lags);
         self.sessions.advance(step, peers);
         peers.probe(step, step.ago(self.ping_interval(roles)));
@@ -63,7 +60,7 @@ impl Coordinator {
     }
 
     fn ping_interval(&self, roles: &Roles) -> Duration {
-        if self.proof.is_overdue() || self.payouts.is_overdue() {
+        if self.urgent.waves.is_overdue() {
             PING_WHEN_OVERDUE
         } else if roles.is_on_call() {
             PING_ON_CALL
@@ -77,7 +74,7 @@ impl Coordinator {
     /// How soon the next step must come, if something urgent is waiting on the clock.
     pub fn tick(&self) -> Option<Duration> {
         let tick = if self.sessions.has_urgent() { TICK_IN_SESSION } else { TICK_STANDING_BY };
-        (self.proof.is_waiting() || self.payouts.is_waiting()).then_some(tick)
+        (!self.urgent.waves.is_empty()).then_some(tick)
     }
 
     /// Whether an old key's coins are waiting to be signed over.
@@ -109,7 +106,7 @@ impl Coordinator {
             Some((Subject::Proof(_), signatures)) => {
                 let ceremony = step.state.newest_ceremony().id;
                 step.act(Action::Post(Statement::KeyProof { ceremony, signature: signatures[0] }));
-                self.proof.posted(step.now);
+                self.urgent.proof_posted_until = step.now + ON_ITS_WAY;
             }
             None => {}
         }

@@ -9,7 +9,7 @@ mod tracker;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Transaction, secp256k1::schnorr::Signature};
-use federation::{PlanNumber, Planned, State, Statement, settlement::Sighting};
+use federation::{Height, PlanNumber, Planned, State, Statement, settlement::Sighting};
 use service::Retry;
 use threshold::MAX_MEMBERS;
 pub(crate) use tracker::{Standing, Tracked, Tracker};
@@ -36,6 +36,8 @@ pub(crate) struct Relayer {
     signed: BTreeMap<PlanNumber, Signed>,
     submitting: BTreeSet<PlanNumber>,
     waves: Waves<PlanNumber>,
+    /// The stuck transactions that are yet to be announced again at this tip.
+    stuck: (Height, Vec<PlanNumber>),
     /// Whether the newest payout's signatures came from another member, before any session of ours had finished.
     pub was_outrun: bool,
 }
@@ -151,7 +153,27 @@ impl Relayer {
         for planned in due {
             self.submit(step, &planned);
         }
+        self.announce_stuck(step, roles.is_lead());
         self.tracker.check(step, waiting);
+    }
+
+    /// Bitcoin Core announces a transaction only when it is submitted, so miners may have dropped one that our node still
+    /// holds. Its maker and the leads submit what is stuck again after each block, when they have nothing else to submit.
+    fn announce_stuck(&mut self, step: &mut Step, is_lead: bool) {
+        let (state, vault) = (step.state, step.state.vault());
+        if self.stuck.0 != state.tip() {
+            let ours = self.signed.iter().rev().filter(|(_, signed)| signed.eager || is_lead);
+            let stuck =
+                ours.filter_map(|(number, _)| vault.flight(*number)).filter(|flight| state.is_stuck(flight));
+            self.stuck = (state.tip(), stuck.map(|flight| flight.planned.number).collect());
+        }
+        while self.submitting.is_empty()
+            && let Some(number) = self.stuck.1.pop()
+        {
+            if let Some(flight) = vault.flight(number).filter(|_| self.tracker.is_pooled(number)) {
+                self.submit(step, &flight.planned);
+            }
+        }
     }
 
     /// A stuck parent may get in only with its child, whose signatures have not reached those who hold the parent's: the
@@ -258,7 +280,9 @@ impl Relayer {
     pub fn submitted(&mut self, now: Time, number: PlanNumber, verdict: Result<(), chain::Error>) {
         self.submitting.remove(&number);
         tracing::trace!(%number, is_taken = verdict.is_ok(), "submitted");
-        let Some(signed) = self.signed.get_mut(&number) else { return };
+        let Some(signed) = self.signed.get_mut(&number).filter(|_| self.tracker.is_open(number)) else {
+            return;
+        };
         (signed.tries, signed.tried_at) = (signed.tries.saturating_add(1), now);
         match verdict {
             Err(error) if error.code() != Some(chain::code::ALREADY_IN_CHAIN) => {

@@ -92,6 +92,10 @@ impl Tracker {
         }
     }
 
+    pub fn is_pooled(&self, number: PlanNumber) -> bool {
+        self.flights.get(&number).is_some_and(|tracked| tracked.standing == Standing::Pooled)
+    }
+
     pub fn is_open(&self, number: PlanNumber) -> bool {
         self.open.contains(&number)
     }
