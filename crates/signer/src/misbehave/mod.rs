@@ -73,7 +73,7 @@ pub enum Lie {
     SlowPartials,
     /// Sends wrong partial signatures.
     BadPartials,
-    /// Answers pings, so that it keeps its turn, but neither coordinates nor relays.
+    /// Answers pings, so that it keeps its place, but neither coordinates nor relays.
     IdleCoordinator,
     /// Instead of coordinating, asks for signatures on what the log has not planned.
     UnplannedSpends,

@@ -44,6 +44,15 @@ fn an_idle_liar_in_the_best_place_costs_little() {
     assert!(worst(&world.waits_over(ms(3_000))) <= 200);
 }
 
+/// Whoever takes over is not on call. If it ordered nonces for one payout at a time, it would fall ever further behind.
+#[test]
+fn idle_liars_in_the_first_places_of_every_region_cost_their_waves_and_no_more() {
+    let mut world = in_regions();
+    (0..8).chain([11]).for_each(|node| world.net.nodes[node].vice = Some(Vice::NeverCoordinates));
+    world.net.lag = |_, _| ms(100);
+    assert!(worst(&world.waits_over(ms(5_000))) <= 2_000);
+}
+
 #[test]
 fn a_pause_in_the_best_place_costs_one_timeout() {
     let mut world = in_regions();

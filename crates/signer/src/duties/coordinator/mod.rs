@@ -26,7 +26,7 @@ use crate::{
     },
 };
 
-/// The nonces that the lead and its stand-bys hold from every peer, so that a payout takes one round trip.
+/// The nonces that a coordinator of payouts holds from every peer, so that a payout takes one round trip.
 const STOCK: usize = 32;
 
 /// The coordinator duty.
@@ -54,7 +54,8 @@ impl Coordinator {
         self.sweeps.reconcile(step, roles, relayer, &mut self.sessions, lags);
         self.sessions.advance(step, peers);
         peers.probe(step, step.ago(self.ping_interval(roles)));
-        if roles.needs_stock() {
+        // A stand-by that has taken over needs a stock too, or it could sign only one payout in each round trip.
+        if roles.needs_stock() || self.sessions.has_urgent() {
             peers.restock(step, STOCK);
         }
     }

@@ -43,7 +43,7 @@ struct Rank {
 
 /// The members that are not shunned, and have been heard from `since`, best first.
 ///
-/// The longer we have tried `in_vain`, the longer a fault keeps its author out. So liars that take turns end up all
+/// The longer we have tried `in_vain`, the longer a fault keeps its author out. So liars that alternate end up all
 /// out at once, however slow the honest members are that must take their places.
 pub(super) fn candidates(
     step: &Step,
