@@ -36,7 +36,7 @@ impl Params {
 
     /// The price of a withdrawal that adds its output and `more_inputs` to a payout at this rate. One that `starts` the
     /// payout also pays for the rest of it, and for the coin that the vault gains.
-    pub fn withdrawal_price(&self, rate: FeeRate, script: &Script, starts: bool, more_inputs: u64) -> Amount {
+    fn withdrawal_price(&self, rate: FeeRate, script: &Script, starts: bool, more_inputs: u64) -> Amount {
         let alone = Size::of(1, 2).with_payment(script).vbytes();
         let own = if starts { alone + Size::INPUT_VBYTES } else { alone - Size::of(1, 2).vbytes() };
         self.withdrawal_fee + self.cover(rate.of(own + more_inputs * Size::INPUT_VBYTES))
@@ -51,7 +51,7 @@ impl State {
 
     fn price_if(&self, starts: bool, request: &Request, funding: &Funding) -> Amount {
         let more_inputs = funding.inputs.saturating_sub(starts.into());
-        let (rate, more_inputs) = if funding.oversized {
+        let (rate, more_inputs) = if funding.prepaid {
             (self.params.max_fee_rate, more_inputs)
         } else {
             (self.payout_fee_rate(), more_inputs.min(self.most_inputs_charged(request.amount)))

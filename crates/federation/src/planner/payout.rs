@@ -71,8 +71,8 @@ pub(crate) struct Funding {
     pub(crate) joins: bool,
     /// How many inputs the request adds.
     pub(crate) inputs: u64,
-    /// Whether the payout is too large for version 3.
-    pub(crate) oversized: bool,
+    /// Whether the payout is too large for version 3, and so pays `max_fee_rate`.
+    pub(crate) prepaid: bool,
     coins: Vec<Coin>,
     /// Whether they take the place of the batch's last coin.
     replaces: bool,
@@ -154,19 +154,25 @@ impl State {
         };
         let added = coins.len() - usize::from(replaces);
         let vbytes = size.with_inputs(added).vbytes();
-        let (fee_rate, oversized) = (self.rate_for(batch, vbytes), vbytes > MAX_PAYOUT_VBYTES);
+        let (fee_rate, prepaid) = (self.rate_for(batch, vbytes), self.is_prepaid(vbytes));
         let closing = self.planner.batch.as_ref().filter(|_| !joins).map_or(Amount::ZERO, Batch::fee);
         let (inputs, fees) = (added as u64, fee_rate.of(vbytes) + closing);
-        Some(Funding { epoch: batch.epoch, joins, inputs, oversized, coins, replaces, fee_rate, fees })
+        Some(Funding { epoch: batch.epoch, joins, inputs, prepaid, coins, replaces, fee_rate, fees })
     }
 
-    /// A batch follows the market up, but never down. The recipient of an oversized payout could keep any child out, so
-    /// that pays the maximum and needs none, provided that its account is charged for it.
+    /// A batch follows the market up, but never down.
     fn rate_for(&self, batch: &Batch, vbytes: u64) -> FeeRate {
-        if vbytes > MAX_PAYOUT_VBYTES && self.params.fee_cover_percent >= 100 {
-            return self.params.max_fee_rate;
+        if self.is_prepaid(vbytes) {
+            self.params.max_fee_rate
+        } else {
+            batch.fee_rate.max(self.payout_fee_rate())
         }
-        batch.fee_rate.max(self.payout_fee_rate())
+    }
+
+    /// The recipient of an oversized payout could keep any child out, so that pays the maximum and needs none, provided
+    /// that its account is charged for it.
+    fn is_prepaid(&self, vbytes: u64) -> bool {
+        vbytes > MAX_PAYOUT_VBYTES && self.params.fee_cover_percent >= 100
     }
 
     fn max_payout_vbytes(&self) -> u64 {

@@ -82,12 +82,13 @@ pub(super) fn check_withdrawals(history: &History) -> Vec<String> {
                     let price = |rate: FeeRate, inputs: u64| {
                         params.withdrawal_fee + cover(params, rate.of(own + inputs * INPUT_VBYTES))
                     };
-                    let (least, most) = if transaction.vbytes > MAX_PAYOUT_VBYTES {
-                        let price = price(params.max_fee_rate, transaction.inputs.len() as u64 - 1);
-                        (price, price)
-                    } else {
-                        (price(rates.0, 0), price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT))
-                    };
+                    let (least, most) =
+                        if transaction.vbytes > MAX_PAYOUT_VBYTES && params.fee_cover_percent >= 100 {
+                            let price = price(params.max_fee_rate, transaction.inputs.len() as u64 - 1);
+                            (price, price)
+                        } else {
+                            (price(rates.0, 0), price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT))
+                        };
                     if !(least..=most).contains(&fee) {
                         let sequence = payment.sequence;
                         found.push(format!("withdrawal {sequence} is charged {fee}, not {least} to {most}"));
