@@ -367,10 +367,10 @@ class Interface:
         self.custody(f"devnet up priced {words} --set fee_cover_percent=150")
         self.manifest = json.loads((self.folder / "priced" / "devnet.json").read_text())
         self.rpc("sim_fee_market", 10, 0.5)
-        until(lambda: all(self.get("status", gateway)["fee_rate"] == 10 for gateway in (0, 1)))
         to = bitcoin.random_destination(self.rng)
-        quote = self.get(f"quote?amount=50000&address={to[0]}")
-        price = 1000 + 14 * (212 + 9 + len(to[1])) * 150 // 100
+        path, price = f"quote?amount=50000&address={to[0]}", 1000 + 14 * (212 + 9 + len(to[1])) * 150 // 100
+        until(lambda: self.get(path).get("fee") == price)
+        quote = self.get(path)
         self.expect("the quote is the documented price", quote["fee"] == price < quote["max_fee"], quote)
 
         def decided(request):

@@ -16,6 +16,8 @@ use crate::{
 const LEAST_AMOUNT_PER_INPUT: Amount = Amount::from_sat(1_000_000);
 /// A quote's `max_fee` allows for twice the fee rate, and this much more, since low rates move by large factors.
 const QUOTE_MARGIN: u64 = 10;
+/// Prices follow a rise only after this long, so that no jump of the market catches a request on its way from its quote.
+const NOTICE_MS: u64 = 2_000;
 /// The planner makes no coin that costs more than one part in this many of its value.
 const PIECE_WORTH: u64 = 20;
 
@@ -44,6 +46,20 @@ impl Params {
 }
 
 impl State {
+    /// The fee rate in a withdrawal's price: that of payouts, but for a rise that has only just come.
+    pub fn price_rate(&self) -> FeeRate {
+        self.priced_at.map_or(self.payout_fee_rate(), |(rate, _)| rate)
+    }
+
+    /// Runs at the end of each block of the log.
+    pub(crate) fn follow_the_market(&mut self) {
+        let rate = self.payout_fee_rate();
+        let is_held = |(old, seen)| old < rate && self.uptime.since(seen) <= NOTICE_MS;
+        if self.active().is_some() && !self.priced_at.is_some_and(is_held) {
+            self.priced_at = Some((rate, self.uptime));
+        }
+    }
+
     /// What an account pays for a withdrawal with this funding.
     pub(crate) fn price(&self, request: &Request, funding: &Funding) -> Amount {
         self.price_if(!funding.joins, request, funding)
@@ -54,7 +70,7 @@ impl State {
         let (rate, more_inputs) = if funding.prepaid {
             (self.params.max_fee_rate, more_inputs)
         } else {
-            (self.payout_fee_rate(), more_inputs.min(self.most_inputs_charged(request.amount)))
+            (self.price_rate(), more_inputs.min(self.most_inputs_charged(request.amount)))
         };
         self.params.withdrawal_price(rate, &request.script, starts, more_inputs)
     }
@@ -72,7 +88,8 @@ impl State {
         let id = RequestId::new(self.now, [0; 10]);
         let request = Request { account: Key::default(), id, amount, max_fee: None, script: script.into() };
         let funding = self.active().and_then(|_| self.find_funding(&request).ok());
-        let fee = funding.map_or(dearest_at(rate), |funding| self.price_if(true, &request, &funding));
+        let fee =
+            funding.map_or(dearest_at(self.price_rate()), |funding| self.price_if(true, &request, &funding));
         let risen = dearest_at(self.params.clamp(rate + rate.0 + QUOTE_MARGIN));
         // An oversized payout pays the highest rate already, but may come to need more inputs.
         Quote { fee, max_fee: risen.max(fee + (fee - self.params.withdrawal_fee) / 4) }

@@ -7,11 +7,11 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Body, Digest, Entry, Event, Genesis, Key, Params, Position, Rules, Statement, Timestamp, Uptime,
-    accounts::Accounts, attestation::Attestations, basis::RecentBlocks, books::signed, ceremony::Ceremony,
-    checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs, entry::Kind, epochs::Epochs,
-    governance::Motions, planner::Planner, seasoning::YoungCoins, settlement::Settlement, vault::Vault,
-    withdrawals::Withdrawals,
+    Basis, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Statement, Timestamp,
+    Uptime, accounts::Accounts, attestation::Attestations, basis::RecentBlocks, books::signed,
+    ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs, entry::Kind,
+    epochs::Epochs, governance::Motions, planner::Planner, seasoning::YoungCoins, settlement::Settlement,
+    vault::Vault, withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -46,6 +46,8 @@ pub struct State {
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     pub(crate) reserve: SignedAmount,
     pub(crate) highs: Highs,
+    /// The rate in prices, and when payouts last paid it.
+    pub(crate) priced_at: Option<(FeeRate, Uptime)>,
     /// Empty between blocks.
     #[serde(skip)]
     events: Vec<Event>,
@@ -75,6 +77,7 @@ impl State {
             settlement: Settlement::new(&charter.params),
             reserve: -signed(opening.total()),
             highs: Highs::default(),
+            priced_at: None,
             accounts: opening,
             held: HeldDeposits::default(),
             young: YoungCoins::default(),
@@ -112,6 +115,7 @@ impl State {
         }
         self.advance_ceremony();
         self.settle();
+        self.follow_the_market();
         self.plan();
         self.measure_backlog();
         self.count_toward_snapshot(count);

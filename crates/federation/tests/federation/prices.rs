@@ -176,16 +176,25 @@ fn a_whale_who_leaves_only_crumbs_raises_no_small_price_and_no_price_above_its_b
 }
 
 #[test]
-fn a_quoted_bound_outlasts_a_doubling_of_the_market() {
-    for (from, to) in [(1, 9), (10, 20), (100, 200)] {
+fn a_quoted_bound_outlasts_a_doubling_of_the_market_and_for_a_moment_any_jump() {
+    for (from, to, wait_ms, is_accepted) in [
+        (1, 9, 3_000, true),
+        (10, 20, 3_000, true),
+        (100, 200, 3_000, true),
+        (10, 100, 1_000, true),
+        (10, 100, 3_000, false),
+    ] {
         let mut world = priced(&[BTC; 20]);
         world.market = FeeRate(from);
-        world.advance(1);
+        come_to_rest(&mut world);
         let quote = world.state.quote(sats(50_000), &recipient());
         world.market = FeeRate(to);
         world.advance(1);
-        let answer = ask(&mut world, 50_000, Some(quote.max_fee));
-        assert!(matches!(answer, Event::Accepted { fee, .. } if fee > quote.fee), "{answer:?}");
+        world.wait(wait_ms);
+        let (price, answer) =
+            (world.state.quote(sats(50_000), &recipient()).fee, ask(&mut world, 50_000, Some(quote.max_fee)));
+        assert_eq!(price > quote.fee, wait_ms > 2_000);
+        assert_eq!(matches!(answer, Event::Accepted { fee, .. } if fee == price), is_accepted, "{answer:?}");
     }
 }
 

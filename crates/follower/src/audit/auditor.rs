@@ -73,7 +73,7 @@ impl Auditor {
         }
         self.counts.entries += entries.len() as u64;
         self.counts.junk_entries += (block.entries.len() - entries.len()) as u64;
-        let rate = self.state.payout_fee_rate();
+        let rate = self.state.price_rate();
         let events =
             Arc::make_mut(&mut self.state).apply(&block.hash, Timestamp(block.timestamp_ms), entries);
         if self.state.is_snapshot_due() {
@@ -102,7 +102,7 @@ impl Auditor {
         )
     }
 
-    /// `rate` is that of payouts before the block. An activation can change it, and so can the block's reports.
+    /// `rate` is the one in prices before the block. An activation can change it, and so can the block's reports.
     fn check(&mut self, events: &[Event], rate: FeeRate) -> Check {
         let mut rate = rate.min(self.state.payout_fee_rate());
         require(!self.state.is_outvoted(), || self.dispute())?;
