@@ -144,7 +144,7 @@ def summary(reader):
 
 
 def motion(reader):
-    fields = {"motion": tagged("custody/motion/v1", reader.data[reader.at :]), "ceremony": reader.leb128()}
+    fields = {"motion": tagged("custody/motion/v1", reader.data[reader.at : -32]), "ceremony": reader.leb128()}
     _expiry, action = reader.leb128(), reader.leb128()
     if action != 0:
         return {"kind": "other"}
