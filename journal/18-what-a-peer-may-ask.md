@@ -85,13 +85,37 @@ same 300 ms or so would miss the target on one site, which we did not run.
 **The flood was fed by the sweep that it held up.** That is why the six runs at `8d022f7` did not end. A sweep of 40,000 coins earns each
 peer 8,300 units, and an unsigned transaction earned them again every 4 s. That let 21 flooders order 43,000 nonces a second from each
 member, or 1.7 cores for as long as the sweep was unsigned. Since `794ab90` the allowance is renewed every 30 s. An honest coordinator needs
-about 1,500 of those units, so it still has room for several failed sessions. We also guessed that a flood keeps a member busy, and so slow
-to take over the flooders' own sweeps, but we did not test that.
+about 1,500 of those units, so it still has room for several failed sessions. The sweep still took six times as long, until the changes in the
+next section.
 
 **Our review found two ways round the first meter** (`8d022f7` mends both). A message was charged after it was decoded, so one that did not
 decode was free, and every new link bought 512 kB of decoding. Frames are now paid for by their length before they are read. And a call was
 priced by its own size, although a call for one input of a sweep hashes all 200. On the urgent lane that bought work ahead of payouts, so a
 transaction is now served only in its own lane.
+
+## One call at a time
+
+The meter bounds what a peer spends, and says nothing of when. Three holes were left, and one rule closes the first two: **a peer's calls in
+a lane are served in order, one at a time** (`df91877`). It replaced the list of each link's running jobs, and the closed links that were
+kept for it.
+
+- **A call that waited for the log was paid for once, and looked at in every step.** With 21 liars sending 950 such calls a second, the lead's
+  paying thread was 79% busy. Now only the first of each queue is looked at. The same attack takes 11% of that thread, against 8% for as many pings
+  (64 signers on one busy host, one run each; the first figure is from a release build of `7ebe2eb`, the others from a development build). We thought of
+  indexing the calls by what they wait for, but that needs a case for each reason to wait. An honest coordinator loses nothing by the order, since
+  its calls follow the log.
+- **The threads served jobs in their order of arrival,** and a flooder could queue 8,192 nonces where an honest coordinator asks for 200. With
+  one job out for each peer, the same queue goes round the peers. An order in the background lane is limited to 200, so that the jobs are alike.
+- **A request for one input of a large payout hashed all its inputs,** for three units, while the payout earned each peer thousands. We found
+  this by reading. No honest coordinator signs a payout in parts, so such a request is refused.
+
+The same commit changed [when a sweep is taken over](20-scheduling-sweeps.md#when-to-take-over). That probably mattered more, since the flooders own
+a third of the sweep and spend its allowance on the flood, but we did not measure the two apart. These are single runs on the 74 machines, at `cf7df24`.
+
+| | Worst 5 s p99, ms | Sweep, s |
+|---|---|---|
+| no flood | 449 | 4.0 |
+| `--flood 21` | 505 | 6.9 |
 
 ## Strangers
 
@@ -108,12 +132,14 @@ Since `1d4a7d8`, handshakes and checkups have a thread of their own at nice 10, 
 trace the last p99. We rejected a limit on the rate of handshakes, because a stranger would use it up, and so keep members out more cheaply
 than before.
 
+A stranger with more addresses than the port has places could still end every handshake, and so keep a new committee from linking up. Our
+peers' addresses now have places of their own (`df91877`). We learn them by dialling, and from each peer's last link, so there is no list to keep.
+
 ## Does it still stand?
 
 Yes, with these limits.
 
-- A flood makes the sweep take about six times as long. The flooders' own signers share their allowance, so their parts of the sweep may be
-  what is late. We did not check that.
+- A flood makes the sweep take nearly twice as long. Flooders can also empty the stockpile, so that nonces are made on demand.
 - Each flooder can cause twice an honest coordinator's work, so 21 can cause 42 times one lead's. That is small for ordinary payouts. It is
   not for a payout of a thousand inputs, or a long backlog, which a flood can make some seconds slower. We have not measured that.
 - The background prices assume that a committee shares that work out. One member that had to coordinate a whole sweep would be held to the

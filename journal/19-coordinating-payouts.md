@@ -101,6 +101,10 @@ A lead holds nonces from every member in advance. With 16 members in four region
 We expected one more round trip, and that is the first column. The last is worse, most likely because orders go one at a time and payouts
 come faster than that.
 
+That last column was a weakness, and we missed it at first. Liars that hold the first places of every region, and do nothing, leave the payouts to
+a stand-by that holds no nonces. With its quorum 190 ms away and a payout every 100 ms, the wait grew without end: to 16 s in 30 s of virtual time.
+Since `769220d` whoever is coordinating a payout keeps a stock, and the wait stays at 1.6 s, most of it the waves.
+
 ## Timeouts and stand-bys
 
 A fixed timeout needs a setting for distance, and on a saturated host it makes every member think that the lead is dead. An average of
@@ -142,7 +146,12 @@ We built the last (`d6fb873`). These are the most submissions of any one transac
 | the mempool emptied, with 25 members | 25 | at most 8 |
 | refused, with 16 members, in the third minute | 480 | at most 110 |
 
-If those on call sign but do not submit, a payout now waits about a second more.
+If the leads sign but do not submit, a payout now waits a second or so for each wave.
+
+Two things changed in `df91877`. The count of looks was a clock of its own, as was the one for posting chunks; both are now `Waves`, whose
+wave lasts a second here and passes only after a look. And each lead's first stand-by used to submit at once too. With members all far apart that made
+nine submissions of each payout, against the eight that we documented, and the test printed the count without asserting it. Now only leads
+do. That costs a second when a single lead on one site signs and does not submit, which it took two liars to bring about before.
 
 ## Liars that take turns
 
@@ -158,8 +167,14 @@ Each has a test, and the times are virtual.
 | They take turns to refuse, and the first is forgiven before the last has refused | A fault keeps its author out for a further quarter of the time tried in vain (`8327680`) | 5.4 s |
 | 13 of 43 wait until a slow member has been asked, and then stall six sessions so that its session is dropped: 1,349 sessions in 20 s | Small sessions are all kept, as in ROAST (`2ebb117`) | 612 ms |
 
-We nearly listed the last attack as disproved, because our first liars only answered late, and that paid in 958 ms. Keeping large sessions
-too would hold 200 MB at 43-of-64. We did not double a member's time out for each refusal, since honest members also refuse in bursts.
+We nearly listed the last attack as disproved, because our first liars only answered late, and that paid in 958 ms. Large sessions were still
+dropped, to save memory, and we wrote that down as a limit. But it let the same liars hold a payout of 150 inputs for all of a test's 150 s. **Now no session is
+dropped** (`df91877`), the second row's fix is gone with that, and this payout takes 3.0 s, or two round trips to the slow member. We looked for a way to keep the
+bound, by holding a session for a share of the time tried in vain, but a dozen liars could still take each other's places. By arithmetic, liars can now make
+a coordinator of the largest payouts hold about 450 MB at 43-of-64. That is cheap beside ROAST's proof that it ends.
+
+The record of a peer's faults is `service::Shun`, which the log's readers use too. The order in which peers are asked stays the signer's own, since it must
+find a quorum where a reader needs one source. We did not double a member's time out for each refusal, since honest members also refuse in bursts.
 
 ## What else failed
 
@@ -168,7 +183,7 @@ too would hold 200 MB at 43-of-64. We did not double a member's time out for eac
 - **Stand-bys compared a payout's age with the present timeout.** After a stall of 2 s the timeout fell back to 45 ms, every payout was
   suddenly 14 waves old, and every member stepped in. That led to the clock above.
 - **In a split, each committee found the other's payouts at one a second,** because it put off looking for any payout behind one whose
-  signatures it lacked. Our separate client saw requests deferred as `overloaded`, and payouts that missed up to 28 blocks. In virtual time
+  signatures it lacked. The second checker saw requests deferred as `overloaded`, and payouts that missed up to 28 blocks. In virtual time
   5 of 30 were mined in two blocks. Since `5478414` all 30 are mined within three.
 - **When all members were far apart, all 28 led,** and each payout was submitted 28 times. The nearest eighth of a committee now count as
   neighbours at any distance (`5c79092`), which leaves about eight leads.
@@ -183,6 +198,6 @@ too would hold 200 MB at 43-of-64. We did not double a member's time out for eac
 
 ## Does it still stand?
 
-Yes, with these limits. Members that are in no hurry can hold each payout for just under the timeout, and are never blamed. Large sessions
-are still dropped, so at 43-of-64 a payout of more than 46 inputs can be crowded out for as long as the network keeps an honest member six
-timeouts behind the rest.
+Yes, with these limits. Members that are in no hurry can hold each payout for just under the timeout, and are never blamed. Leads that answer pings and do
+nothing cost every payout their waves, for as long as they keep their seats: five waves for 21. We do not remember them, because a liar could work whenever it
+was about to be passed over, and so the bound would be the same.

@@ -1,9 +1,9 @@
-# Scheduling sweeps: every member coordinates, and takes over only after a standstill
+# Scheduling sweeps: every member coordinates, and owners are measured against one another
 
 ## The problem
 
 A sweep of 40,000 coins is 200 transactions. They are dealt out over all members, and the member that coordinates one is its *owner*. An
-owner may die, hang or lie, and then another member, an *heir*, must take over. But the same sweep takes seconds on 32 cores and a minute or
+owner may die, hang or lie, and then a *stand-by* must take over. But the same sweep takes seconds on 32 cores and a minute or
 more on 2, so a timeout that suits the first case makes every member sign everything in the second. Liars also spoil sessions, and each
 spoilt session wastes the work of 42 honest members.
 
@@ -18,14 +18,15 @@ are virtual, with two such owners among seven members.
 
 | Option | Result |
 |---|---|
-| Wait until nothing has reached the ledger, and we have had no sweep work, for 3 s for each wave of heirs (`72ef937`) | 18.9 s, against our limit of 12. Each takeover is itself work and progress, so it restarted the wait for every other stuck transaction |
-| **A clock that runs during a standstill, and is never wound back** (`2c0d869`) | 7.8 s. Work stops the clock only once it has piled up for 100 ms. A flood slows it sixtyfold but does not stop it, since liars can cause one |
+| Wait until nothing has reached the ledger, and we have had no sweep work, for 3 s for each wave of stand-bys (`72ef937`) | 18.9 s, against our limit of 12. Each takeover is itself work and progress, so it restarted the wait for every other stuck transaction |
+| A clock that runs during a standstill, and is never wound back (`2c0d869`) | 7.8 s. Work stops the clock only once it has piled up for 100 ms. A flood slows it sixtyfold but does not stop it, since liars can cause one |
+| **A clock that runs once all but n − t owners have caught up** (`df91877`) | 3.4 s |
 
-With that clock, two killed members cost 0.9 s, two paused ones 2.2 s, two that send bad partial signatures 0.7 s, and two that withhold
+With the second, two killed members cost 0.9 s, two paused ones 2.2 s, two that send bad partial signatures 0.7 s, and two that withhold
 them 2.7 s. With all members sharing one processor at 30 times the real cost, nothing is signed twice. On a real host at a load average of
 110 to 250 (`--fault pause-signers` at `0d1fd4a`), the sweep took 66 s and made 41,277 signatures for 40,032 coins and all the payouts.
 
-The clock then needed five corrections.
+That clock then needed five corrections.
 
 1. To a member whose ledger node is stuck, every mined sweep looks missing. In a test (`5f004da`) it signed 740 of 940 inputs again. A
    lagging node now counts as being busy (`a984d49`).
@@ -36,6 +37,22 @@ The clock then needed five corrections.
 4. Anyone could pay a retired address in every block, and the moves counted as progress, so nobody took over from a liar. Only a sweep is
    progress now (`8327680`).
 5. A standstill that was nobody's fault counted against the owners. The next section has that.
+
+**Even so, others could steer it,** because it went by our own workload and by the last arrival of any sweep.
+
+| Attack, in virtual time | Standstill's clock | Now |
+|---|---|---|
+| An expelled operator pays 1,500 sat to its retired key and never signs, so every member is always busy. One owner is idle | 123 s, against 5.0 without | 3.9 s, with or without |
+| Two owners of seven deliver one transaction every 0.9 s between them, so there is never a standstill | over 6 s, and 0.9 s more for each transaction | 3.4 s |
+| 21 of 64 flood the others, on [74 machines](18-what-a-peer-may-ask.md#one-call-at-a-time) | 21 to 23 s, against 3.8 | 6.9 s, against 4.0 |
+
+The clock now asks what the timeouts ask: how is the quorum doing? While more than n − t owners are behind, at least one is honest, so the work is slow
+and a wave takes two minutes. Once there are fewer, a wave takes a third of the transaction's age, which is about what the others needed for
+one transaction. Liars can only make themselves late. Each key is judged by itself, and a transaction only against those planned with it or before it.
+An owner that is late loses its place as a stand-by too. This replaced the record of our workload, the time of the last arrival, and corrections 2 to 5. Their tests
+all stand: a saturated host signs nothing twice, and the tail of correction 3 is 15.5 s.
+
+We considered timing each owner's progress by itself, but that still needs our own workload to tell a backlog from a liar, and a flood steers that.
 
 Members learn that a sweep is done from their own ledger nodes. We do not send its signatures to everyone, as we do a payout's, because a
 peer's word is worth nothing unverified. At the 32 µs that a verification took in our prototype, 64 members would spend 82 core-seconds on
@@ -69,8 +86,8 @@ how each session ended, and ran seed 42 four times on 8 vCPUs at `f779fcb`. Thes
 
 Both guesses were partly right, and the one that we had ranked first was the smaller.
 
-**Heirs stampeded.** The seed kills most signers as the sweep begins, so for ten seconds nobody can sign anything. The clock took that for
-the owners' fault, and each transaction had up to 16 heirs from then on. Each heir took the oldest transaction, so they all took the same
+**Stand-bys stampeded.** The seed kills most signers as the sweep begins, so for ten seconds nobody can sign anything. The clock took that for
+the owners' fault, and each transaction had up to 16 stand-bys from then on. Each stand-by took the oldest transaction, so they all took the same
 few. Since `b60ec60` a member takes first what it has the best claim to, and its clock slows sixtyfold while it cannot finish its own part.
 In virtual time, after 12 s in which nothing can be signed, a sweep that needs 22,400 partial signatures asks for 22,400, where it asked for
 33,120.
@@ -97,6 +114,10 @@ forgiven, after 10 s, before the last had refused. Each relapse now doubles the 
 (`c74f089`). With one slow honest member, three liars of 10 could withhold nonces, hang up on each order, or refuse in rotation. Since
 `8327680` the epoch retires after 8.9, 6.9 and 24 s of virtual time. One liar that hung up between its nonces and the request caused 326
 sessions in a small handover, and now causes at most 10.
+
+A session's deadline could be steered too. It was a second after the last answer, plus twice the time so far, so liars that answered one by one
+tripled it each, up to two minutes, and none was ever late. Since `df91877` it is fixed when all but n − t of the team have answered. With 5 such liars
+of 16, a small sweep takes 4.8 s.
 
 ## On a starved host
 
@@ -144,6 +165,5 @@ broken in any. With [the faster arithmetic](02-curve-arithmetic.md), seeds 42, 4
 limits remain.
 
 - A member that lies only when much is at stake can still double a sweep's cost.
-- Liars that keep every heir busy slow its clock sixtyfold, so a sweep that they sit on can wait some ten minutes. We know this from reading
-  only.
+- If n − t owners are idle, the takeover waits for the slowest honest one.
 - A slow member is left out only once it is a second late. Four slow signers stretch a sweep about fivefold.

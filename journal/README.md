@@ -30,7 +30,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 17 | [Trusting a snapshot](17-trusting-a-snapshot.md) | A wiped node believes only a snapshot that the committee in charge signed on the log. |
 | 18 | [What a peer may ask](18-what-a-peer-may-ask.md) | A peer may ask a signer for only as much work as the log has planned. |
 | 19 | [Coordinating payouts](19-coordinating-payouts.md) | Each key's committee has a lead in each region, and stand-bys step in by waves. |
-| 20 | [Scheduling sweeps](20-scheduling-sweeps.md) | Every member coordinates part of a sweep, and takes over another's only after a standstill. |
+| 20 | [Scheduling sweeps](20-scheduling-sweeps.md) | Every member coordinates part of a sweep, and takes over another's once all but a few have finished theirs. |
 | 21 | [Nonces and priorities](21-nonces-and-priorities.md) | A sweep's nonces are made ahead, and its threads yield to a payout at once. |
 | 22 | [The gateway's index](22-gateway-index.md) | The index is a prefix of the log that never syncs, and the API refuses what it does not understand. |
 | 23 | [The client and overload](23-client-and-overload.md) | One client serves users and the benchmark, and a busy gateway tells it when to come back. |

@@ -34,7 +34,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A member's calls had no limit on their rate | [They are metered](18-what-a-peer-may-ask.md) (`0f4299a`) |
 | | Strangers' handshakes ran on the thread that pays, and one client could take all of a replica's connections or queue | A thread of their own, and fair shares (`1d4a7d8`) |
 | | Old custodian keys with more than `f` replicas can forge a history. A rolled-back disk costs a signer its anchor | **Left.** Both are outside the assumptions in SECURITY.md |
-| | A flood from very many addresses can delay new connections | **Left.** Only a firewall can tell such clients apart |
+| | A flood from very many addresses can delay new connections | A signer keeps places for its peers' addresses (`df91877`). **Left** at replicas, where only a firewall can tell such clients apart |
 | Review of the edges | 1,024 idle connections to the metrics port crashed a replica, and with two hit the log stopped | The port takes 128, and closes idle ones (`ae7c075`) |
 | | The network could repeat old heads, so a gateway handed out a retired address | [Heads are signed](13-log-clients.md) (`cefe93a`) |
 | | A wiped replica took silence for a standstill, and voted | [It needs signed answers](13-log-clients.md) (`cefe93a`) |
@@ -53,7 +53,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Paying a retired address in every block kept heirs from taking over a sweep | Only a sweep counts as progress (`8327680`) |
 | | n − t liars and one honest node on a one-block fork halted the federation | A member calls a block lost only at the full depth (`8327680`) |
 | | Bad shares for absent members could freeze a key for good | [Escrows](03-key-generation.md) (`f6a4078`) |
-| | A payout of over 46 inputs can be crowded out, a sweep can wait ten minutes, and members can dawdle just under the timeout | **Left** ([payouts](19-coordinating-payouts.md), [sweeps](20-scheduling-sweeps.md)) |
+| | A payout of over 46 inputs can be crowded out, a sweep can wait ten minutes, and members can dawdle just under the timeout | The first two are mended in `df91877` ([payouts](19-coordinating-payouts.md), [sweeps](20-scheduling-sweeps.md)). The last is **left** |
 | Review of `470990f` | A lying replica could hold a starved signer to 4 blocks a second, and such a signer often did not count as caught up | `b3a3561` and `ab46cd0`. The mechanism was later deleted (`f42e6cc`) |
 | | `motion check` passes `abandon` for a deposit that is only waiting to settle again, and does not ask whether the active key can sign | **Left.** The log cannot tell, and the runbook warns of it |
 | | An abandoned deposit that returns after its epoch has retired holds up the next retirement | **Left.** Anyone can send the orphaned sweep again |
@@ -124,6 +124,8 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A new test of heirs failed its guessed limit of 25 s, at 25.2 | Its limit is the 30 s that the fix removes, and it fails without the fix (`99a2f19`) |
 | | `devnet init` reserves ports only while it runs, and another test took those of a killed signer | **Left.** CI starts nothing beside that check |
 | | Smaller ones: a test dialled a port too early, the benchmark looked once for the lead, and `deploy/check` took labels for metrics | `a60378a`, `56131d4`, `2317a3a` |
+| Review of the signer's scheduling | Calls that waited took 79% of the thread that pays. An expelled member, a trickle of sweeps or answers one by one could each hold up a sweep. A payout was submitted nine times, and its test did not assert the count | `df91877` ([calls](18-what-a-peer-may-ask.md#one-call-at-a-time), [sweeps](20-scheduling-sweeps.md#when-to-take-over)) |
+| | Behind idle liars in every region, payouts fell ever further behind | [`769220d`](19-coordinating-payouts.md#nonces-ahead-or-on-demand) |
 
 ## Reviews and runs
 

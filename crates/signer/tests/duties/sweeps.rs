@@ -297,6 +297,13 @@ fn an_expelled_member_cannot_slow_the_sweep_of_a_key_that_it_never_held() {
     assert!(with <= 2 * without, "{with} ms with the expelled member, and {without} ms without");
 }
 
+#[test]
+fn owners_that_are_idle_from_the_start_are_taken_over() {
+    let mut world = World::funded(7, 7, 1_600);
+    [2, 3].into_iter().for_each(|node| world.net.nodes[node].vice = Some(Vice::NeverCoordinates));
+    assert!(worst(&[time_sweep(&mut world, 0..7, Epoch(0))]) < 6_000);
+}
+
 /// They own twelve transactions, and the ledger never goes a whole second without one.
 #[test]
 fn owners_that_deliver_a_trickle_are_taken_over() {
