@@ -28,7 +28,7 @@ pub enum Job<'a> {
     /// `k·P + s·G` for each public `(k, P, s)`.
     TimesPlusGenerator(&'a [(Scalar, Xy, Scalar)]),
     /// `Σ x^i·C_i` for each public list of points `C`. With `x` = 1 that is their sum.
-    Evaluate(u32, &'a [Vec<Xy>]),
+    Evaluate(u32, &'a [Vec<&'a Xy>]),
 }
 
 /// Proof that this processor has the instructions.

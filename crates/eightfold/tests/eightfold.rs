@@ -66,7 +66,9 @@ fn polynomials_of_any_length_that_pass_through_infinity() {
         let lists: Vec<_> = (0..=6).flat_map(|length| [&all[..length], &all[length..]]).collect();
         let value =
             |list: &&[Scalar]| point(list.iter().rev().fold(Scalar::ZERO, |sum, next| sum * at + next));
-        let points: Vec<_> = lists.iter().map(|list| list.iter().copied().map(point).collect()).collect();
+        let points: Vec<Vec<_>> =
+            lists.iter().map(|list| list.iter().copied().map(point).collect()).collect();
+        let points: Vec<_> = points.iter().map(Vec::from_iter).collect();
         assert_eq!(*processor.run(Job::Evaluate(x, &points)), lists.iter().map(value).collect::<Vec<_>>());
     }
 }

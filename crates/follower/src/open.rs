@@ -7,7 +7,7 @@ use federation::{Digest, Entry, entry::BadEntry};
 
 /// A large batch costs less for each signature, so work is split late. A follower that falls behind thereby gets
 /// faster, even on a host with no core to spare.
-const ENTRIES_PER_THREAD: usize = 512;
+const ENTRIES_PER_THREAD: usize = 1_024;
 /// History is taken in runs of about this many entries, or blocks.
 const RUN_ENTRIES: usize = 8_192;
 const RUN_BLOCKS: usize = 256;

@@ -20,7 +20,7 @@ fn alone(Claim { key, message, signature, .. }: &Claim) -> bool {
 
 fn main() {
     let claims: Vec<_> = (0..2_048).map(claim).collect();
-    for size in [1, 2, 8, 16, 32, 64, 128, 256, 512, 1_024] {
+    for size in [1, 2, 8, 16, 32, 64, 128, 256, 512, 1_024, 2_048] {
         let time = |_| {
             let started = Instant::now();
             assert!(if size == 1 {

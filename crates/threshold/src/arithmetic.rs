@@ -133,7 +133,8 @@ impl Arithmetic {
         match self.processor(Secrecy::Public, lists.len()) {
             Some(processor) => {
                 let bytes = |list: &&[Point]| list.iter().map(|point| point.to_bytes()).collect();
-                points(processor.run(Job::Evaluate(x, &lists.iter().map(bytes).collect::<Vec<_>>())))
+                let lists: Vec<Vec<_>> = lists.iter().map(bytes).collect();
+                points(processor.run(Job::Evaluate(x, &Vec::from_iter(lists.iter().map(Vec::from_iter)))))
                     .collect()
             }
             None if x == 1 => lists.iter().copied().map(Point::sum).collect(),

@@ -1,5 +1,6 @@
 //! Our own curve code against libsecp256k1, on the inputs that an attacker would choose.
 
+use eightfold::Processor;
 use k256::elliptic_curve::Field;
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -9,7 +10,7 @@ use secp256k1::{Parity, XOnlyPublicKey, schnorr::Signature};
 use crate::arithmetic::Secrecy;
 use crate::batch::verify_all;
 use crate::curve::{Point, SecretScalar};
-use crate::multiscalar::sum_of_products;
+use crate::multiscalar::{sum_of_products, sum_of_products_on};
 use crate::{Arithmetic, Claim, Hints, Secret, verify};
 
 /// About a second for each test. `DIFFERENTIAL_ROUNDS` asks for more.
@@ -86,6 +87,13 @@ fn multiscalar_sums_agree_with_libsecp256k1() {
         }
         let ours = Point::from_affine(&sum_of_products(&terms).to_affine());
         assert_eq!(ours, sum_by_libsecp256k1(&terms), "round {round}");
+        if let Some(processor) = Processor::detect() {
+            assert_eq!(
+                Point::from_affine(&sum_of_products_on(processor, &terms).to_affine()),
+                ours,
+                "round {round}"
+            );
+        }
     }
 }
 
@@ -125,7 +133,7 @@ fn eightfold_agrees_with_the_libraries_on_every_operation() {
 
 #[test]
 fn only_the_default_setting_lets_eightfold_see_a_secret() {
-    let has_it = eightfold::Processor::detect().is_some();
+    let has_it = Processor::detect().is_some();
     let uses =
         |it: Arithmetic| [Secrecy::Secret, Secrecy::Public].map(|secrecy| it.processor(secrecy, 8).is_some());
     let settings = [Arithmetic::Auto, Arithmetic::Public, Arithmetic::Library];
@@ -188,7 +196,9 @@ fn a_batch_of_signatures_passes_exactly_if_libsecp256k1_passes_each() {
             assert_eq!(arithmetic.verify_each(&claims), each, "round {round}, {arithmetic:?}");
         }
         let expected = !each.contains(&false);
-        assert_eq!(verify_all(&claims), expected, "round {round}");
+        for processor in [None, Processor::detect()] {
+            assert_eq!(verify_all(processor, &claims), expected, "round {round}");
+        }
         passed += u64::from(expected);
     }
     assert!((1..rounds()).contains(&passed), "both outcomes must occur");

@@ -74,7 +74,11 @@ fn bip340_signatures() {
         let (message, signature) = (array(&message), signature.parse::<schnorr::Signature>().unwrap());
         for hints in [crate::Hints::NONE, crate::Hints::of(&array(&key), &signature)] {
             let claim = crate::Claim { key: array(&key), message, signature, hints };
-            assert_eq!(crate::batch::verify_all(&[claim]), result == "TRUE", "case {index}, as a batch");
+            assert_eq!(
+                crate::batch::verify_all(None, &[claim]),
+                result == "TRUE",
+                "case {index}, as a batch"
+            );
             assert_eq!(crate::verify_each(&[claim; 2]), [result == "TRUE"; 2], "case {index}, side by side");
         }
         let key = key.parse::<XOnlyPublicKey>().ok();

@@ -47,18 +47,19 @@ impl Element {
     }
 
     /// From big-endian numbers.
-    #[inline]
+    #[inline(always)]
     pub fn read(numbers: [&[u8; 32]; SLOTS]) -> Self {
-        Self(transpose(numbers.map(|bytes| {
-            let [d, c, b, a] = cast::<_, [u64; 4]>(*bytes).map(u64::from_be);
-            [
-                a & LIMB,
-                (a >> 52 | b << 12) & LIMB,
-                (b >> 40 | c << 24) & LIMB,
-                (c >> 28 | d << 36) & LIMB,
-                d >> 16,
-            ]
-        })))
+        let mut limbs = [[0; SLOTS]; 5];
+        for slot in 0..SLOTS {
+            let word = |index: usize| u64::from_be_bytes(numbers[slot].as_chunks().0[index]);
+            let (a, b, c, d) = (word(3), word(2), word(1), word(0));
+            limbs[0][slot] = a & LIMB;
+            limbs[1][slot] = (a >> 52 | b << 12) & LIMB;
+            limbs[2][slot] = (b >> 40 | c << 24) & LIMB;
+            limbs[3][slot] = (c >> 28 | d << 36) & LIMB;
+            limbs[4][slot] = d >> 16;
+        }
+        Self(cast(limbs))
     }
 
     /// The least residues, big-endian.

@@ -64,8 +64,11 @@ fn compute(job: Job) -> Zeroizing<Vec<Xy>> {
         Job::Evaluate(x, lists) => in_vectors(lists, |lists| {
             let mut sum = Projective::infinity();
             for degree in (0..lists.iter().map(|list| list.len()).max().unwrap_or(0)).rev() {
-                let coefficients = Projective::read(lists.map(|list| list.get(degree).unwrap_or(&INFINITY)));
-                sum = times_small(sum, x).plus(&coefficients);
+                let mut coefficients = [&INFINITY; SLOTS];
+                for slot in 0..SLOTS {
+                    coefficients[slot] = lists[slot].get(degree).unwrap_or(&&INFINITY);
+                }
+                sum = times_small(sum, x).plus(&Projective::read(coefficients));
             }
             sum
         }),

@@ -31,7 +31,12 @@ impl Projective {
 
     #[target_feature(enable = "avx512ifma")]
     pub fn read(points: [&Xy; SLOTS]) -> Self {
-        let [x, y] = [0, 1].map(|half| Element::read(points.map(|point| &point.as_chunks().0[half])));
+        let mut halves = [[&[0; 32]; SLOTS]; 2];
+        for slot in 0..SLOTS {
+            [halves[0][slot], halves[1][slot]] =
+                bytemuck::cast_ref::<_, [[u8; 32]; 2]>(points[slot]).each_ref();
+        }
+        let (x, y) = (Element::read(halves[0]), Element::read(halves[1]));
         // The group's order is odd, so no point on the curve has y = 0.
         Self { x, y, z: Element::small(1) }.or_if(y.is_zero(), &Self::infinity())
     }

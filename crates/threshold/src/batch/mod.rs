@@ -1,5 +1,5 @@
-//! Checking many BIP 340 signatures. `eightfold` works out each one's own equation. Without it, one random combination of
-//! all the equations is tried first, which is the BIP's batch verification. Both see public values only.
+//! Checking many BIP 340 signatures. One random combination of all their equations is tried first, which is the BIP's batch
+//! verification. If that fails, or they are few, each one's own equation decides. Both see public values only.
 
 use std::collections::BTreeMap;
 
@@ -12,12 +12,14 @@ use crate::{
     arithmetic::{Secrecy, arithmetic, points, xy},
     curve::{Point, PublicScalar},
     hash::Hasher,
-    multiscalar::sum_of_products,
+    multiscalar::{sum_of_products, sum_of_products_on},
     verify,
 };
 
 /// Fewer signatures are cheaper for libsecp256k1 to check one by one.
 const MIN_COMBINED: usize = 16;
+/// And fewer than this for `eightfold`.
+const MIN_COMBINED_EIGHTFOLD: usize = 192;
 
 /// That a key has signed a message.
 #[derive(Clone, Copy, Debug)]
@@ -63,9 +65,11 @@ impl Arithmetic {
         let alone = |Claim { key, message, signature, .. }: &Claim| {
             XOnlyPublicKey::from_slice(key).is_ok_and(|key| verify(&key, message, signature))
         };
-        match self.processor(Secrecy::Public, claims.len()) {
+        let processor = self.processor(Secrecy::Public, claims.len());
+        let min_combined = if processor.is_some() { MIN_COMBINED_EIGHTFOLD } else { MIN_COMBINED };
+        match processor {
+            _ if claims.len() >= min_combined && verify_all(processor, claims) => vec![true; claims.len()],
             Some(processor) => verify_side_by_side(processor, claims),
-            None if claims.len() >= MIN_COMBINED && verify_all(claims) => vec![true; claims.len()],
             None => claims.iter().map(alone).collect(),
         }
     }
@@ -91,8 +95,8 @@ fn verify_side_by_side(processor: Processor, claims: &[Claim]) -> Vec<bool> {
 }
 
 /// Whether [`verify`] would pass every claim. It errs with a chance of 2^-128, and only to say yes.
-pub(crate) fn verify_all(claims: &[Claim]) -> bool {
-    holds(claims, weights(claims)).unwrap_or(false)
+pub(crate) fn verify_all(processor: Option<Processor>, claims: &[Claim]) -> bool {
+    holds(processor, claims, weights(claims)).unwrap_or(false)
 }
 
 /// Hashed from all that they test, so that nobody can choose errors that cancel. Short ones halve the nonces' cost.
@@ -108,7 +112,11 @@ fn weights(claims: &[Claim]) -> impl Iterator<Item = Scalar> + use<> {
 }
 
 /// `Σ a·s · G = Σ a·R + Σ a·e·P`. `None` if a point or a number is out of range.
-fn holds(claims: &[Claim], weights: impl Iterator<Item = Scalar>) -> Option<bool> {
+fn holds(
+    processor: Option<Processor>,
+    claims: &[Claim],
+    weights: impl Iterator<Item = Scalar>,
+) -> Option<bool> {
     let challenges = Hasher::new("BIP0340/challenge");
     let (mut total, mut terms) = (Scalar::ZERO, Vec::with_capacity(2 * claims.len()));
     // A busy account's key is read and multiplied once.
@@ -125,7 +133,8 @@ fn holds(claims: &[Claim], weights: impl Iterator<Item = Scalar>) -> Option<bool
     for (key, (y, factor)) in keys {
         terms.push((hinted(key, y).or_else(|| lift(key))?, factor));
     }
-    Some(sum_of_products(&terms) == ProjectivePoint::mul_by_generator(&total))
+    let sum = processor.map_or_else(|| sum_of_products(&terms), |it| sum_of_products_on(it, &terms));
+    Some(sum == ProjectivePoint::mul_by_generator(&total))
 }
 
 fn nonce_of(signature: &Signature) -> [u8; 32] {

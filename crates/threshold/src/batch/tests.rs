@@ -5,7 +5,9 @@ use crate::{Secret, tagged_hash};
 fn verify_all(claims: &[Claim]) -> bool {
     let twice = [claims, claims].concat();
     assert_eq!(Arithmetic::Auto.verify_each(&twice), twice.iter().map(passes_alone).collect::<Vec<_>>());
-    super::verify_all(claims)
+    let verdict = super::verify_all(None, claims);
+    assert_eq!(super::verify_all(Processor::detect(), claims), verdict);
+    verdict
 }
 
 /// Every third is by the same key.
@@ -44,6 +46,13 @@ fn genuine_batches_of_any_size_pass() {
     let claims = genuine(600);
     assert!([0, 1, 2, 3, 4, 50, 600].iter().all(|count| verify_all(&claims[..*count])));
     assert!(verify_all(&[claims[1]; 5]));
+}
+
+#[test]
+fn a_forgery_in_a_batch_that_is_combined_spoils_no_other_verdict() {
+    let mut claims = genuine(MIN_COMBINED_EIGHTFOLD as u32);
+    shift(&mut claims[7], Scalar::ONE);
+    assert!(!verify_all(&claims));
 }
 
 #[test]
@@ -122,6 +131,6 @@ fn errors_that_cancel_under_the_honest_weights_change_the_weights() {
     let (mut forged, known) = (honest.clone(), weights(&honest).take(2).collect::<Vec<_>>());
     shift(&mut forged[0], known[1]);
     shift(&mut forged[1], -known[0]);
-    assert_eq!(holds(&forged, weights(&honest)), Some(true));
+    assert_eq!(holds(None, &forged, weights(&honest)), Some(true));
     assert!(!verify_all(&forged));
 }

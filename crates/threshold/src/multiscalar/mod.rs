@@ -6,8 +6,11 @@ mod table;
 mod tests;
 
 use buckets::{Buckets, Finite};
-use k256::{AffinePoint, ProjectivePoint, Scalar};
+use eightfold::{Job, Processor, Xy};
+use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::point::AffineCoordinates};
 pub(crate) use table::{GENERATOR, Table};
+
+use crate::{arithmetic::points, curve::Point};
 
 /// The sum of each point times its scalar. Short scalars cost less.
 pub(crate) fn sum_of_products(terms: &[(AffinePoint, Scalar)]) -> ProjectivePoint {
@@ -20,7 +23,7 @@ pub(crate) fn sum_of_products(terms: &[(AffinePoint, Scalar)]) -> ProjectivePoin
     for (point, scalar) in terms {
         let Some(point) = Finite::new(point) else { continue };
         let negated = point.negated();
-        for (place, digit) in signed_digits(scalar, width).take(places).enumerate().filter(|it| it.1 != 0) {
+        for (place, digit) in signed_digits(scalar, width).enumerate().filter(|it| it.1 != 0) {
             let bucket = digit.unsigned_abs() as usize * places + place;
             by_digit.put(bucket, if digit > 0 { point } else { negated });
         }
@@ -48,14 +51,52 @@ pub(crate) fn sum_of_products(terms: &[(AffinePoint, Scalar)]) -> ProjectivePoin
     })
 }
 
+/// The same sum, with `eightfold` adding up eight buckets at a time.
+pub(crate) fn sum_of_products_on(processor: Processor, terms: &[(AffinePoint, Scalar)]) -> ProjectivePoint {
+    let width = (terms.len().max(1).ilog2() as usize).saturating_sub(3).clamp(4, 9);
+    let (places, digits) = (256 / width + 1, 1 << (width - 1));
+    let xy = |point: AffinePoint| bytemuck::cast::<[[u8; 32]; 2], Xy>([point.x().into(), point.y().into()]);
+    let signed: Vec<_> = terms.iter().map(|(point, _)| [xy(*point), xy(-*point)]).collect();
+
+    let bucket = |number| (number, Vec::with_capacity(2 * terms.len() / digits));
+    let mut buckets: Vec<_> = (0..(digits + 1) * places).map(bucket).collect();
+    for ((_, scalar), signed) in terms.iter().zip(&signed) {
+        for (place, digit) in signed_digits(scalar, width).enumerate() {
+            if digit != 0 {
+                buckets[digit.unsigned_abs() as usize * places + place]
+                    .1
+                    .push(&signed[usize::from(digit < 0)]);
+            }
+        }
+    }
+    // The eight sums of a vector take as long as the longest.
+    buckets.sort_unstable_by_key(|(_, points)| points.len());
+    let (numbers, by_digit): (Vec<_>, Vec<_>) = buckets.into_iter().filter(|it| !it.1.is_empty()).unzip();
+    let sums = processor.run(Job::Evaluate(1, &by_digit));
+
+    // A bucket's sum counts once for each bit of its digit.
+    let mut by_bit = vec![Vec::new(); places * width];
+    for (number, sum) in numbers.iter().zip(sums.iter()) {
+        let (digit, place) = (number / places, number % places);
+        (0..width).filter(|bit| digit >> bit & 1 == 1).for_each(|bit| by_bit[place * width + bit].push(sum));
+    }
+    let by_bit: Vec<_> = points(processor.run(Job::Evaluate(1, &by_bit))).collect();
+    by_bit.into_iter().rev().fold(ProjectivePoint::IDENTITY, |total, sum| {
+        total.double() + sum.map_or(AffinePoint::IDENTITY, Point::to_affine)
+    })
+}
+
 /// The scalar in base 2^width, lowest place first, with digits of at most half the base either side of zero.
 /// The last one that is not zero may lie one place beyond the scalar's 256 bits.
 fn signed_digits(scalar: &Scalar, width: usize) -> impl Iterator<Item = i32> {
-    let bytes = scalar.to_bytes();
-    let byte = move |index: usize| if index < 32 { i32::from(bytes[31 - index]) } else { 0 };
+    let mut bytes = [0; 34];
+    bytes[2..].copy_from_slice(&scalar.to_bytes());
+    bytes.reverse();
     let (base, mut carry) = (1 << width, 0);
-    (0..).step_by(width).map(move |bit| {
-        let digit = ((byte(bit / 8) | byte(bit / 8 + 1) << 8) >> (bit % 8) & (base - 1)) + carry;
+    (0..256 / width + 1).map(move |place| {
+        let (byte, shift) = (place * width / 8, place * width % 8);
+        let digit =
+            (i32::from(u16::from_le_bytes([bytes[byte], bytes[byte + 1]])) >> shift & (base - 1)) + carry;
         carry = i32::from(digit > base / 2);
         digit - carry * base
     })

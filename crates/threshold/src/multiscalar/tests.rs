@@ -21,7 +21,9 @@ fn agrees_with_the_library_at_every_width() {
     terms.extend((0..4096).map(|i| (point(&scalar(i)), scalar(!i))));
     let products: Vec<_> = terms.iter().map(|(point, scalar)| *point * scalar).collect();
     for count in (0..=20).chain((5..=12).map(|power| 1 << power)) {
-        assert_eq!(sum_of_products(&terms[..count]), products[..count].iter().sum::<ProjectivePoint>());
+        let expected: ProjectivePoint = products[..count].iter().sum();
+        assert_eq!(sum_of_products(&terms[..count]), expected);
+        assert!(Processor::detect().is_none_or(|it| sum_of_products_on(it, &terms[..count]) == expected));
     }
 }
 
@@ -56,7 +58,7 @@ fn a_table_gives_the_products_that_libsecp256k1_does() {
     let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power + power)).take(256);
     let edges = powers.flat_map(|power| [power, -power, power - Scalar::ONE]);
     let scalars: Vec<_> = edges.chain((0..300).map(scalar)).collect();
-    let point = crate::curve::Point::generator().times(&scalar(0)).unwrap();
+    let point = Point::generator().times(&scalar(0)).unwrap();
     let expected: Vec<_> = scalars.iter().map(|scalar| point.times(scalar)).collect();
     for width in 4..=9 {
         assert_eq!(Table::new(point, width).times_each(&scalars), expected, "width {width}");

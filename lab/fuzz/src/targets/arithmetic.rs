@@ -74,14 +74,14 @@ fn compare_sums(x: u32, items: &[[[u8; 32]; 3]]) {
     let secret_terms: Vec<_> = items.iter().map(|(k, p, _)| (k, xy(p))).collect();
     let with_points: Vec<_> = items.iter().zip(&images).map(|((k, p, _), q)| (*k, xy(p), xy(q))).collect();
     let with_scalars: Vec<_> = items.iter().map(|(k, p, s)| (*k, xy(p), *s)).collect();
-    let list = [items.iter().map(|(_, p, _)| xy(p)).collect()];
+    let list: Vec<_> = items.iter().map(|(_, p, _)| xy(p)).collect();
     let value =
         items.iter().rev().fold(ProjectivePoint::IDENTITY, |sum, (_, p, _)| sum * Scalar::from(x) + p);
     check(Job::SecretTimesGenerator(&secrets), &images);
     check(Job::SecretTimes(&secret_terms), &products);
     check(Job::TimesPlus(&with_points), &sums);
     check(Job::TimesPlusGenerator(&with_scalars), &sums);
-    check(Job::Evaluate(x, &list), &[value]);
+    check(Job::Evaluate(x, &[list.iter().collect()]), &[value]);
 }
 
 fn xy(point: &ProjectivePoint) -> Xy {
