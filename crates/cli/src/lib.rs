@@ -25,6 +25,10 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+/// A state is copied on one thread and dropped on another. With glibc's allocator, that is a fifth of what a request costs.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A federation that holds a bridge's coins under a threshold key, and changes signers without stopping.
 #[derive(Parser)]
 #[command(name = "custody", version = version())]
