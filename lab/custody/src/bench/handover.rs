@@ -113,6 +113,9 @@ fn print(report: &Report, json: bool) -> Result<()> {
     for (kind, bytes) in &report.log_rate.log_bytes_per_s_of {
         println!("{:<31} {bytes}", format!("log_bytes_per_s_of.{kind}"));
     }
+    for (role, cpu_us) in &report.cpu_us_per_request {
+        println!("{:<32}{cpu_us}", format!("cpu_us_per_request.{role}"));
+    }
     for (name, traffic) in &report.replicas {
         println!("{:<32}{}", format!("{name}.received_bytes"), traffic.received_bytes);
         println!("{:<32}{}", format!("{name}.sent_bytes"), traffic.sent_bytes);

@@ -5,18 +5,16 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bulletin::{Block, Reader};
-use federation::{Body, Entry, Position, State, Statement, Timestamp};
+use bytes::Bytes;
+use federation::{Body, Digest, Entry, Position, State, Statement, Timestamp};
 use follower::Federation;
 use rayon::prelude::*;
 use serde::Serialize;
 use tokio::{runtime::Handle, sync::watch};
 
 use crate::{history::LogBlock, lock};
-
-/// Fewer entries are not worth waking other threads for.
-const ENTRIES_PER_THREAD: usize = 64;
 
 /// How the log has grown.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -59,6 +57,18 @@ pub(super) struct Kept {
     /// and a few milliseconds of consensus.
     pub(super) clock_offset_us: Option<i64>,
     pub(super) fork: Option<String>,
+    /// Entries, and whether they opened in a batch.
+    unconfirmed: Vec<(Bytes, bool)>,
+}
+
+impl Kept {
+    /// Has libsecp256k1 judge each entry alone. Under load, that would take processors from the nodes that are measured.
+    pub(super) fn confirm_signatures(&mut self, federation: &Digest) -> Result<()> {
+        let agrees = |(bytes, opened): (Bytes, bool)| Entry::open(&bytes, federation).is_ok() == opened;
+        let all_agree = std::mem::take(&mut self.unconfirmed).into_par_iter().all(agrees);
+        ensure!(all_agree, "an entry's signature has one verdict in a batch, and another alone");
+        Ok(())
+    }
 }
 
 /// The thread ends when the last receiver of states is dropped.
@@ -89,13 +99,15 @@ pub(super) fn follow(
 fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
     let (id, time_us) = (*state.id(), block.timestamp_ms * 1_000);
     let offset_us = service::now_us() as i64 - time_us as i64;
-    let entries = block.entries.par_iter().with_min_len(ENTRIES_PER_THREAD);
-    let opened: Vec<Option<Entry>> = entries.map(|bytes| Entry::open(bytes, &id).ok()).collect();
+    let entries: Vec<_> = block.entries.iter().map(|bytes| &**bytes).collect();
+    let opened: Vec<_> = Entry::open_all(&entries, &id).into_iter().map(Result::ok).collect();
+    let verdicts: Vec<_> = block.entries.iter().cloned().zip(opened.iter().map(Option::is_some)).collect();
     let kinds: Vec<_> = opened.iter().map(|entry| kind_of(entry.as_ref())).collect();
     let entries: Vec<Entry> = opened.into_iter().flatten().collect();
     let gap_ms = state.active().map_or(0, |_| block.timestamp_ms.saturating_sub(state.now().0));
     let events = state.apply(&block.hash, Timestamp(block.timestamp_ms), &entries);
     let mut kept = lock(kept);
+    kept.unconfirmed.extend(verdicts);
     (kept.tally.position, kept.tally.time) = (state.position(), state.now());
     for (kind, entry) in kinds.into_iter().zip(&block.entries) {
         *kept.tally.bytes.entry(kind).or_default() += entry.len() as u64;

@@ -279,7 +279,8 @@ impl Recorder {
         let submissions = ledger::submissions(sim).await.context("reading the ledger's record")?;
         self.catch_up().await?;
 
-        let (kept, watched) = (lock(&self.log), lock(&self.ledger));
+        let (mut kept, watched) = (lock(&self.log), lock(&self.ledger));
+        kept.confirm_signatures(&self.federation.genesis.id)?;
         let mut log = kept.blocks.clone();
         let offset_us = kept.clock_offset_us.unwrap_or(0);
         log.iter_mut().for_each(|block| block.time_us = block.time_us.saturating_add_signed(offset_us));

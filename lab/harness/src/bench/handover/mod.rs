@@ -132,6 +132,9 @@ pub struct Report {
     pub log_rate: LogRate,
     /// The processor time of all nodes, from their starts.
     pub run_cpu_s: f64,
+    /// In a steady run, the processor time that one node in each role took for a request, and the benchmark itself.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub cpu_us_per_request: BTreeMap<&'static str, f64>,
     /// What each replica has received and sent since its start, if the links run through relays.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub replicas: BTreeMap<String, Traffic>,
@@ -199,6 +202,7 @@ pub async fn run(
     if plan.steady.is_some() {
         spans.push((None, usage.take().await));
     }
+    let cpu_s_of_one = plan.steady.map(|_| usage.cpu_s_of_one());
     let history = recorder.finish().await?;
     network.map(Network::confirm).transpose()?;
     let (log, replicas) = (recorder.log_growth(), replicas_traffic(devnet, network));
@@ -214,6 +218,7 @@ pub async fn run(
         Ok(run.figures(span.as_ref(), *used))
     };
     let each = spans.iter().map(measure).collect::<Result<Vec<Figures>>>()?;
+    let per_request = |(role, cpu_s)| (role, figures::rounded(cpu_s * 1e6 / run.waits.len() as f64));
     Ok(Report {
         correct: violations.is_empty(),
         sent: run.waits.len(),
@@ -222,6 +227,7 @@ pub async fn run(
         log,
         log_rate,
         run_cpu_s: figures::rounded(usage.run_cpu_s),
+        cpu_us_per_request: cpu_s_of_one.into_iter().flatten().map(per_request).collect(),
         replicas,
         replica_received_per_log_byte: most_received
             .map(|bytes| figures::rounded(bytes as f64 / log.log_bytes as f64)),

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use cpu_time::ProcessTime;
 use futures::future::join_all;
 
 use crate::{
@@ -33,12 +34,23 @@ pub(super) struct Usage<'a> {
     used: Used,
     /// All nodes, from their starts up to the last reading.
     pub(super) run_cpu_s: f64,
+    /// From the first reading to the last.
+    cpu_s_of: HashMap<Role, f64>,
+    own_start: ProcessTime,
 }
 
 impl<'a> Usage<'a> {
     pub(super) async fn new(devnet: &'a Devnet) -> Self {
-        let mut usage = Self { devnet, last: HashMap::new(), used: Used::default(), run_cpu_s: 0.0 };
+        let mut usage = Self {
+            devnet,
+            last: HashMap::new(),
+            used: Used::default(),
+            run_cpu_s: 0.0,
+            cpu_s_of: HashMap::new(),
+            own_start: ProcessTime::now(),
+        };
         usage.take().await;
+        usage.cpu_s_of.clear();
         usage
     }
 
@@ -58,6 +70,19 @@ impl<'a> Usage<'a> {
         let measured = self.devnet.with_role(Role::Signer).count() - self.used.unmeasured;
         self.used.received_bytes = self.used.received_bytes.map(|sum| sum / measured.max(1) as f64);
         std::mem::take(&mut self.used)
+    }
+
+    /// The processor time of one node in each role, and of this process, since the first reading.
+    pub(super) fn cpu_s_of_one(&self) -> [(&'static str, f64); 5] {
+        let mean =
+            |role| self.cpu_s_of.get(&role).unwrap_or(&0.0) / self.devnet.with_role(role).count() as f64;
+        [
+            ("signer", mean(Role::Signer)),
+            ("replica", mean(Role::Bulletin)),
+            ("gateway", mean(Role::Gateway)),
+            ("ledger", mean(Role::Ledger)),
+            ("load", self.own_start.elapsed().as_secs_f64()),
+        ]
     }
 
     /// Takes a last reading of a node that is about to be killed.
@@ -82,6 +107,7 @@ impl<'a> Usage<'a> {
     fn note(&mut self, node: &'a Node, metrics: &Metrics) {
         let since_s = self.growth(node, metrics, "process_cpu_time_seconds");
         self.run_cpu_s += since_s;
+        *self.cpu_s_of.entry(node.role).or_default() += since_s;
         if node.role != Role::Signer {
             return;
         }
