@@ -66,7 +66,7 @@ pub struct Params {
     pub presence_ms: u64,
     /// New requests are turned away while a payout has waited this long for the ledger.
     pub max_backlog_ms: u64,
-    /// New requests are turned away while this many withdrawals wait for the ledger.
+    /// New requests are turned away while this many withdrawals wait for the ledger. Reports tell of that up to 1.2 s late.
     pub max_backlog: u64,
     /// The coins that the planner makes are one part in this many of the vault.
     pub pool_coins: u64,
@@ -104,7 +104,7 @@ impl Default for Params {
             liquidity_patience_ms: 20_000,
             presence_ms: 15_000,
             max_backlog_ms: 10_000,
-            max_backlog: 15_000,
+            max_backlog: 60_000,
             pool_coins: 500,
             max_coins: 46_000,
             snapshot_interval: 100_000,

@@ -21,6 +21,8 @@ const BLOCK_MS: u64 = 25;
 /// For spacing payouts, a coin counts in full if it is one part in this many of a piece, and holds the money for
 /// a payout's children. Smaller ones count by value.
 const USABLE_PARTS: u64 = 8;
+/// A batch that outgrows its coin leaves one part in this many to spare. Changing coins for each request slows every node.
+const SPARE_PARTS: u64 = 16;
 /// A lack of coins shows for this long, and for no less than a settlement, so that monitoring cannot miss it.
 const UNFUNDED_SHOWS_MS: u64 = 60_000;
 
@@ -147,7 +149,13 @@ impl State {
         } else {
             let pool = self.vault.pool(batch.epoch)?;
             let last = batch.inputs.last().filter(|last| !self.vault.is_orphan(&last.outpoint.txid));
-            match last.and_then(|last| pool.best_fit(need(0) - batch.surplus + last.amount)) {
+            let next_after = |last: &Coin| {
+                let least = need(0) - batch.surplus + last.amount;
+                let spare = least / SPARE_PARTS;
+                let roomy = pool.best_fit(least + spare).filter(|coin| coin.amount <= least + spare * 2);
+                roomy.or_else(|| pool.best_fit(least))
+            };
+            match last.and_then(next_after) {
                 Some(coin) => (vec![coin], true),
                 None => (pool.cover(|added| need(added) - batch.surplus, room)?, false),
             }
