@@ -249,7 +249,9 @@ class Scenario:
         for path, data in files("signer"):
             if (digest := hashlib.sha256(data).digest()) not in seen:
                 seen.add(digest)
-                net.record("file", path=str(path.relative_to(net.folder)), hex="" if digest in public else data.hex())
+                # A signer's snapshot is a replica's and a signature. Every 32 bytes that reach into that are kept.
+                own = data[-64 - 31 :] if hashlib.sha256(data[:-64]).digest() in public else data
+                net.record("file", path=str(path.relative_to(net.folder)), hex="" if digest in public else own.hex())
         for name in net.names("signer"):
             words = set(re.findall("[0-9a-fA-F]{64}", (net.folder / f"{name}.log").read_text(errors="replace")))
             net.record("printed", node=name, words=sorted(words))
