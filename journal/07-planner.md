@@ -88,7 +88,8 @@ spent.
   coin that will do, and changes it for the next as it grows. So a coin can return to its pool, but only from the open batch, which is no
   transaction and has no mandate. P1 rests where it did: `Vault::take` and `launch`, and nothing returns a coin from a flight.
 - **A batch stays with its key** while that can fund it. With coins that fit so closely, going back to the active key whenever it could pay
-  would cut a handover's batches short. A batch still starts under the active key if it can.
+  would cut a handover's batches short. A request leaves the open batch only if another saves vbytes, which
+  takes [more than one further coin](08-raising-a-fee.md#the-choice).
 - **Payouts are spaced by usable coins.** Dust counts only by its value, and the spacing grows while no block settles.
 - **`genesis assemble` follows the ledger's pace** in the batch interval, the pool, and how long a request may wait for coins.
 
@@ -206,7 +207,8 @@ Yes, with these limits.
   `liquidity_short` is raised.
 - A request for more than the 1,650 largest free coins is refused, and must be asked for in parts. With 40,000 equal coins that is 4% of the
   vault.
-- One that needs more than 170 coins is paid at `max_fee_rate`, since it cannot be version 3. In a run on equal coins those make fees 5 to
-  11 times the market's, against 2 to 3.
+- One that needs more than 170 coins [is charged `max_fee_rate`](08-raising-a-fee.md#a-payment-too-large-for-version-3), since it cannot be version 3.
+- The float still has its fractions, and gathering stays. We meant to replace them with one target of free value. But each is there for a measured failure above, and
+  gathering is what sweeps 99% of the coins in three blocks, so we left them.
 - A handover with little traffic misses 25 vB, and costs up to 32. No rule avoids that without waits of about 120 ms. Whoever prefers that
   sets `batch_interval_ms = 120`.

@@ -11,7 +11,7 @@ through their moves, which cost 111 vB each. One of them, of 5,000 sat, held up 
 
 | Option | Verdict |
 |---|---|
-| Charge each deposit its sweeping | The only way to make the sender pay, but a bridge must mint what was paid in: deposits are credited in full |
+| Charge each deposit its sweeping | The only way to make the sender pay. We first rejected it, and now do it when prices are on. It covers the fee rate of the deposit's day, so the rules below are still needed |
 | A least deposit that follows the market | A depositor could not know it when paying, and dust is paid in while fees are low. P3's fates would depend on more than the chain |
 | **Built:** `min_deposit` is at least 58 vB at `max_fee_rate`, and 330 sat; 30,000 by default | No credited coin is ever worth less than its input. Smaller ones are held, and enter no pool |
 | That alone | Our first guess. It bounds what one coin costs and not how many there are: 2,000 coins of 30,000 sat overdrew the same reserve |
@@ -23,12 +23,27 @@ through their moves, which cost 111 vB each. One of them, of 5,000 sat, held up 
 
 A coin is small if sweeping it at `max_fee_rate` takes more than a quarter of it. The *spare reserve* is what exceeds the floor and twice
 the cost of the other coins' inputs: once for this handover, and as much again so that payouts go on after it. Sweeps of small coins, and
-all moves, wait for that. Writing off coins that are not worth their fee waits until the reserve can bear it. No epoch waits for a held coin
-below `min_deposit`. `sweep_cost`, and so the alarm `reserve_short` and the check before a rotation, ask for all of this. The rule came with
-`996cbcf`.
+all moves, wait for that (`996cbcf`). `sweep_cost`, and so the alarm `reserve_short` and the check before a rotation, ask for all of this.
+
+Each later fix asked the reserve a question of its own, until there were seven, and they disagreed. A sweep could overdraw the reserve and its child could not,
+so with a small reserve one jump in fees kept the old epoch from ever retiring. Since `b45ad23` every fee has one of [five priorities](../docs/protocol.md#planning), and
+`State::budget` alone says what each may spend. Small coins wait only so that withdrawals can go on: once those have stopped, they are swept with the rest.
 
 **What it costs.** Enough small coins can make a retirement wait until fees fall or the reserve is topped up. The large coins are handed
 over meanwhile, and withdrawals go on. We prefer that to spending depositors' money, since operators can end it at any time.
+
+## A held deposit is a debt, and not a coin
+
+Each held deposit used to keep a coin of its own, so every handover moved every one again, at 101 vB each, for ever. After 600 late deposits and 600 without a memo, a later
+handover of 20 other coins spent 1,220. It now spends fewer than 60.
+
+| Option | Verdict |
+|---|---|
+| A coin for each deposit, for ever | It made "is it releasable?" easy. It also needed moves that a retirement waits for, and children that keep a coin whole |
+| One shared coin for all held deposits | Not built. A release would need a transaction, and that coin would still need rules of its own |
+| **Built** (`b45ad23`): the coin becomes an ordinary one as soon as that is safe | That is at once if the deposit lacks only a memo, and otherwise after one move, which joins many. Held money can then fund withdrawals, as every depositor's does, and the books still owe it |
+
+No epoch waits for a move, so a move can arrive after the key that it pays has retired too. Its deposits are then not released until that key has been swept.
 
 ## A spike in fees decides nothing for good
 
@@ -43,7 +58,7 @@ the fix is `96f916f`.
 | A handover starts in a four-block spike, with a thin reserve | the reserve ended below zero | it does not |
 
 The cause was the same each time: a decision for good, taken at the fee rate of one moment. The state now remembers the rates of the last
-`grace_blocks` blocks, and more than twice the lowest is a **spike**. In a spike nothing is written off, a retirement waits for held coins,
+`grace_blocks` blocks, and more than twice the lowest is a **spike**. In a spike nothing is written off,
 and a sweep goes only if the reserve can pay. Fees that stay high stop being a spike, so a handover still ends. `grace_blocks` was chosen
 because it already says how long the old operators can be asked to stay.
 

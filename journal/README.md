@@ -18,10 +18,10 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 5 | [The state machine](05-state-machine.md) | One pure function of the log fixes every transaction, so signers have nothing to validate. |
 | 6 | [Rules and attestations](06-rules-and-attestations.md) | The rules have a version and a recorded log, and members attest their state in every report. |
 | 7 | [The planner](07-planner.md) | The vault is kept in even pieces, a sweep leaves 45% of its value free, and batches follow the ledger's pace. |
-| 8 | [Raising a fee](08-raising-a-fee.md) | No transaction is ever replaced, so a child pays for one that is stuck. |
+| 8 | [Raising a fee](08-raising-a-fee.md) | No transaction is ever replaced, so each payout carries the money for two children: a cheap one at once, and a dear one late. |
 | 9 | [Reorganisations](09-deep-reorganisations.md) | The grace window ends at a height, and a deep reorganisation takes no credit back. |
 | 10 | [Seasoning](10-seasoning.md) | A deposit is credited at once, but its coin is not spent until no rewind can take it away. |
-| 11 | [Dust](11-dust.md) | A deposit that cannot pay for its input is held, and small coins wait for spare reserve. |
+| 11 | [Dust](11-dust.md) | A deposit that cannot pay for its input is held, a held one is moved once, and one budget says what the reserve may pay for. |
 | 12 | [The log's engine](12-log-engine.md) | The log runs on `commonware` simplex, with a flat file for its history. |
 | 13 | [The log's clients](13-log-clients.md) | Writers, readers and returning replicas believe no single replica. |
 | 14 | [Flow control on the log](14-log-flow-control.md) | When the log is slow nobody sends more, and large entries wait before they are ordered. |

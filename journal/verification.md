@@ -66,7 +66,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A robbed operator was told to renew its keys on the same machine | The documents are mended |
 | | An honest dealer that a ceremony did not wait for is listed as `silent` (4 of 2,000 ceremonies) | **Left.** It has no effect |
 | Review of the planner | A giant deposit or dust could get withdrawals refused, or a handover or payout stuck, in five ways | [Giants](07-planner.md) and [dust](11-dust.md) (`37a8ecf`, `e988652`) |
-| | Oversized withdrawals drain the reserve | **Left** ([details](08-raising-a-fee.md)) |
+| | Oversized withdrawals drain the reserve | [The account pays, or the usual rate does](08-raising-a-fee.md#a-payment-too-large-for-version-3) (`b45ad23`) |
 | Review of the arithmetic | One injected fault shifted an escrow's pads, and revealed a share | The dealer stops (`47cb265`) |
 | | No test failed if a key off the curve was read as infinity, and no node said which arithmetic it used | `8b749c3`, `42b0255` |
 | | One table is read by masked loads, and a fault that stays on the curve is not noticed | **Left,** and documented |
@@ -126,6 +126,9 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Smaller ones: a test dialled a port too early, the benchmark looked once for the lead, and `deploy/check` took labels for metrics | `a60378a`, `56131d4`, `2317a3a` |
 | Review of the signer's scheduling | Calls that waited took 79% of the thread that pays. An expelled member, a trickle of sweeps or answers one by one could each hold up a sweep. A payout was submitted nine times, and its test did not assert the count | `df91877` ([calls](18-what-a-peer-may-ask.md#one-call-at-a-time), [sweeps](20-scheduling-sweeps.md#when-to-take-over)) |
 | | Behind idle liars in every region, payouts fell ever further behind | [`769220d`](19-coordinating-payouts.md#nonces-ahead-or-on-demand) |
+| Attacks on the money at `7ebe2eb` | Tight change broke P4, a handover shredded batches, small rises drained the reserve, and held deposits were moved for ever | [Children](08-raising-a-fee.md) and [held deposits](11-dust.md) (`b45ad23`) |
+| The simulator, after that | A retired key's orphan got no child (hostile seed 59), and a move's child stayed in flight (655). In seed 39 the test asked for a child that P1 forbids | [Both are mended](08-raising-a-fee.md#what-we-got-wrong) (`a1158e4`, `5dde52a`), and the test allows for that case |
+| | After a deep reorganisation, with blocks four times as slow, five withdrawals waited up to 129 s for their orphaned coin (hostile seed 1481), and a request was refused (2789) | **Left** |
 
 ## Reviews and runs
 
@@ -186,3 +189,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `a2cc236` | 21 handovers on 74 machines in four regions, under faults | No promise was broken, and nothing was refused. Eight [missed their target](../docs/performance.md#a-machine-for-each-node) for the wait |
 | `c23fc24` | All tests on two vCPUs | All 640 passed, in 11.5 minutes |
 | `a2cc236`, `f0a6483` | `.ci/run` | Passed, in 1,422 and 1,426 s |
+| `b45ad23` to `5dde52a` | The simulator's hostile ledger, after each change to the children | 1 of 300 seeds **failed**, then 1 of 2,000 (1143: an eviction was shown late, and not again after the relayer was rewritten), 2 of 1,500, and 2 of 3,000. At the default patience none of 1,000 did |

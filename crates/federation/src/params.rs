@@ -10,6 +10,8 @@ const DAY_MS: u64 = 86_400_000;
 const BATCHES_PER_BLOCK: u64 = 60;
 /// Longer batches would save next to nothing more.
 const MAX_PACED_INTERVAL_MS: u64 = 10_000;
+/// However few coins are free, an accepted withdrawal waits no longer than this for its payout.
+pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
 /// With this many pieces for each payout in flight, payouts tie up at most a fifth of the vault.
 const PIECES_PER_PAYOUT: u64 = 5;
 /// Beyond this, a handover would spend more on new coins than a quarter of what it spends on the old.
@@ -195,7 +197,7 @@ impl Params {
             ("max_fee_rate", self.max_fee_rate.0, self.min_fee_rate.0, 100_000),
             ("min_deposit", self.min_deposit.to_sat(), self.least_min_deposit().to_sat(), coin),
             ("fee_patience_blocks", self.fee_patience_blocks, 3, 1_000),
-            ("batch_interval_ms", self.batch_interval_ms, 0, crate::planner::MAX_BATCH_INTERVAL_MS),
+            ("batch_interval_ms", self.batch_interval_ms, 0, MAX_BATCH_INTERVAL_MS),
             ("phase_deadline_ms", self.phase_deadline_ms, 100, DAY_MS),
             ("max_key_age_days", self.max_key_age_days, 0, 3_650),
             ("request_lifetime_s", self.request_lifetime_s, 1, DAY_MS / 1_000),

@@ -11,7 +11,7 @@ use std::{cell::OnceCell, collections::BTreeSet};
 
 use bitcoin::{Amount, Txid};
 
-use super::Draft;
+use super::draft::Draft;
 use crate::{
     FeeRate, Planned, Purpose, State,
     budget::Priority,

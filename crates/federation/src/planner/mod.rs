@@ -3,6 +3,7 @@
 //! active key. `pieces` says how large the new coins are, and `float` how much stays free meanwhile.
 
 mod child;
+mod draft;
 mod float;
 mod moves;
 mod payout;
@@ -12,22 +13,18 @@ mod upkeep;
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, Txid, hashes::Hash};
+use bitcoin::Amount;
+use draft::MAX_VBYTES;
 use payout::Batch;
-pub(crate) use payout::{Funding, MAX_BATCH_INTERVAL_MS, Unfunded};
+pub(crate) use payout::{Funding, Unfunded};
 use serde::{Deserialize, Serialize};
 pub use sweep::MAX_SWEEP_INPUTS;
 
 use crate::{
-    Epoch, Event, FeeRate, Height, Params, Planned, Purpose, State, Uptime,
-    books::signed,
-    coin::{Coin, value_of},
-    transaction::{DUST, MAX_PAYOUT_VBYTES, Payment, Size},
+    Epoch, Event, FeeRate, Height, Params, Planned, Purpose, State, Uptime, coin::Coin, transaction::Size,
     vault::Flight,
 };
 
-/// Standard transactions end at 100,000 vB and clusters at 101,000. This leaves room for children.
-const MAX_VBYTES: u64 = 95_000;
 /// Planning a whole sweep, or all the upkeep that is due, in one block of the log would stall every node's payouts.
 const MAX_RESHAPED_PER_BLOCK: usize = 8;
 
@@ -100,22 +97,6 @@ impl Planner {
     }
 }
 
-/// A transaction whose coins have been taken, and whose outputs are chosen.
-struct Draft {
-    purpose: Purpose,
-    signer: Epoch,
-    inputs: Vec<Coin>,
-    payments: Vec<Payment>,
-    change: Vec<Amount>,
-}
-
-impl Draft {
-    fn fee(&self) -> Amount {
-        let outputs = self.payments.iter().map(|payment| payment.amount).chain(self.change.iter().copied());
-        value_of(&self.inputs) - outputs.sum()
-    }
-}
-
 impl State {
     /// Runs at the end of each block of the log. Payouts come first.
     pub(crate) fn plan(&mut self) {
@@ -138,41 +119,6 @@ impl State {
         self.plan_upkeep();
         self.space_payouts();
         self.retire_emptied_epochs();
-    }
-
-    /// Fixes a transaction for good. It is never replaced, so it must be valid and standard now.
-    fn launch(&mut self, draft: Draft) {
-        let fee = draft.fee();
-        let Draft { purpose, signer, inputs, payments, change } = draft;
-        let size = Size::of(inputs.len(), change.len() as u64);
-        let vbytes = payments.iter().fold(size, |size, payment| size.with_payment(&payment.script)).vbytes();
-        assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
-        assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
-        let destination = self.active_epoch();
-        let parent = purpose.parent().and_then(|txid| self.vault.flight_of(&txid));
-        let own_version = if purpose == Purpose::Payout && vbytes <= MAX_PAYOUT_VBYTES { 3 } else { 2 };
-        let mut planned = Planned {
-            number: self.vault.next_number(),
-            txid: Txid::all_zeros(),
-            version: parent.map_or(own_version, |parent| parent.planned.version),
-            purpose,
-            signer,
-            signer_key: self.activated(signer).group_key,
-            inputs,
-            payments,
-            destination,
-            destination_key: self.activated(destination).group_key,
-            change,
-            fee,
-            vbytes,
-            planned_at: self.uptime,
-            planned_tip: self.tip().max(self.settled_height()),
-        };
-        planned.txid = planned.unsigned().compute_txid();
-        let transaction = Arc::new(planned);
-        self.reserve -= signed(fee);
-        self.vault.launch(Arc::clone(&transaction));
-        self.emit(Event::Planned { transaction });
     }
 
     /// Takes in what a settled transaction of ours has brought.

@@ -3,17 +3,16 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
-use super::{Draft, child::OUTPUTS_FOR_CHILDREN, pieces::cut_into_change};
+use super::{child::OUTPUTS_FOR_CHILDREN, draft::Draft, pieces::cut_into_change};
 use crate::{
     Epoch, FeeRate, Purpose, Request, Sequence, State, Timestamp, Uptime,
     books::Tally,
     coin::{Coin, value_of},
+    params::MAX_BATCH_INTERVAL_MS,
     transaction::{MAX_PAYOUT_VBYTES, Payment, Size},
     vault::Pool,
 };
 
-/// However few coins are free, an accepted withdrawal waits no longer than this for its payout.
-pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
 /// This long after a payout, no more requests are expected.
 const QUIET_MS: u64 = 1_000;
 /// The least time between two blocks of an honest bulletin.

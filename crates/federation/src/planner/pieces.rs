@@ -6,7 +6,7 @@
 
 use bitcoin::Amount;
 
-use super::{Draft, child::OUTPUTS_FOR_CHILDREN};
+use super::{child::OUTPUTS_FOR_CHILDREN, draft::Draft};
 use crate::{
     Epoch, FeeRate, Purpose, State,
     budget::Priority,

@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 
-use super::{Draft, MAX_RESHAPED_PER_BLOCK, float::Liquidity};
+use super::{MAX_RESHAPED_PER_BLOCK, draft::Draft, float::Liquidity};
 use crate::{
     Purpose, State,
     budget::Priority,
