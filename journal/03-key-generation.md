@@ -185,6 +185,43 @@ The escrow's construction and its counting rule held, also in 2,000 random hosti
 - A proposal with a forged card cost every node up to 384 signature checks each time that it was posted. Cards are now checked once, when it
   has t approvals (`96f916f`). Remembering failed proposals would have stopped only strangers.
 
+- A verdict named dealers and not their dealings, so one from another log confirmed a bad share. It now [names what it
+  checked](29-what-a-statement-is-bound-to.md).
+
+## No member can fill the state machine's thread
+
+The state machine has one thread, on which every payout waits. A review found two statements that one member could repeat for nothing: 30,000
+false share proofs took 0.84 s, and as many proposals with an expired key took 1.5 s. So we went through every statement, with one rule:
+**a statement costs about as much as the check of its signature, unless it uses something up.** The log already shares out the bytes.
+
+| Statement | Its dear part | What that uses up |
+|---|---|---|
+| dealing, escrow | proofs; parsing | the author's only one, as before |
+| complaint | a DLEQ proof and a share | the dealer or the author, as before |
+| a child's signatures | one check for each input | the author's one try, as before |
+| share proof, key proof | a signature check | **a false one is its author's last** |
+| proposal | a walk through every epoch, for the keys' ages | **it waits for the last approval,** as the cards' signatures do |
+| a verdict that repeats itself | a count of who is unconfirmed, for each escrow | **it is skipped first** |
+
+The review had missed the last, and it was the dearest: 140 µs each at 43-of-64 with one member absent, against 42 for a false proof (best
+of three, AMD EPYC under heavy load). Holding a false proof against its author is safe only because the proof's basis names the key. Otherwise
+a copy from another log would have disqualified an honest member. We weighed a budget of microseconds for each author, and did not build it:
+it needs a price for every check, and it would turn honest members away too.
+
+## Blame
+
+Operators remove whoever an abort names. An abort for want of the group's signature used to name the members that had not proven their
+share. So five liars of 16 could prove their shares, refuse to sign, and have the one honest member that was down removed, which raised
+their share of the committee. An abort by vote named whoever was late at that moment.
+
+The rule is now that **an abort names members only if they were enough to cause it**, and the history checker holds every abort to that. The
+two aborts above name nobody, and the first lists the absent as absent (`f1e6118`). We weighed two other ways on paper.
+
+| Option | Why not |
+|---|---|
+| Keep proving open until the absent member returns | Liars could then hold a ceremony open for ever. |
+| Sign the proof on the log, where a refusal shows | It takes a second signing protocol, with deadlines of its own, for a case in which more than n − t members have already failed. |
+
 ## Does it still stand?
 
 Yes. Any n − `min_ready` + 1 members can abort a ceremony, which is what `min_ready` asks for. They are named, and custodians can set it to

@@ -85,6 +85,22 @@ snapshot can therefore prove its own committee against 32 bytes that every depos
 the operator names a retired key, its old holders and one lying replica can still deceive the node, so the runbook says where to get the key
 from.
 
+## What failed: a node's own disk
+
+A node believed any file in its own folder whose name was its hash. We had argued that the next signed checkpoint would expose a false one.
+But the interval between snapshots is itself in the state, so a forger could put off the very comparison. Such a signer outlived eight
+checkpoints and a rotation, and showed as healthy.
+
+| Option | Why not |
+|---|---|
+| stop when a checkpoint is signed at a position where we took no snapshot | the forger changes the committee too, and then none is ever signed |
+| start only from a checkpoint that is signed on the log | who signed it is read from the same false state, or else from the whole log at each restart |
+| **a signer signs each file with its identity key** | chosen (`f1e6118`). The key file is encrypted, and lies outside the folder |
+
+Replicas and gateways do not sign theirs. Whoever can write to those folders has the replica's votes or the gateway's index already, and such
+a node is one of the liars that we allow for. The signature has one price: a signer's file no longer equals a replica's. We forgot that the second
+checker relies on that, and it spent five minutes searching snapshots for shares until we told it.
+
 ## Does it still stand?
 
 Yes. More than `f` replicas, together with t custodian keys of any past committee, can still certify a false history and vouch there for an

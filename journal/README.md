@@ -27,7 +27,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 14 | [Flow control on the log](14-log-flow-control.md) | When the log is slow nobody sends more, and large entries wait before they are ordered. |
 | 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation. |
 | 16 | [The anchor and restarts](16-anchor-and-restarts.md) | A signer syncs one hash before it signs, and syncs no snapshot. |
-| 17 | [Trusting a snapshot](17-trusting-a-snapshot.md) | A wiped node believes only a snapshot that the committee in charge signed on the log. |
+| 17 | [Trusting a snapshot](17-trusting-a-snapshot.md) | A wiped node believes only a snapshot that the committee in charge signed on the log, and a signer signs its own. |
 | 18 | [What a peer may ask](18-what-a-peer-may-ask.md) | A peer may ask a signer for only as much work as the log has planned. |
 | 19 | [Coordinating payouts](19-coordinating-payouts.md) | Each key's committee has a lead in each region, and stand-bys step in by waves. |
 | 20 | [Scheduling sweeps](20-scheduling-sweeps.md) | Every member coordinates part of a sweep, and takes over another's once all but a few have finished theirs. |
@@ -39,3 +39,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 26 | [Measuring waits](26-measuring-waits.md) | A wait runs from a request's scheduled time to the ledger's timestamp, and a refusal waits for ever. |
 | 27 | [Real machines and regions](27-real-machines.md) | We measure with a machine for each node, and imitate that network on one host. |
 | 28 | [Fault tests](28-fault-tests.md) | A simulator, chaos, fuzzers and two checkers test the promises, and each check is shown to fail. |
+| 29 | [What a statement is bound to](29-what-a-statement-is-bound-to.md) | Every statement ends with a hash of what its author was looking at, so no copy counts on another log. |

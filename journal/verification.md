@@ -27,7 +27,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Paying customers can drain the reserve, since the withdrawal fee is flat | **Left,** with [alarms](11-dust.md) |
 | | A reorganisation deeper than `reorg_memory_blocks` halts until the old chain returns | **Left.** [Resuming would credit deposits twice](09-deep-reorganisations.md) |
 | | n − `min_ready` + 1 members can abort a ceremony | **Left.** That is what `min_ready` asks for, and they are named |
-| | Share proofs can be replayed while proving lasts | **Left.** Each costs one signature check, and is rate-limited |
+| | Share proofs can be replayed while proving lasts | A false one is now [its author's last](03-key-generation.md#no-member-can-fill-the-state-machines-thread) (`f1e6118`) |
 | | Near `max_fee_rate`, payouts and sweeps pay the same rate | **Left.** A sweep that paid less would be stuck |
 | Review of the nodes | Liars that took turns to hang up, refuse or answer late stopped payouts and sweeps | [Each counts as a refusal](19-coordinating-payouts.md) (`c74f089`) |
 | | A member got round the bounds on its jobs in three ways | [The bounds are a peer's](18-what-a-peer-may-ask.md) (`c74f089`, `57fc50e`) |
@@ -129,6 +129,9 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Attacks on the money at `7ebe2eb` | Tight change broke P4, a handover shredded batches, small rises drained the reserve, and held deposits were moved for ever | [Children](08-raising-a-fee.md) and [held deposits](11-dust.md) (`b45ad23`) |
 | The simulator, after that | A retired key's orphan got no child (hostile seed 59), and a move's child stayed in flight (655). In seed 39 the test asked for a child that P1 forbids | [Both are mended](08-raising-a-fee.md#what-we-got-wrong) (`a1158e4`, `5dde52a`), and the test allows for that case |
 | | After a deep reorganisation, with blocks four times as slow, five withdrawals waited up to 129 s for their orphaned coin (hostile seed 1481), and a request was refused (2789) | **Left** |
+| Review of `7ebe2eb`: keys and ceremonies | A verdict on other dealings confirmed a bad share, and reports from an earlier start made every node exit | [Every statement has a basis](29-what-a-statement-is-bound-to.md) (`2de7685`) |
+| | A signer trusted an altered snapshot on its own disk for ever | [It signs its own](17-trusting-a-snapshot.md#what-failed-a-nodes-own-disk) (`f1e6118`) |
+| | An abort named only the honest member that was down; junk could fill the state machine's thread; a new passphrase changed a key file's owner | `f1e6118` ([blame](03-key-generation.md#blame)) |
 
 ## Reviews and runs
 
@@ -190,3 +193,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `c23fc24` | All tests on two vCPUs | All 640 passed, in 11.5 minutes |
 | `a2cc236`, `f0a6483` | `.ci/run` | Passed, in 1,422 and 1,426 s |
 | `b45ad23` to `5dde52a` | The simulator's hostile ledger, after each change to the children | 1 of 300 seeds **failed**, then 1 of 2,000 (1143: an eviction was shown late, and not again after the relayer was rewritten), 2 of 1,500, and 2 of 3,000. At the default patience none of 1,000 did |
+| `f1e6118` | The review's four attacks with copied statements and altered snapshots, on real processes, once each | None worked. Three still took place; in the fourth the signers deleted the false snapshots, so there was no verdict to copy |

@@ -127,7 +127,7 @@ def statement(reader):
             attests, _tip, fee_rate, _relayed, _watched_keys = (reader.leb128() for _ in range(5))
             blocks = [summary(reader) for _ in range(reader.leb128())]
             _lost = reader.leb128() and counted(reader)
-            attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(32)}
+            attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(8)}
             return {"kind": "report", "blocks": blocks, "fee_rate": fee_rate, **attestation}
         case 8:
             checkpoint = {"position": reader.leb128(), "bytes": reader.leb128(), "digest": reader.take(32).hex()}

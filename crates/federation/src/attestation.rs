@@ -26,8 +26,9 @@ const REMEMBERED_FINGERPRINTS: usize = 1_024;
 pub struct Attestation {
     /// The rules that it applies.
     pub rules: Rules,
-    /// The hash of all that it has decided under them.
-    pub fingerprint: Digest,
+    /// The start of the hash of all that it has decided under them. That is enough to show a fault, and a liar can
+    /// copy any length.
+    pub fingerprint: [u8; 8],
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,8 +91,12 @@ impl Decision {
 impl State {
     /// What a member with this state reports.
     pub fn attestation(&self) -> Attestation {
-        let fingerprint = self.attestations.fingerprint_at(self.position).expect("there is always one");
-        Attestation { rules: self.rules, fingerprint }
+        self.attestation_at(self.position).expect("there is always one")
+    }
+
+    fn attestation_at(&self, position: Position) -> Option<Attestation> {
+        let fingerprint = *self.attestations.fingerprint_at(position)?.0.first_chunk()?;
+        Some(Attestation { rules: self.rules, fingerprint })
     }
 
     /// Whether the member with this identity last attested another state than this one.
@@ -125,8 +130,8 @@ impl State {
 
     /// Compares what a member attested at `position` with what this state was then, if that is remembered.
     pub(crate) fn take_attestation(&mut self, author: &Key, position: Position, theirs: Attestation) {
-        let Some(fingerprint) = self.attestations.fingerprint_at(position) else { return };
-        if theirs == (Attestation { rules: self.rules, fingerprint }) {
+        let Some(ours) = self.attestation_at(position) else { return };
+        if theirs == ours {
             self.attestations.differing.remove(author);
         } else {
             self.attestations.differing.insert(*author);
@@ -140,7 +145,8 @@ impl State {
             return;
         }
         let sums = (self.accounts.total().to_sat(), self.reserve.to_sat());
-        let link = (self.attestation().fingerprint, self.position, decisions, sums);
+        let previous = self.attestations.fingerprint_at(self.position).expect("there is always one");
+        let link = (previous, self.position, decisions, sums);
         let fingerprints = &mut self.attestations.fingerprints;
         fingerprints.insert(self.position, Digest::of("custody/fingerprint/v1", &link));
         if fingerprints.len() > REMEMBERED_FINGERPRINTS {

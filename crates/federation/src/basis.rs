@@ -10,7 +10,11 @@
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Key, Position, State, Statement, ceremony::Ceremony};
+use crate::{
+    Digest, Key, Position, State, Statement,
+    ceremony::{Ceremony, digest_of},
+    units::BlockName,
+};
 
 /// A report or a checkpoint must reach the log within this many blocks, which is 100 s at the fastest pace.
 const REMEMBERED_BLOCKS: usize = 4_096;
@@ -19,9 +23,6 @@ const REMEMBERED_BLOCKS: usize = 4_096;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Basis(#[serde(with = "hex")] pub Vec<u8>);
-
-/// The first half of a block's hash. Every report carries one, and only a second preimage could forge it.
-pub type BlockName = [u8; 16];
 
 /// The names of the newest blocks, oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -103,9 +104,4 @@ impl Ceremony {
             && self.dealings.iter().all(|(dealer, it)| fits(self.dealing_digests.get(dealer), it.to_bytes()))
             && self.escrows.iter().all(|(dealer, it)| fits(self.escrow_digests.get(dealer), it.to_bytes()))
     }
-}
-
-/// What a basis names a dealing or an escrow by.
-pub fn digest_of(posted: &[u8]) -> Digest {
-    Digest(threshold::tagged_hash("custody/posted/v1", &[posted]))
 }

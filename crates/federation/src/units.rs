@@ -118,6 +118,9 @@ bytes32! {
     Key;
 }
 
+/// The first half of the hash of a block of the log. Every report carries one, and only a second preimage could forge it.
+pub type BlockName = [u8; 16];
+
 impl Digest {
     /// The tagged hash of a value's canonical bytes.
     pub fn of(tag: &str, value: &impl Serialize) -> Self {

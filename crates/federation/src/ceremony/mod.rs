@@ -23,7 +23,7 @@ use utoipa::ToSchema;
 pub use self::soundness::Findings;
 use crate::{
     CeremonyId, Committee, Digest, Epoch, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
-    basis::BlockName, settlement::Observation,
+    settlement::Observation, units::BlockName,
 };
 
 /// The public record of one attempt to make a key.
@@ -119,6 +119,11 @@ pub enum AbortReason {
     Unsigned,
     /// The dealings sum to no usable key.
     NoKey,
+}
+
+/// What a statement's basis names a dealing or an escrow by.
+pub fn digest_of(posted: &[u8]) -> Digest {
+    Digest(threshold::tagged_hash("custody/posted/v1", &[posted]))
 }
 
 impl Ceremony {

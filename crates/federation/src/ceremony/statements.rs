@@ -8,10 +8,8 @@ use std::sync::Arc;
 use bitcoin::secp256k1::schnorr::Signature;
 use threshold::keygen::{Complaint, Dealing, Escrow};
 
-use super::{Ceremony, Exclusion, Findings, Phase};
-use crate::{
-    CeremonyId, Event, Key, MemberIndex, State, Statement, basis::digest_of, settlement::Observation,
-};
+use super::{Ceremony, Exclusion, Findings, Phase, digest_of};
+use crate::{CeremonyId, Event, Key, MemberIndex, State, Statement, settlement::Observation};
 
 /// What each escrow adds to the time for checking, for each member that it is for. It is several times what a core needs,
 /// so that an honest member is not named for being slow, even if it has to check every escrow of a large committee.

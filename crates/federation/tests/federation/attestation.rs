@@ -1,8 +1,8 @@
 //! Members whose states differ, by a fault or as a lie.
 
 use federation::{
-    Digest, Entry, Event, Genesis, Params, Rules, State, Statement, accounts::Accounts,
-    attestation::Attestation, settlement::Report,
+    Entry, Event, Genesis, Params, Rules, State, Statement, accounts::Accounts, attestation::Attestation,
+    settlement::Report,
 };
 
 use crate::world::{World, hash_at, sats};
@@ -49,8 +49,8 @@ fn a_faulty_build_is_outvoted_by_the_next_reports_and_the_others_name_it() {
 #[test]
 fn only_more_than_the_possible_liars_dispute_a_state_and_only_while_they_differ() {
     let mut world = World::small();
-    attest(&mut world, 0, |attestation| attestation.fingerprint = Digest([1; 32]));
-    attest(&mut world, 4, |attestation| attestation.fingerprint = Digest([1; 32]));
+    attest(&mut world, 0, |attestation| attestation.fingerprint = [1; 8]);
+    attest(&mut world, 4, |attestation| attestation.fingerprint = [1; 8]);
     assert!(!world.state.is_disputed(), "one of them is no member");
     attest(&mut world, 1, |attestation| attestation.rules = Rules(0));
     assert!(world.state.is_disputed() && !world.state.is_outvoted());

@@ -32,7 +32,7 @@ fn statements_are_encoded_as_documented() {
         watched_keys: 1,
         blocks,
         lost: None,
-        attestation: Attestation { rules: Rules(3), fingerprint: Digest([0xbb; 32]) },
+        attestation: Attestation { rules: Rules(3), fingerprint: [0xbb; 8] },
         stuck: vec![Stuck { number: PlanNumber(4), missing: true }],
     };
     let proof = Signature::from_slice(&[0xee; 64]).unwrap();
@@ -48,7 +48,7 @@ fn statements_are_encoded_as_documented() {
         ),
         (
             Statement::Report(report),
-            format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 {bb} 01 04 01"),
+            format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbbbbbbbbbb 01 04 01"),
         ),
         (Statement::Signed { number: PlanNumber(4), signatures: vec![proof] }, format!("0a 04 01 40{ee}")),
         (

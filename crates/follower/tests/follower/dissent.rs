@@ -1,7 +1,7 @@
 //! Nodes and audits whose state is not the one that the members attest.
 
 use federation::{
-    Digest, FeeRate, Height, PlanNumber, Position, State, Statement,
+    FeeRate, Height, PlanNumber, Position, State, Statement,
     settlement::{Observation, Report},
 };
 use follower::{Error, Federation, Options, audit};
@@ -24,7 +24,7 @@ fn report(state: &State) -> Report {
 /// The committee is of one, so its word is a threshold's.
 async fn attest_another_state(site: &Site) -> Position {
     let mut report = report(&site.federation.current_state().await.unwrap());
-    report.attestation.fingerprint = Digest([7; 32]);
+    report.attestation.fingerprint = [7; 8];
     site.say(&site.founder.identity, Statement::Report(report)).await
 }
 

@@ -137,7 +137,7 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
 
     let dealing = state.newest_ceremony().counted()[0].to_bytes();
     let (kept, end) = dealing.split_at(dealing.len() - 32);
-    let digests = [&dealing, &[kept, &[1; 32]].concat()].map(|it| federation::basis::digest_of(it).0);
+    let digests = [&dealing, &[kept, &[1; 32]].concat()].map(|it| federation::ceremony::digest_of(it).0);
     let forged = alter(&site, &state, &[(end, &[1; 32]), (&digests[0], &digests[1])]).await;
     assert_eq!(starts(forged).await, [Position(0); 2]);
 

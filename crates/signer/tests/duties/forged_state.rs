@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use federation::{State, Statement, basis::digest_of};
+use federation::{State, Statement, ceremony::digest_of};
 use signer::{Action, Input, Signer, Time};
 
 use crate::world::World;

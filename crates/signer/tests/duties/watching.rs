@@ -1,6 +1,6 @@
 //! What members tell the log of their ledger nodes.
 
-use federation::{Digest, Statement, settlement::Report};
+use federation::{Statement, settlement::Report};
 use signer::{Mandate, Subject};
 
 use crate::world::{World, ms};
@@ -81,7 +81,7 @@ fn a_liar_cannot_stop_signing_with_a_false_attestation_but_a_dispute_does_while_
         world.run_for(ms(100));
         let last = &world.state.heard(&identity).unwrap().report;
         let mut lie = Report { position: world.state.position(), ..(**last).clone() };
-        lie.attestation.fingerprint = Digest([7; 32]);
+        lie.attestation.fingerprint = [7; 8];
         world.post(node, &Statement::Report(lie));
         world.run_until("its name", |world| world.state.differs(&identity));
     };
