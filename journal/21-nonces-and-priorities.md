@@ -107,6 +107,26 @@ take them away. At `622c18b` we confined the background threads from outside, wi
 That won five pairs of six, but three of them by under 10 ms, and every figure is inside the range without it. It does not pay for a sweep
 that is a fifth slower, or twice as slow.
 
+## Pacing the sweep on thin links
+
+Priorities do nothing for a link. A session's nonces and requests are half a megabyte each, sent at once, and on thin links payouts were slow
+during the sweep. So we let a coordinator's background calls leave at a fixed rate, a little under a third of the link, counting the replies that they ask for
+(`74dc56d`). These are single runs on 74 machines in four regions. The unpaced ones are at `cf7df24`.
+
+| | Worst 5 s p99, ms: unpaced | paced | Sweep, s: unpaced | paced |
+|---|---|---|---|---|
+| 100 Mbit/s, with 40,000 deposits at activation | 1,368 | 1,318 | 7.0 | 5.7 |
+| 20 Mbit/s | 2,895 | 3,291 | 15.1 | 15.4 |
+| the same, during the sweep alone | 2,168 | 2,281 | | |
+
+**It gained nothing, and we took it out.** We had blamed the wrong bytes. At 100 Mbit/s a payout took about 200 ms from its planning to the ledger during
+the sweep, and 400 to 750 ms while the log carried dealings or chunks, because large blocks reached the signers late. At 20 Mbit/s the ceremony is slow in the same way. In
+the sweep there, each signer also fetches 9 MB of the ledger's blocks, in hexadecimal and at full speed, and the ledger retransmitted 200 packets a second.
+
+We did not try to slow or shrink those downloads. Our HTTP client cannot set a receive window. Bitcoin Core's REST interface would halve them, but it is off
+by default, and we have no daemon to test against. They also belong mostly to the benchmark, which has one far ledger and a block every second, where a member
+has a node of its own and a block every ten minutes.
+
 ## Does it still stand?
 
 Yes, but we chose the stockpile and the idle class when a signature cost over 3 ms, and it [now costs 0.5](02-curve-arithmetic.md). We have

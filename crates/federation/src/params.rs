@@ -78,8 +78,6 @@ pub struct Params {
     pub snapshot_interval: u64,
     /// The log's budget. Every replica must be able to send this much to each of its readers, and they to check it.
     pub log_bytes_per_s: u64,
-    /// What a signer may send and ask for as a coordinator of sweeps, so that payouts find its link free.
-    pub sweep_bytes_per_s: u64,
 }
 
 impl Default for Params {
@@ -111,7 +109,6 @@ impl Default for Params {
             max_coins: 46_000,
             snapshot_interval: 100_000,
             log_bytes_per_s: 8_000_000,
-            sweep_bytes_per_s: 100_000_000,
         }
     }
 }
@@ -207,7 +204,6 @@ impl Params {
             ("max_backlog", self.max_backlog, 1, 10_000_000),
             ("snapshot_interval", self.snapshot_interval, 10, 1 << 40),
             ("log_bytes_per_s", self.log_bytes_per_s, 40_000, 100_000_000),
-            ("sweep_bytes_per_s", self.sweep_bytes_per_s, 40_000, 100_000_000),
             ("pool_coins", self.pool_coins, 20, 100_000),
             ("max_coins", self.max_coins, 20, 100_000_000),
         ];

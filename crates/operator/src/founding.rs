@@ -123,7 +123,7 @@ impl Founding {
 pub fn defaults() -> String {
     let text = toml::to_string(&Params::default()).expect("the parameters are plain numbers");
     text.replace("seasoning_blocks = 0", "seasoning_blocks = the value of reorg_memory_blocks")
-        .replace("_bytes_per_s = ", "_bytes_per_s = what --link-mbit allows, and at most ")
+        .replace("log_bytes_per_s = ", "log_bytes_per_s = what --link-mbit allows, and at most ")
 }
 
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {

@@ -1,4 +1,4 @@
-//! From what founders know, their links and their number of nodes, to the log's budget and the sweep's pace.
+//! From what founders know, their links and their number of nodes, to the log's budget.
 
 use federation::Params;
 
@@ -7,8 +7,6 @@ const USABLE_PERCENT: u64 = 85;
 /// Beside its share of the readers, a replica sends the log about this many times: as proposals, and to a replica that
 /// catches up.
 const COPIES_FOR_REPLICAS: u64 = 2;
-/// A sweep may fill one part in this many of a signer's link. The log, the ledger's blocks and payouts need the rest.
-const SWEEP_PARTS: u64 = 3;
 /// A dealing has about this much for each member.
 const DEALING_BYTES_PER_MEMBER: u64 = 80;
 /// Honest members are sure of one part in this many of the log. Requests may take half of it, lying leaders half of the
@@ -30,22 +28,18 @@ pub struct Links {
 
 impl Links {
     /// The parameters that suit these links, as `NAME=VALUE` settings for the founders' own to follow.
-    pub fn settings(&self) -> [(String, String); 3] {
+    pub fn settings(&self) -> [(String, String); 2] {
         let budget = self.log_bytes_per_s();
         let deadline_ms = self.least_phase_ms(budget).max(Params::default().phase_deadline_ms);
-        let pace = (self.bytes_per_s() / SWEEP_PARTS).min(Params::default().sweep_bytes_per_s);
-        [("log_bytes_per_s", budget), ("phase_deadline_ms", deadline_ms), ("sweep_bytes_per_s", pace)]
+        [("log_bytes_per_s", budget), ("phase_deadline_ms", deadline_ms)]
             .map(|(name, value)| (name.to_owned(), value.to_string()))
-    }
-
-    fn bytes_per_s(&self) -> u64 {
-        u64::from(self.mbit) * 1_000_000 / 8 * USABLE_PERCENT / 100
     }
 
     /// What a replica can pass on to all its readers. On fast links processors are the limit, and the default stands for them.
     fn log_bytes_per_s(&self) -> u64 {
+        let link_bytes_per_s = u64::from(self.mbit) * 1_000_000 / 8 * USABLE_PERCENT / 100;
         let copies = self.readers.div_ceil(self.replicas.max(1)) as u64 + COPIES_FOR_REPLICAS;
-        (self.bytes_per_s() / copies).min(Params::default().log_bytes_per_s)
+        (link_bytes_per_s / copies).min(Params::default().log_bytes_per_s)
     }
 
     /// How long all dealings can take to enter a log with this budget, while everyone else takes all that they can.
@@ -63,8 +57,8 @@ mod tests {
     fn a_thin_link_gets_a_smaller_budget_and_a_longer_deadline() {
         let derive =
             |mbit| Links { mbit, members: 64, readers: 68, replicas: 4 }.settings().map(|(_, value)| value);
-        assert_eq!(derive(20), ["111842", "23438", "708333"]);
-        assert_eq!(derive(100), ["559210", "10000", "3541666"]);
-        assert_eq!(derive(10_000), ["8000000", "10000", "100000000"]);
+        assert_eq!(derive(20), ["111842", "23438"]);
+        assert_eq!(derive(100), ["559210", "10000"]);
+        assert_eq!(derive(10_000), ["8000000", "10000"]);
     }
 }

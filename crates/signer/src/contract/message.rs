@@ -63,15 +63,6 @@ impl Call {
             Call::Signed { signatures, .. } => signatures.len(),
         }
     }
-
-    /// About how long its reply is: a nonce is two points, and a partial signature one scalar.
-    pub(crate) fn reply_bytes(&self) -> usize {
-        match self {
-            Call::Order(count) => 66 * count,
-            Call::Sign { request, .. } => 32 * request.message_count(),
-            Call::Ping { .. } | Call::Signed { .. } => 0,
-        }
-    }
 }
 
 /// From the signer that accepted.

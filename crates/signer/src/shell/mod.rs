@@ -138,8 +138,8 @@ impl Shell {
                 return Some(workers::run(job));
             }
             Action::Run(lane, job) => self.workers.queue(lane, job),
-            Action::Call(link, call) => self.links.send(link, &call, call.reply_bytes()),
-            Action::Reply(link, reply) => self.links.send(link, &reply, 0),
+            Action::Call(link, call) => self.links.send(link, &call),
+            Action::Reply(link, reply) => self.links.send(link, &reply),
             Action::Connect(peers) => self.connect(peers),
             Action::Post(statement) => self.post(statement),
             Action::Ledger(question) => self.ask(question),

@@ -45,7 +45,6 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let passphrase = Passphrase::find(passphrase_file.as_deref(), &key_file)?;
     let SignerKeys { identity, encryption } = SignerKeys::open(&key_file, &passphrase)?;
     let (id, identity) = (federation.genesis.id, Arc::new(identity));
-    let sweep_bytes_per_s = federation.genesis.charter.params.sweep_bytes_per_s;
     // The lock is what a successor waits for, so it must last as long as the ports do: until the last thread has ended.
     let data_dir = ManuallyDrop::new(DataDir::lock(resolve(file, &config.data_dir))?);
 
@@ -79,14 +78,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let signer = crate::misbehave::Process::new(signer, config.misbehave.as_ref(), file, &identity, &writer)?;
     let shell = Shell {
         signer,
-        links: Links::start(
-            listener,
-            id,
-            Arc::clone(&identity),
-            inputs.clone(),
-            health.subscribe(),
-            sweep_bytes_per_s,
-        )?,
+        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe())?,
         endpoints: config.endpoints.clone(),
         health,
         workers: Workers::start(&inputs)?,

@@ -101,7 +101,7 @@ mod tests {
         let (address, (inputs, inbox)) = (listener.local_addr().unwrap(), mpsc::channel(1));
         let identity = Arc::new(Secret::generate(&mut rand::thread_rng()));
         let health = watch::channel(checkup::Health::default()).1;
-        (address, (Links::start(listener, Digest::default(), identity, inputs, health, 1).unwrap(), inbox))
+        (address, (Links::start(listener, Digest::default(), identity, inputs, health).unwrap(), inbox))
     }
 
     fn connect(from: [u8; 4], to: SocketAddr) -> Socket {
@@ -158,7 +158,7 @@ mod tests {
         let listener = service::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, (inputs, _inbox)) = (listener.local_addr().unwrap(), mpsc::channel(1_000));
         let health = watch::channel(checkup::Health::default()).1;
-        let links = Links::start(listener, Digest::default(), Arc::clone(&ours), inputs, health, 1).unwrap();
+        let links = Links::start(listener, Digest::default(), Arc::clone(&ours), inputs, health).unwrap();
         links.connect([(theirs.public().into(), "127.0.0.1:1".to_string())].into());
         // Enough for a link and about 220 kB.
         let each_peer = Window { floor: 0.0, ceiling: 256.0 };

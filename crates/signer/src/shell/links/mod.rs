@@ -1,12 +1,11 @@
 //! Keeps a link to each peer in each lane, and accepts theirs.
 //!
 //! A link never drops a message: if its peer falls too far behind, the link is closed and dialled again.
-//! All that a peer sends passes the `meter`, and our own background calls pass the `throttle`.
+//! All that a peer sends passes the `meter`.
 
 mod door;
 mod meter;
 pub mod secure;
-mod throttle;
 
 use std::{
     collections::BTreeMap,
@@ -21,7 +20,6 @@ use secure::{Credentials, Stream};
 use serde::{Serialize, de::DeserializeOwned};
 use socket2::{SockRef, TcpKeepalive};
 use threshold::Secret;
-use throttle::Throttle;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
@@ -50,7 +48,6 @@ struct Shared {
     health: watch::Receiver<Health>,
     table: Mutex<Table>,
     meter: Meter,
-    throttle: Throttle,
 }
 
 struct Table {
@@ -73,17 +70,10 @@ struct Peer {
 struct Outbox {
     peer: Key,
     dialled: bool,
-    messages: mpsc::UnboundedSender<Queued>,
+    messages: mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)>,
     /// One permit for each byte that may still be queued.
     room: Arc<Semaphore>,
     _open: oneshot::Receiver<()>,
-}
-
-struct Queued {
-    bytes: Vec<u8>,
-    /// The length of the reply that it asks for.
-    reply_bytes: usize,
-    _room: OwnedSemaphorePermit,
 }
 
 impl Links {
@@ -93,7 +83,6 @@ impl Links {
         identity: Arc<Secret>,
         inputs: mpsc::Sender<Input>,
         health: watch::Receiver<Health>,
-        sweep_bytes_per_s: u64,
     ) -> io::Result<Self> {
         let table =
             Mutex::new(Table { peers: BTreeMap::new(), open: BTreeMap::new(), next_link: LinkId::FIRST });
@@ -103,7 +92,6 @@ impl Links {
             health,
             table,
             meter: Meter::default(),
-            throttle: Throttle::new(sweep_bytes_per_s),
         });
         door::open(listener, Arc::clone(&shared))?;
         Ok(Self { shared })
@@ -138,13 +126,13 @@ impl Links {
         self.shared.meter.set_limits(limits);
     }
 
-    pub fn send(&self, link: LinkId, message: &impl Serialize, reply_bytes: usize) {
+    pub fn send(&self, link: LinkId, message: &impl Serialize) {
         let mut table = self.shared.table();
         let Some(outbox) = table.open.get(&link) else { return };
         let bytes = secure::encode(message);
-        let cost = bytes.len() + size_of::<Queued>();
+        let cost = bytes.len() + size_of::<(Vec<u8>, OwnedSemaphorePermit)>();
         match Arc::clone(&outbox.room).try_acquire_many_owned(cost as u32) {
-            Ok(_room) => drop(outbox.messages.send(Queued { bytes, reply_bytes, _room })),
+            Ok(permit) => drop(outbox.messages.send((bytes, permit))),
             Err(_) => drop(table.open.remove(&link)),
         }
     }
@@ -211,11 +199,8 @@ impl Shared {
             }
         };
         let write = async {
-            while let Some(message) = queue.recv().await {
-                if dialled && lane == Lane::Background {
-                    self.throttle.wait(message.bytes.len() + message.reply_bytes).await;
-                }
-                writer.write(&message.bytes).await?;
+            while let Some((message, _room)) = queue.recv().await {
+                writer.write(&message).await?;
             }
             Ok(())
         };
