@@ -22,10 +22,10 @@ the same bytes again on purpose when a request was deferred.
 | Hash the contents | It cannot tell them apart |
 | Send the height that the writer last saw | It fails when a second writer is a block behind the first |
 | A tag alone | A lying leader could settle the tag with other bytes |
-| **The hash of an 8-byte tag and the entry** | Chosen |
+| The hash of an 8-byte tag and the entry | Built first. Anyone could replay an entry under new tags, which would use up its author's share of [the budget](14-log-flow-control.md) |
+| **The entry's hash while it waits and for 500 ms after, and then the tag too** | Chosen (`a53f006`). Copies through several gateways are also ordered once |
 
-Anyone can then replay public entries under new tags. If rate limits were kept by author alone, that would use up a member's allowance
-during a ceremony, so they are kept by author and IP address.
+A replica that says that it lacks an entry gets it again only after a pause. A liar could otherwise order copies at will, by reconnecting.
 
 **A writer stops when `f + 1` replicas name the same height.** A certificate for each append would mean sending each writer the whole block,
 or keeping a Merkle tree in every block. Our rule defeats a lying replica, though not someone who controls the network. Nothing that moves
@@ -62,13 +62,22 @@ nothing against an attacker who plays history back slowly.
 devnet's 64 signers share one. So there is no limit until the port is full, and then the address with the most connections gives way
 (`1d4a7d8`). Our first draft was worse on paper than no rule, since a few hundred addresses could have closed the connections of running
 signers. An address therefore keeps its first eight. Keeping places for clients that prove a member's key is the only full answer, but it
-puts keys into a crate that knows nothing of members, for a port that should be private anyway.
+puts keys into a crate that knows nothing of members, for a port that should be private anyway. But 128 idle addresses could still hold
+every connection for good, so the addresses of replicas, members and listed gateways now have connections of their own (`5db3a33`).
 
 ## A replica that returns
 
 A wiped replica can contradict its own votes. Our prototype showed that its peers then ban it, for hours by the engine's default, and that a
-replica cannot tell an old disk from a good one. So every start is treated as suspect if the others are making blocks. The replica appends a
-*marker*, and votes only in views after the one that made the marker final.
+replica cannot tell an old disk from a good one. So every start is treated as suspect if the others are making blocks. It must then find a view that cannot have begun before its start.
+
+| Option | Verdict |
+|---|---|
+| Append a *marker*, and vote only in views after the one that made it final | Built first, and it needs no clock. But a liar that proposed empty blocks and voted for no others kept the marker out, and the log growing, for ever |
+| Vote anyway after a bounded wait | In a trial the log recovered in 33 s, but a rolled-back disk can then vote twice |
+| **Wait for a certified block that is stamped more than two clock skews after the start** | Chosen (`a53f006`). A liar's own blocks will do, since voters refuse a stamp that is over 11 s old |
+
+Every honest vote for that block came after the start, and a view that becomes final is never skipped, so no later view had begun. The price is that each
+return takes about 2 s, and that it rests on the replica's clock. In case that was rolled back with the disk, the start counts as no earlier than the newest block that the others show.
 
 To wait for that without limit would turn "one wiped, one dead" into a permanent stop, and would also strand a replica that is merely late
 to the first boot. So once the log has stood still for 4.5 s the replica votes anyway, and counts as the one faulty replica. We got this
@@ -80,10 +89,10 @@ wrong three times.
 2. It took their silence for a standstill, so a replica that was cut off, or fed old heads, began to vote while the others went on. Now only
    signed answers from the rest of a quorum show a standstill (`cefe93a`).
 3. It believed the unsigned answer "final". A relay swapped the marker for other bytes and answered "final at height 1", and the replica
-   voted. It now waits to find the marker in its own certified log (`cbc2dd0`). Signing "final" would have cost a signature for every entry,
+   voted. It then waited to find the marker in its own certified log (`cbc2dd0`), and now needs none. Signing "final" would have cost a signature for every entry,
    and only this one writer's safety rests on it.
 
 ## Does it still stand?
 
-Yes. A source can still delay every block by just under 100 ms without being noticed. A flood from the victim's own address, or from very
-many, can delay new connections, and a flood of markers can delay a replica's return to voting.
+Yes. A source can still delay every block by just under 100 ms without being noticed. A flood from the victim's own address can delay its
+new connections. A liar can also stop voting while a replica with an old disk returns, which makes a standstill; those two are then more than `f` faults of four.

@@ -1,6 +1,6 @@
-# Flow control on the log: when things are slow, nobody sends more
+# Flow control on the log: a fixed budget, shared fairly
 
-## The problem
+## The first problem: when things were slow, everybody sent more
 
 On [74 machines](27-real-machines.md) with every link at 100 Mbit/s, the log stood still for seven minutes while 40,000 new deposits waited
 to settle. One replica received 5.3 GB in order to put 5 MB on the log. `custody bench handover --network regions --link-mbit 100` shows the
@@ -15,74 +15,65 @@ We went through every retry, resend, stand-by and timeout that touches the log. 
 | the lead | posted 16 chunks at once, 1.2 MB | posts 2,000 outputs, and the next when it has read those on the log |
 | its 63 stand-bys | posted the same 16, in waves 0.5 s apart | allow for the size, on a clock that stops with the log |
 | every member | reported whenever it had news | has one report on its way |
-| a leader | proposed up to 1 MiB, and the next leader again if that timed out | proposes what its readers can take; timeouts double under load |
+| a leader | proposed up to 1 MiB, and the next leader again if that timed out | proposes what its share of the budget allows |
 | a reader | left a source 100 ms after another had the block, and fetched it again from its first byte | stays while bytes keep coming, and remembers a slow link for a while |
 | a wiped node | dropped a snapshot that came at under 1 MB/s, and in the end read the whole log | takes 64 kB/s |
 
 All pauses now come from one pure type, `service::Backoff` (`eea764d`), which the signer and the HTTP client use too.
 
-## Options for pacing large entries
+## The second: anyone could steer the window
 
 Stopping the resends is not enough, because the real limit is what a replica sends. It passes every block to about 19 readers. So at 20
 Mbit/s the log can grow by 125 kB a second, of which ordinary traffic takes 40, and a ceremony's dealings (326 kB) hold the link for almost
-three seconds. A payout waits behind whatever has been ordered. Large entries therefore have to wait *before* they are ordered, where small
-ones can pass them. The *window* below is the number of bytes that may be ordered and not yet received by the readers.
+three seconds. A payout waits behind whatever has been ordered. So entries have to wait *before* they are ordered, where others can pass them.
+
+Our first answer adapted, as TCP does. Readers sent *receipts*, and a leader kept only a *window* of large entries on its way to its median
+reader. We had rejected a configured rate, because one that suits 20 Mbit/s makes key generation take 4 s everywhere, and because an operator's
+figure goes stale. That was the wrong guess: a receipt proves nothing, so whoever reached a replica set its window. At `7ebe2eb`, in single runs:
+
+- One member of 16 queued junk and posed as slow readers. Nothing settled, and the vote to expel it never reached the log.
+- Someone with no key forged receipts, and aborted six of six ceremonies of 64 members.
+- Entries just under 2 KiB were not "large", and passed the window. At 100 Mbit/s a flood of them for 50 s made a withdrawal wait 117 s.
+- 500 honest withdrawals a second aborted a ceremony at 20 Mbit/s.
+
+## Options
 
 | Option | Verdict |
 |---|---|
 | Offer a large entry by digest, and let the replica grant bytes | It protects what a replica receives, which is a nineteenth of the problem, and adds a round trip to every dealing. Not built; we enquire only for repeats |
-| A configured rate for large entries | One that suits 20 Mbit/s makes key generation take 4 s everywhere, and an operator's figure goes stale. Not built |
-| Readers fetch bodies from one another | The only way to raise the limit, but a new network with its own liars. Not built |
+| Digests on the log and bodies beside it, or readers that fetch from one another | The only way to raise the limit, but a new network with its own liars, for about 350 kB in a handover. Not built |
 | Shrink the chunks | A real deposit is 64 bytes of txid and account, which do not compress. Not built |
 | Only the lead's window of chunks | Built, and kept, as it also bounds what replicas receive. It does nothing for dealings or escrows |
-| A fixed window of 256 KiB, by readers' receipts (`65c574a`) | Enough at 100 Mbit/s. At 20 a ceremony aborted, and in a second run key generation took 36 s and the median wait was 26 s |
+| A fixed window of 256 KiB, by receipts (`65c574a`) | Enough at 100 Mbit/s. At 20 a ceremony aborted, and in a second run key generation took 36 s and the median wait was 26 s |
 | A window of 200 ms of the median reader's rate, and at least 160 KiB (`1bd353b`) | At 20 Mbit/s, a worst 5 s of 2.2 s on one host with 5,000 coins, but 11 s on real machines |
-| **100 ms of that rate, and at least 64 KiB, which one entry may overrun** | Chosen (`c24e3ac`, `64554e7`) |
+| 100 ms of that rate, and at least 64 KiB, with near readers served one after another (`c24e3ac`, `64554e7`, `c29ddb4`) | On 74 machines the log's longest gap was 0.3 s at 100 Mbit/s with 40,000 deposits at once, and 3.1 s at 20. It lost to the attacks above |
+| A budget that all leaders share, by the time since the last block | A prototype that we did not keep. It survived those attacks, and gave a worst 5 s of 701 ms against 881 at 100 Mbit/s. But a lying leader could wait and take the others' time, and add 128 KiB in each view |
+| **A budget with a token bucket for each leader, and fair queues** | Chosen (`a53f006`). [docs/bulletin.md](../docs/bulletin.md#the-budget) has the rules |
 
-On 74 machines the log's longest gap is now 0.3 s at 100 Mbit/s with 40,000 deposits at once. At 20 Mbit/s it is 3.1 s, and the handover
-ends in 31 s. We counted bytes on one host, with `--network regions --link-mbit 100 --deposit-burst 40000`. In one run at `8465836` the
-busiest replica received 2.3 times the log's bytes. At 20 Mbit/s with 5,000 coins, where consensus weighs more, it received 2.8 to 3.8
-times. The regression tests count bytes too. In `bulletin/tests/bulletin/thin_links.rs` the old writer sent 2.0 MB where 0.4 is needed, and
-the old readers had not got a megabyte through a thin link after two minutes.
+## The choice, part by part
 
-## What failed, and what we guessed wrong
+**Founders give a link speed, and not a byte rate.** The prototype ran at 600 kB/s on 100 Mbit/s and at 165 on 20, which is 91% and 125% of what
+19 copies leave. With 125 kB/s it made waits of 2 to 3 s. But a budget above the link is no limit at all once somebody fills it, so we take 85%:
+559 and 112 kB/s. The price is that at 20 Mbit/s only about 300 withdrawals a second fit. A ceremony's deadline is derived too, so that its dealings pass on an eighth of the budget.
 
-- **Readers move in herds.** With the fixed window, readers left a replica 667 times in 140 s. All 17 in a region leave together, double the
-  next replica's load, and then fall behind there. A reader's timeout was reset by each block that arrived, so it never learnt. It now
-  decays over 10 s, and the same run had 70 moves.
-- We then let a reader go back to its nearest replica only while its source owed it no block. An overloaded source always owes one, so
-  Asia's readers stayed in the west, and the log fell to three blocks a second. A reader now decides at the moment when an overdue block
-  arrives (`75dc6b0`).
-- **A replica's own two readers left it** when it was 100 ms late, and fetched the log twice more over the very link that had made it late.
-  They now wait a second (`5632eea`).
-- A [shorter leader timeout](15-leading-the-log.md) made views fail under the dealings at 20 Mbit/s, and the worst wait rose to 6 s. A
-  window is now spread over two blocks, and timeouts double as soon as a load shows (`8465836`).
-- **One host hides lost packets, and they were the largest cost.** On 74 machines at 100 Mbit/s the worst 5 s stayed near 1.2 s whatever we
-  did to the window (1,261, 1,137 and 1,289 ms). The sockets showed why. A block that is written to 19 readers at once overflows the link's
-  queue. Up to an eighth of a reader's bytes were retransmitted, and one replica had had 1,428 retransmission timeouts of 200 ms or more. A
-  replica now sends to its near readers one after another, with 128 KiB on its way to all of them together (`c29ddb4`). The next run added
-  no timeout, and its worst 5 s was 678 ms. The relays on one host lose nothing, so only a unit test guards this.
-- One reader of history, the command that proposes a rotation, stopped the log for a second by filling a replica's queue. Receipts now pace
-  it (`a3ad20d`).
-- The benchmark charged a replica's link for what it read from itself, which was a third of what it seemed to receive.
+**Each leader has its own bucket.** We had once rejected a bucket, because a liar could drain it at one voter, which then could not vote for an honest
+burst. That is true only of a shared one. The price is that a dead leader's share is lost. A bucket first held 200 ms of the budget. But a liar can
+make each of its views last 900 ms, which would have left the honest leader under 40% of its own share, so it now holds 400 ms (by arithmetic; not measured).
 
-Our review of `c29ddb4` then found three ways for a liar to steer these mechanisms. We did not measure the fixes (`5fb598c`, `4a47184`) on
-thin links.
+**Members are served evenly, and requests in their order of arrival.** In the prototype, fairness among accounts seemed to starve the busy ones, and it
+would reward whoever has the most accounts. Order of arrival is safe only if a place costs something, and a refusal is free. We weighed two ways to tell.
 
-- **One lying leader could keep every large entry out.** A large entry was let through a closed window after a second without any, and the
-  liar's junk counted as one. So it could close the window, with its own blocks or with readers that it faked, and no dealing or chunk
-  entered. Each leader now counts only its own blocks, and waits 2 s.
-- **Lying sources could keep a reader.** Junk earned a source up to 96 s, and it was then shunned for 10. In a simulated hour a reader had
-  an honest source for 75% of the time with one near liar, for 16% if congestion had first raised its timeout, and for under 0.1% with two
-  liars. A source is now also shunned for twenty times what it wasted, and all those shares are above 85%.
-- **The wait for the uplink had no bound,** so each reader that sat idle in its slot cost all the others 100 ms. It is now 500 ms at most.
+| Option | Verdict |
+|---|---|
+| Mark an account whose requests were refused or deferred | A lying leader can replay an honest account's deferred request to mark it, and an overload marks everybody. An expired request or a second one with the same id causes no event at all. Not built |
+| **Ask the state machine's own rule at admission whether the request would be accepted** | Chosen. It remembers nothing, so there is nothing to spoil |
 
-## A limit on the number of entries
+We had rejected this too, since one balance passes for any number of requests until the first is final, and a copy under a new tag was as good as the original.
+So the queue adds up what an account's waiting requests would take from it, and knows their ids, and an entry now waits once whoever brings it.
 
-Bytes are not the only cost, since every follower checks every entry's signature. We patched one replica of four to fill each block that it
-led with well-formed, badly signed statements of 130 bytes. (The patch is a few lines in `propose`, and was not kept.) Beside it ran
-`custody bench handover --attach DIR --steady S`, with 4 signers and 50 withdrawals a second. The machine had 32 vCPUs (Xeon) and much other
-work, and each row is one run, so the figures show orders of magnitude.
+**Processor time is charged in bytes.** An entry costs at least 256, so the budget also bounds signature checks, which `entries_per_s` (`cbc2dd0`) did before.
+That limit came from this trial. One replica of four filled its blocks with badly signed statements of 130 bytes, beside 4 signers and 50 withdrawals a
+second, on 32 vCPUs (Xeon) with much other work. Each row is one run. A junk entry cost a signer 50 to 80 µs.
 
 | Entries a second allowed | Junk in a block | Processors, load | S | Median wait | Worst wait | Junk checked a second | Log, kB/s |
 |---|---|---|---|---|---|---|---|
@@ -92,33 +83,49 @@ work, and each row is one run, so the figures show orders of magnitude.
 | 30,000 | 3,000 | 8, 150 | 130 | 2.7 s | 32 s | 11,000 | 1,500 |
 | 2,000 | 200 | 8, 78 | 60 | 0.10 s | 1.0 s | 1,000 | 160 |
 
-The third row breaks P4's two minutes, although nothing was lost or paid wrongly. When the liar was stopped, that row's signer was 193
-blocks behind. A junk entry cost a signer 50 to 80 µs.
+The third row breaks P4's two minutes. The limit cost honest traffic nothing that we could measure: at 5,000 a second the p99 was 232, 253 and 219 ms with it, and
+271, 244 and 223 without. We did not make voters check signatures, since a liar can sign well. Nor do they refuse entries that they have not admitted themselves, since a
+client that writes to one honest replica would then cost it its blocks. Buckets go by each replica's own clock, since a liar would stamp ahead.
 
-Since `cbc2dd0`, a leader proposes no more entries than `entries_per_s` allows for the time since the last block. A replica holds back its
-vote for a larger block until that time has passed on its own clock, and never votes for more than the idle interval allows. The rule looks
-at no entry and no state, so it also binds a lying member, and a depositor with many accounts. We weighed these others, and built none of
-them.
+**The kernel paces each feed, and each address has a ration.** One host hides lost packets, and on 74 machines they were the largest cost: at 100 Mbit/s the worst 5 s
+stayed near 1.2 s whatever we did to the window (1,261, 1,137 and 1,289 ms). A block that is written to 19 readers at once overflows the link's queue. Up to an eighth of a reader's bytes were
+retransmitted, and one replica had had 1,428 timeouts of 200 ms or more. Serving near readers one after another gave 678 ms, but whoever posed as many readers delayed each block by half
+a second. `SO_MAX_PACING_RATE` needs no word from the reader. In a trial through a real queue of 100 Mbit/s it took the p99 from 246 to 92 ms.
+We limit an address's bytes and not its number of feeds, because one reader of history once stopped the log for a second, and many nodes behind one address are harmless.
 
-| Option | Why not |
-|---|---|
-| Followers look at the author first | The liar names a real account |
-| No vote for a badly signed entry | The liar signs well, and is checked in batches: by arithmetic a third to a half of the cost, bought with signature checks before every vote |
-| No vote for entries that the voter has not admitted itself | A client that writes only to one honest replica would then cost it its blocks |
-| A small shared budget for requests that would be refused | A replica cannot tell. One balance passes for any number of requests until the first is final, and a copy under a new tag is as good as the original |
-| Room by the blocks' timestamps | The liar stamps ahead, and takes the room of those who follow |
-| A bucket that saves up for bursts, with a lower rate | A liar can drain it at one voter only, which then cannot vote for an honest burst in time |
+## Results
 
-The default of 30,000 is high because the benchmark's bursts reach 23,000 a second at a mean of 5,000. As the fourth row shows, it protects
-only followers that have about two cores to spare. A federation that pays 50 a second should set 2,000.
+These are single runs of `a53f006` on 32 vCPUs that were shared with builds, at a load of 90 to 210, so the times are rough. The junk was varied, since equal bytes are now one entry.
 
-The limit costs honest traffic nothing that we could measure. At an even 5,000 a second the median wait was 131, 133 and 122 ms with it, and
-128, 130 and 121 without. The p99 was 232, 253 and 219 ms against 271, 244 and 223. Bursts gave us a false alarm, on a host at a load
-average of 40 to 210: the p99 was 11, 29 and 10 s with the limit, and 1.4, 28 and 3.2 s without. With equal seeds it was 5.1, 7.2 and 23 s
-against 5.2, 5.4 and 41, and at most 6 blocks of 389 came within a tenth of the limit.
+| Run | At `7ebe2eb` | Now |
+|---|---|---|
+| one member of 16 floods, and poses as slow readers | nothing settles, and its expulsion never reaches the log | every block settles, and the new key activates; 6,500 of its entries were ordered |
+| an outsider forges receipts, with 64 members | every ceremony aborts | there are no receipts; it activates in 1.5 s |
+| a member floods with entries of 1.8 kB at 100 Mbit/s: the longest wait | 117 s | 1.0 s, while the log carried 15 MB |
+| `custody bench handover --network regions --link-mbit 20 --coins 2000 --depositors 10000 --rate 500` | the ceremony aborts | it activates in 11.2 s, and nothing is refused. The load does not fit, so requests wait up to 100 s to be accepted |
+| the same at 50 a second: the worst 5 s p99 | 1,366 and 1,311 ms | 1,621 ms |
 
-A replica's queues needed a rule too. Markers from 256 addresses filled the queue that heartbeats use, and one member's well-signed junk
-could fill the one for ceremonies. Since `1d4a7d8` the second half of each queue is kept for authors that have nothing waiting.
+Under overload with four signers, a budget of 112 kB/s accepted about 400 requests a second, of the 430 that it has room for.
+
+## What else failed
+
+- **Readers move in herds.** With the fixed window, readers left a replica 667 times in 140 s. All 17 in a region leave together, double the
+  next replica's load, and then fall behind there. A reader's timeout was reset by each block that arrived, so it never learnt. It now
+  decays over 10 s, and the same run had 70 moves.
+- We then let a reader go back to its nearest replica only while its source owed it no block. An overloaded source always owes one, so
+  Asia's readers stayed in the west, and the log fell to three blocks a second. A reader now decides at the moment when an overdue block
+  arrives (`75dc6b0`).
+- **A replica's own two readers left it** when it was 100 ms late, and fetched the log twice more over the very link that had made it late.
+  They now wait a second (`5632eea`).
+- A [shorter leader timeout](15-leading-the-log.md) made views fail under the dealings at 20 Mbit/s, and the worst wait rose to 6 s. Timeouts were then doubled
+  as soon as a load showed (`8465836`). That went with the window, since anyone could make a load show.
+- The benchmark charged a replica's link for what it read from itself, which was a third of what it seemed to receive.
+- Two earlier ways to steer the window were mended one at a time (`5fb598c`, `4a47184`): a lying leader's junk kept it shut, and idle readers
+  cost the others 100 ms each. We should have seen the class then.
+- **Lying sources could keep a reader.** Junk earned a source up to 96 s, and it was then shunned for 10. In a simulated hour a reader had
+  an honest source for 75% of the time with one near liar, for 16% if congestion had first raised its timeout, and for under 0.1% with two
+  liars. A source is now also shunned for twenty times what it wasted, and all those shares are above 85%. The extra time for a source that keeps sending was 3 s, and is now what the budget needs for one block.
+- Keeping half of each queue for authors with nothing waiting (`1d4a7d8`) let entries in, but they still waited behind all the junk.
 
 ## A stalled log says so
 
@@ -128,15 +135,9 @@ set only when a block became final, so it froze just when it mattered.
 
 ## Does it still stand?
 
-Yes, but it is three flow controls on top of TCP, and it has these limits.
+Yes. [SECURITY.md](../SECURITY.md#known-weaknesses) says what a liar can still do with its own share. Beside that:
 
-- A flood of deposits settles at two chunks for each round trip of the log, so 40,000 take about 17 s in four regions. A handover that meets
-  such a flood takes that much longer.
-- A source that keeps sending junk can hold a reader for 3 s, where it once had a few hundred milliseconds.
-- Only large entries are paced. Thousands of requests at once still go into one block, which takes a thin link seconds.
-- Large entries are served in order of arrival. Serving their authors in rotation would close the worst of what
-  [SECURITY.md](../SECURITY.md#known-weaknesses) lists.
-- A lying leader can still propose 1 MiB in each of its blocks. The liar above added 2.1 MB a second to each replica's disk, or 180 GB a
-  day. The remedies are a price on refused requests, and a way to remove a replica.
-- At 20 Mbit/s key generation among 64 members took 8.3 s, more than half of the default `phase_deadline_ms`. Thinner links, or many
-  escrows, need a longer one.
+- A flood of deposits settles at two chunks for each round trip of the log, so 40,000 take about 17 s in four regions, and longer on thin links.
+- The budget assumes that readers spread evenly over the replicas. When one replica is down its readers move, and a full log then overfills another's link.
+- The derived deadline allows for dealings, and not for many escrows while liars also flood. Each escrow that arrives puts its deadline off, but the first must come in time.
+- The ration's three budgets, and pacing at that rate, are reasoned and not tuned. The relays on one host lose nothing, so only real machines can judge them.

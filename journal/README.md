@@ -24,7 +24,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 11 | [Dust](11-dust.md) | A deposit that cannot pay for its input is held, a held one is moved once, and one budget says what the reserve may pay for. |
 | 12 | [The log's engine](12-log-engine.md) | The log runs on `commonware` simplex, with a flat file for its history. |
 | 13 | [The log's clients](13-log-clients.md) | Writers, readers and returning replicas believe no single replica. |
-| 14 | [Flow control on the log](14-log-flow-control.md) | When the log is slow nobody sends more, and large entries wait before they are ordered. |
+| 14 | [Flow control on the log](14-log-flow-control.md) | The log has a fixed budget of bytes, shared fairly among leaders, members and requests. A window that adapted lost, since anyone could steer it. |
 | 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation. |
 | 16 | [The anchor and restarts](16-anchor-and-restarts.md) | A signer syncs one hash before it signs, and syncs no snapshot. |
 | 17 | [Trusting a snapshot](17-trusting-a-snapshot.md) | A wiped node believes only a snapshot that the committee in charge signed on the log, and a signer signs its own. |

@@ -34,7 +34,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A member's calls had no limit on their rate | [They are metered](18-what-a-peer-may-ask.md) (`0f4299a`) |
 | | Strangers' handshakes ran on the thread that pays, and one client could take all of a replica's connections or queue | A thread of their own, and fair shares (`1d4a7d8`) |
 | | Old custodian keys with more than `f` replicas can forge a history. A rolled-back disk costs a signer its anchor | **Left.** Both are outside the assumptions in SECURITY.md |
-| | A flood from very many addresses can delay new connections | A signer keeps places for its peers' addresses (`df91877`). **Left** at replicas, where only a firewall can tell such clients apart |
+| | A flood from very many addresses can delay new connections | Signers (`df91877`) and replicas (`5db3a33`) keep connections apart for the federation's own addresses |
 | Review of the edges | 1,024 idle connections to the metrics port crashed a replica, and with two hit the log stopped | The port takes 128, and closes idle ones (`ae7c075`) |
 | | The network could repeat old heads, so a gateway handed out a retired address | [Heads are signed](13-log-clients.md) (`cefe93a`) |
 | | A wiped replica took silence for a standstill, and voted | [It needs signed answers](13-log-clients.md) (`cefe93a`) |
@@ -132,6 +132,8 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Review of `7ebe2eb`: keys and ceremonies | A verdict on other dealings confirmed a bad share, and reports from an earlier start made every node exit | [Every statement has a basis](29-what-a-statement-is-bound-to.md) (`2de7685`) |
 | | A signer trusted an altered snapshot on its own disk for ever | [It signs its own](17-trusting-a-snapshot.md#what-failed-a-nodes-own-disk) (`f1e6118`) |
 | | An abort named only the honest member that was down; junk could fill the state machine's thread; a new passphrase changed a key file's owner | `f1e6118` ([blame](03-key-generation.md#blame)) |
+| Attacks on `7ebe2eb` | One member, or an outsider with forged receipts, kept votes and dealings off the log; honest load aborted a ceremony at 20 Mbit/s | [A fixed budget](14-log-flow-control.md) (`a53f006`) |
+| | One lying replica and one honest restart stopped the log for good | [No marker is needed](13-log-clients.md#a-replica-that-returns) (`a53f006`) |
 
 ## Reviews and runs
 
@@ -194,3 +196,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `a2cc236`, `f0a6483` | `.ci/run` | Passed, in 1,422 and 1,426 s |
 | `b45ad23` to `5dde52a` | The simulator's hostile ledger, after each change to the children | 1 of 300 seeds **failed**, then 1 of 2,000 (1143: an eviction was shown late, and not again after the relayer was rewritten), 2 of 1,500, and 2 of 3,000. At the default patience none of 1,000 did |
 | `f1e6118` | The review's four attacks with copied statements and altered snapshots, on real processes, once each | None worked. Three still took place; in the fourth the signers deleted the false snapshots, so there was no verdict to copy |
+| `a53f006` | The bulletin's fault tests, on the first version of the budget | The flood test **failed**: a leader's first block had earned nothing, so a bulk entry went before a control one. A new bucket now starts full |

@@ -213,7 +213,10 @@ async fn a_wiped_replica_that_cannot_catch_up_does_not_vote() {
 /// one from the future, and gives it no vote. While another replica is away, the log grows and holds no entry.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restarted_replica_votes_again_although_only_a_liars_empty_blocks_become_final() {
-    let mut net = Testnet::started(4);
+    // The liar then leads every other view, so its blocks come too often for a standstill.
+    let mut net = Testnet::new(4);
+    net.setups.iter_mut().for_each(|setup| setup.config.preset = Preset::Regions);
+    net.start_all();
     for index in 0..4 {
         until_voting(&net, index, 1).await;
     }
