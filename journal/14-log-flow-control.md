@@ -107,6 +107,12 @@ These are single runs of `a53f006` on 32 vCPUs that were shared with builds, at 
 
 Under overload with four signers, a budget of 112 kB/s accepted about 400 requests a second, of the 430 that it has room for.
 
+`custody chaos --profile greedy --handovers 1 --seed 5`, with seven signers on the same host at a load of 100 to 160, had a worst 5 s p99 of 763 ms with nobody greedy. With `--only` one party it
+had 738 for the outsider, 1,244 for the account, 1,507 for the member and 1,658 for the replica, nearly all of that from its stalls. With all 33 attacks on four shared cores it had 7.3 s, and every withdrawal was still accepted.
+
+On 74 machines at `cf7df24`, in one run each, the worst 5 s was 1,368 ms at 100 Mbit/s with 40,000 deposits at once, and 2,895 ms at 20 Mbit/s. The window had given 905 to 1,145, and 2,115 to 5,460.
+While chunks or dealings fill the budget, the leaders send 70 to 97 Mbit/s and retransmit, and blocks reach the signers 300 to 600 ms late. So the budget made that first case slower.
+
 ## What else failed
 
 - **Readers move in herds.** With the fixed window, readers left a replica 667 times in 140 s. All 17 in a region leave together, double the
