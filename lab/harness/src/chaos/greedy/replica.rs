@@ -31,7 +31,8 @@ use crate::{
 
 /// It offers its own engine this much junk, as forged requests and as large entries.
 const STUFFING_BYTES_PER_S: [(&str, usize, usize); 2] =
-    [("blocks-of-forgeries", 500_000, 0), ("blocks-of-junk", 1_500_000, 30_000)];
+    [("blocks-of-forgeries", 500_000, 0), ("blocks-of-junk", 1_500_000, LARGE_BYTES)];
+const LARGE_BYTES: usize = 30_000;
 const STALL_TURN: Duration = Duration::from_secs(3);
 /// Its proposals then come just within the time that a leader has.
 const LATENESS: Duration = Duration::from_millis(200);
@@ -40,12 +41,18 @@ const GOOD_START: Duration = Duration::from_secs(1);
 /// Just less than makes a reader leave.
 const FEED_LAG: Duration = Duration::from_millis(140);
 
-/// Admits what reaches it, each entry as another author's so that no author's limit holds it back.
+/// Admits all that reaches it. Small and large entries wait in different queues, so that its blocks hold both.
 struct Stuffing;
 
 impl Admission for Stuffing {
-    fn admit(&self, _: &[u8]) -> Result<Admitted, Refusal> {
-        Ok(Admitted { class: Class::Control, author: rand::random() })
+    fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
+        Ok(match entry.len() {
+            LARGE_BYTES.. => Admitted { class: Class::Control, author: [0; 32] },
+            _ => Admitted {
+                class: Class::Bulk { subject: rand::random(), stake: 0.0 },
+                author: rand::random(),
+            },
+        })
     }
 
     fn urgent(&self) -> bool {
