@@ -40,3 +40,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 27 | [Real machines and regions](27-real-machines.md) | We measure with a machine for each node, and imitate that network on one host. |
 | 28 | [Fault tests](28-fault-tests.md) | A simulator, chaos, fuzzers and two checkers test the promises, and each check is shown to fail. |
 | 29 | [What a statement is bound to](29-what-a-statement-is-bound-to.md) | Every statement ends with a hash of what its author was looking at, so no copy counts on another log. |
+| 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. |

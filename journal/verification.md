@@ -197,3 +197,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `b45ad23` to `5dde52a` | The simulator's hostile ledger, after each change to the children | 1 of 300 seeds **failed**, then 1 of 2,000 (1143: an eviction was shown late, and not again after the relayer was rewritten), 2 of 1,500, and 2 of 3,000. At the default patience none of 1,000 did |
 | `f1e6118` | The review's four attacks with copied statements and altered snapshots, on real processes, once each | None worked. Three still took place; in the fourth the signers deleted the false snapshots, so there was no verdict to copy |
 | `a53f006` | The bulletin's fault tests, on the first version of the budget | The flood test **failed**: a leader's first block had earned nothing, so a bulk entry went before a control one. A new bucket now starts full |
+| `03df5aa` | The new [greedy profile](30-greedy-parties.md), on the old log and gateway | **Failed,** as it should: 238 of 5,661 requests were accepted, and the ceremony aborted |
+| `1d7a223` | The greedy profile, in 17 runs of its parts and of the whole, and 200 greedy simulator seeds | No promise was broken. One run was cut short at 110 s. With all five greedy, the worst 5 s p99 **missed** its target, at 21 times the control's |

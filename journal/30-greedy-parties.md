@@ -1,0 +1,77 @@
+# Greedy parties are played by the harness, all at once
+
+## The problem
+
+At `7ebe2eb` one member could stop all settlement, one account could fill a gateway, and one gateway could keep a client. Every fault test
+passed all the same. Their faults were crashes, cuts and lies about *content*. None of them had a party that simply takes as much as it can.
+Each of those weaknesses has since got a fix and a regression test of its own. `custody chaos --profile greedy` asks what those cannot:
+whether the fixes hold together. [docs/testing.md](../docs/testing.md#greedy-parties) lists its attacks.
+
+## Where the attacks live
+
+| Option | Verdict |
+|---|---|
+| lies inside the nodes, behind a feature, as for signers | not built. The profile would not run on a normal build, and the bulletin would hold code for lying |
+| scripts in Python | how the weaknesses were first shown. They made junk cheaply by sending one signed entry again and again, which stopped being an attack when replicas began to drop repeats |
+| **the harness, with the parties' keys and the documented wire** | chosen (`8d4ec7c`) |
+
+A leader's own blocks cannot be forged from outside without writing consensus again. So the greedy replica is the bulletin's own engine,
+started inside the harness under `b2`'s key, with an admission that takes only junk and a budget that is a quarter too large. A proxy on its client
+port tells the lies, and its own link makes it late or silent. It cannot vote selectively or equivocate. The bulletin's own tests cover equivocation.
+
+**Each party has a link and an address of its own.** Our relays used to reach every node from 127.0.0.1. A limit for each address would then
+have counted the attackers and the honest as one. The other profiles keep the one address.
+
+**An attack must be answered before the votes start.** Otherwise a change of the wire would turn it into a malformed request, and the run would
+pass. The report counts each victim's answers. For the replica's stalls it can only say that they were imposed, and its stuffing counts as
+answered by its own engine, so look for `final` there.
+
+## The old code fails
+
+These runs are of the profile as first written, on `03df5aa`, whose log and gateway are those of `7ebe2eb`. They had 7 signers and seed 1, in a debug build on
+four busy vCPUs, one run each. The account did not yet flood with paid requests.
+
+| Greedy | Result | Worst 5 s p99, ms |
+|---|---|---|
+| nobody | passed | 550 |
+| the outsider | passed | 670 |
+| the member | passed | 1,133 |
+| the replica | passed | 4,174 |
+| the account | passed | 4,270 |
+| the gateway | **failed:** 439 of 1,701 honest requests never reached the log | never |
+| all five | **failed:** 238 of 5,661 requests were accepted, the first vote took 104 s, and its ceremony aborted with all seven members named | never |
+
+The profile does not forge receipts, since they were about to be deleted. That is why the outsider and the member did so little harm alone.
+
+## The new code keeps its promises, and was slow under all five
+
+At `1d7a223` every run that ended was correct. These are `custody chaos --profile greedy --seed 1 --handovers 1 --only …`, one run each, on 32 idle
+vCPUs of AMD EPYC. Up to five ran side by side, on 4 to 32 vCPUs of their own.
+
+| Greedy | Worst 5 s p99, ms | Median |
+|---|---|---|
+| nobody | 476 | 367 |
+| the gateway | 473 | 364 |
+| the outsider | 478 | 372 |
+| the account, with requests that are not accepted | 497 | 388 |
+| the account, with paid requests | 639 | 479 |
+| the member | 864 | 529 |
+| the replica, which censors and lies | 694 | 432 |
+| the same, and it stuffs its blocks | 1,198 | 727 |
+| the replica, which only stalls | 1,201 | 543 |
+| all but the replica | 1,517 | 778 |
+| the replica and the member | 4,297 | 1,299 |
+| **all five** | **10,162** | 6,137 |
+| all five, with 16 signers (the control had 449) | 8,946 | 4,278 |
+
+**The harms multiply.** No party alone cost more than 2.5 times the control, and together they cost 21 times. A trace of the replica and the member, on a busy host, showed
+why. With few readers the budget came to 2.1 MB a second, and junk made nearly every block 300 to 480 kB long. The honest leader then needed much of a timeout just to send
+a block to its peers and readers. Some of its own views failed, the timeouts doubled, and the stalling leader got twice as long to stall in.
+A test of each defence by itself would not have shown this.
+
+## What we got wrong
+
+- **One attack starved another.** The greedy replica's small forgeries kept its own large junk out of its blocks. That is probably why one run, with the replica
+  alone, had not ended after 110 s: it would have been waiting for that attack to be answered. The two now wait in different queues.
+- **The simulator's first greedy member was too even.** It drew each entry from nine kinds, and a planted bug, by which one custodian could use up everyone's
+  room for motions, was not reported in 1,000 seeds. Each seed now has a favourite kind, the account's payouts end with the honest load, and the bug is caught within 30.
