@@ -20,7 +20,7 @@ SLOW_BLOCK_MS = 2_000
 
 
 class Harassed(Scenario):
-    settings = [f"seasoning_blocks={SEASONING_BLOCKS}"]
+    settings = [f"seasoning_blocks={SEASONING_BLOCKS}", "fee_patience_blocks=3"]
 
     def __init__(self, options, net):
         super().__init__(options, net)

@@ -113,9 +113,13 @@ def check_books(facts):
 
     # Moving a held coin is a best effort.
     coins = {coin: output for coin, output in facts.settled_coins.items() if coin not in facts.held}
+    moves = {txid for txid, (transaction, _) in facts.taken.items() if facts.held.issuperset(transaction.inputs)}
+    moves |= {txid for txid, (child, _) in facts.taken.items() if len(child.inputs) == 1 and child.inputs[0][0] in moves}
     for event in facts.happened("retired"):
         epoch = facts.epochs[event["epoch"]]
         its = [coin for coin, (_, script) in coins.items() if facts.epoch_of[script] is epoch]
+        # No epoch waits for a move, so one can reach it after it has retired.
+        its = [coin for coin in its if coin[0] not in moves or facts.settlement_of(coin[0]) <= event["position"]]
         for height in [epoch["last_grace_height"]] + [facts.spent_at.get(coin) for coin in its]:
             yield "retired", facts.settled_at.get(height, NEVER) <= event["position"], (event, height)
     for position, events in groupby(facts.happened("coin_left"), lambda event: event["position"]):
