@@ -90,7 +90,15 @@ Each cell is the worst of three shapes and five seeds, at `6da4127` with `--set 
 We took the last row, to save 7 vB a withdrawal on a fast ledger. That was a mistake. A payout with one output pays the maximum at the smallest rise, a
 depositor could choose an amount that left only one, and these markets, which start at 10 sat/vB and rise once, hid how often small rises come.
 
-**Always two outputs has its price.** With a block a second it adds about 7 vB to each withdrawal.
+**Always two outputs has its price.** With a block a second it adds 43 vB to each payout of about six withdrawals. We ran the default `custody bench handover` alternately
+at both commits, on an idle VM with 32 vCPUs of AMD EPYC without IFMA. Each run has a seed of its own, and a quiet seed has more overhead.
+
+| | Overhead, vB a withdrawal | Worst 5 s p99, ms | Sweep, s |
+|---|---|---|---|
+| before, `a53f006` | 17.4, 18.2, 23.3 | 136, 145, 152 | 3.0, 3.0, 3.2 |
+| after, `cf7df24` | 39.1, 34.4, 25.1 | 177, 156, 151 | 2.8, 3.1, 3.1 |
+
+So the earlier target of 25 vB is now missed.
 Each payout also leaves the vault one coin more, which costs 58 vB when it is spent. On ten-minute blocks the overhead stays under 2 vB.
 
 ## A payment too large for version 3

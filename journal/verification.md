@@ -199,3 +199,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `a53f006` | The bulletin's fault tests, on the first version of the budget | The flood test **failed**: a leader's first block had earned nothing, so a bulk entry went before a control one. A new bucket now starts full |
 | `03df5aa` | The new [greedy profile](30-greedy-parties.md), on the old log and gateway | **Failed,** as it should: 238 of 5,661 requests were accepted, and the ceremony aborted |
 | `1d7a223` | The greedy profile, in 17 runs of its parts and of the whole, and 200 greedy simulator seeds | No promise was broken. One run was cut short at 110 s. With all five greedy, the worst 5 s p99 **missed** its target, at 21 times the control's |
+| `55a6e5d` | 852 further random histories, with and without seasoning; the second checker's hostile ledger | Two histories **failed:** a write-off waited for the reserve's floor (753, mended), and the test took an unsigned move's output for a coin (418). Two clauses **failed** since the checker lagged the new rules |

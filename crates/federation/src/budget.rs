@@ -25,6 +25,8 @@ pub(crate) enum Priority {
     Owed,
     /// Handing over large coins. It may overdraw the reserve too, since a handover must end, but not in a spike.
     Handover,
+    /// Writing off coins that are not worth their fee, so that their epoch can retire. It must not overdraw the reserve.
+    WriteOff,
     /// A new withdrawal, which must leave the reserve at its floor.
     Withdrawal,
     /// Handing over small coins, which must also leave what is kept for the large ones.
@@ -59,6 +61,7 @@ impl State {
         match priority {
             Priority::Owed => wanted,
             Priority::Handover if !self.is_fee_spike() => wanted,
+            Priority::WriteOff => wanted.min(self.reserve),
             Priority::Handover | Priority::Withdrawal => after(0),
             // Small coins wait so that withdrawals can go on. Once those have stopped, waiting only stalls the handover.
             Priority::SmallCoins if !self.can_afford_a_payout() => {

@@ -142,7 +142,9 @@ impl State {
 
     /// No epoch waits for a move, so one can reach a key whose operators have left. Its money may then never go on.
     fn has_coins_after_retiring(&self, epoch: Epoch) -> bool {
-        let hands_on = |it: &Planned| it.signer == epoch && (!it.is_best_effort() || it.parent().is_some());
+        let is_ready = |txid| self.vault.flight_of(&txid).is_none();
+        let hands_on =
+            |it: &Planned| it.signer == epoch && (!it.is_best_effort() || it.parent().is_some_and(is_ready));
         self.is_retired(epoch)
             && (self.vault.pool(epoch).is_some() || self.vault.flights().any(|it| hands_on(&it.planned)))
     }

@@ -86,7 +86,7 @@ impl State {
         }
         let coins: Vec<Coin> =
             self.vault.pool(epoch).into_iter().flat_map(|pool| pool.largest_first()).collect();
-        if !self.can_afford(value_of(&coins)) {
+        if !self.can_pay(Priority::WriteOff, value_of(&coins)) {
             return;
         }
         self.vault.take(epoch, &coins);
