@@ -7,6 +7,11 @@ const USABLE_PERCENT: u64 = 85;
 /// Beside its share of the readers, a replica sends the log about this many times: as proposals, and to a replica that
 /// catches up.
 const COPIES_FOR_REPLICAS: u64 = 2;
+/// However few the readers, the budget is at most one part in this many of the link. A full proposal then reaches the
+/// other replicas well within a leader's timeout, and one address's ration is a small part of the link.
+const LEAST_COPIES: u64 = 16;
+/// That rule stops here. Below it a full proposal is mostly its one saved-up entry, and would hardly shrink.
+const SMALL_BYTES_PER_S: u64 = 100_000;
 /// A dealing has about this much for each member.
 const DEALING_BYTES_PER_MEMBER: u64 = 80;
 /// Honest members are sure of one part in this many of the log. Requests may take half of it, lying leaders half of the
@@ -39,7 +44,8 @@ impl Links {
     fn log_bytes_per_s(&self) -> u64 {
         let link_bytes_per_s = u64::from(self.mbit) * 1_000_000 / 8 * USABLE_PERCENT / 100;
         let copies = self.readers.div_ceil(self.replicas.max(1)) as u64 + COPIES_FOR_REPLICAS;
-        (link_bytes_per_s / copies).min(Params::default().log_bytes_per_s)
+        let for_proposals = (link_bytes_per_s / LEAST_COPIES).max(SMALL_BYTES_PER_S);
+        (link_bytes_per_s / copies).min(for_proposals).min(Params::default().log_bytes_per_s)
     }
 
     /// How long all dealings can take to enter a log with this budget, while everyone else takes all that they can.
@@ -60,5 +66,11 @@ mod tests {
         assert_eq!(derive(20), ["111842", "23438"]);
         assert_eq!(derive(100), ["559210", "10000"]);
         assert_eq!(derive(10_000), ["8000000", "10000"]);
+    }
+
+    #[test]
+    fn few_readers_do_not_earn_a_budget_whose_blocks_would_time_out() {
+        let budget = |mbit| Links { mbit, members: 7, readers: 12, replicas: 4 }.log_bytes_per_s();
+        assert_eq!([budget(100), budget(5)], [664_062, 100_000]);
     }
 }
