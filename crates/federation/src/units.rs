@@ -1,6 +1,6 @@
 //! Numbers and names that must not be mistaken for one another.
 
-use std::{fmt, ops::Add, str::FromStr};
+use std::{cmp::Ordering, fmt, ops::Add, str::FromStr};
 
 use bitcoin::{
     Amount, ScriptBuf, WitnessProgram, WitnessVersion,
@@ -73,9 +73,24 @@ impl FeeRate {
 macro_rules! bytes32 {
     ($($(#[$doc:meta])* $name:ident;)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, ToSchema)]
         #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
         pub struct $name(pub [u8; 32]);
+
+        /// The order of the bytes. The first eight nearly always decide it, without a call to `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                let head = |name: &Self| u64::from_be_bytes(name.0.as_chunks().0[0]);
+                head(self).cmp(&head(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

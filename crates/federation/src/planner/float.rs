@@ -6,7 +6,7 @@
 
 use bitcoin::Amount;
 
-use crate::{Epoch, State, coin::value_of, vault::Pool};
+use crate::{Epoch, State, vault::Pool};
 
 /// What sweeps leave free: a third for a run, and the rest for the change that its payouts tie up. It is under half,
 /// so that what has settled under the new key is enough to let the whole of the old key's float go.
@@ -37,9 +37,11 @@ impl State {
     pub(super) fn liquidity(&self) -> Liquidity {
         let free = self.paying_pools().map(|(_, pool)| pool.value()).sum();
         let mut liquidity = Liquidity { free, borrowed: Amount::ZERO, borrowing_vbytes: 0 };
+        let able: Vec<_> =
+            self.unretired_epochs().map(|it| it.epoch).filter(|it| self.can_sign(*it)).collect();
         for planned in self.vault.awaited_flights().map(|flight| &flight.planned) {
-            if planned.purpose.is_reshaping() && self.can_sign(planned.signer) {
-                liquidity.borrowed += value_of(&planned.inputs);
+            if planned.purpose.is_reshaping() && able.contains(&planned.signer) {
+                liquidity.borrowed += planned.change.iter().copied().sum::<Amount>() + planned.fee;
                 liquidity.borrowing_vbytes += planned.vbytes;
             }
         }
