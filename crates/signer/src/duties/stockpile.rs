@@ -14,8 +14,8 @@ use crate::{
     duties::{step::Step, watcher::Chain},
 };
 
-/// At 240 bytes each, 120 MiB. A larger vault's sweep has the rest made as it goes.
-const MAX_NONCES: usize = 1 << 19;
+/// At 208 bytes each, 40 MiB. A larger vault's sweep has the rest made as it goes.
+const MAX_NONCES: usize = 200_000;
 /// The fewest nonces that are worth a job, and the most that one job makes.
 const MIN_BATCH: usize = 64;
 const MAX_BATCH: usize = 1_024;
