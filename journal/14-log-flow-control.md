@@ -111,7 +111,7 @@ Under overload with four signers, a budget of 112 kB/s accepted about 400 reques
 had 738 for the outsider, 1,244 for the account, 1,507 for the member and 1,658 for the replica, nearly all of that from its stalls. With all 33 attacks on four shared cores it had 7.3 s, and every withdrawal was still accepted.
 
 We first blamed the processors, and were wrong: on a quiet host it was 10 s. Seven signers are few readers, so the derived budget was 2.1 MB/s. A full proposal then
-took the leader's link longer than its timeout, and one address's ration was half of that link. With 559 kB/s the same attacks gave 2.6 s. So the budget is now at most a sixteenth of the link, however few the readers.
+took the leader's link longer than its timeout, and one address's ration was half of that link. With 664, 559 and 300 kB/s the same attacks gave 3.5, 2.6 and 2.8 s, in single runs on a busy host. So the budget is now at most a sixteenth of the link, however few the readers.
 That still misses our target of twice the run with nobody greedy, which a leader's stalls alone exceed: a proposal that starts and never arrives costs the view's timeout of 900 ms.
 
 On 74 machines at `cf7df24`, in one run each, the worst 5 s was 1,368 ms at 100 Mbit/s with 40,000 deposits at once, and 2,895 ms at 20 Mbit/s. The window had given 905 to 1,145, and 2,115 to 5,460.
