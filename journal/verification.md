@@ -200,3 +200,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `03df5aa` | The new [greedy profile](30-greedy-parties.md), on the old log and gateway | **Failed,** as it should: 238 of 5,661 requests were accepted, and the ceremony aborted |
 | `1d7a223` | The greedy profile, in 17 runs of its parts and of the whole, and 200 greedy simulator seeds | No promise was broken. One run was cut short at 110 s. With all five greedy, the worst 5 s p99 **missed** its target, at 21 times the control's |
 | `55a6e5d` | 852 further random histories, with and without seasoning; the second checker's hostile ledger | Two histories **failed:** a write-off waited for the reserve's floor (753, mended), and the test took an unsigned move's output for a coin (418). Two clauses **failed** since the checker lagged the new rules |
+| `a0d10b6` to `5f80f13` | The signer's new scheduling: 1,300 simulator seeds, full chaos seeds 39, 42, 403 and 407, medium 103, thin 1, hostile 1, and the planted bugs | All seeds passed. One planted bug was **not caught**, because the new rebroadcast also sent the evicted payout; it is now planted in both places (`2605581`) |
