@@ -201,3 +201,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `1d7a223` | The greedy profile, in 17 runs of its parts and of the whole, and 200 greedy simulator seeds | No promise was broken. One run was cut short at 110 s. With all five greedy, the worst 5 s p99 **missed** its target, at 21 times the control's |
 | `55a6e5d` | 852 further random histories, with and without seasoning; the second checker's hostile ledger | Two histories **failed:** a write-off waited for the reserve's floor (753, mended), and the test took an unsigned move's output for a coin (418). Two clauses **failed** since the checker lagged the new rules |
 | `a0d10b6` to `5f80f13` | The signer's new scheduling: 1,300 simulator seeds, full chaos seeds 39, 42, 403 and 407, medium 103, thin 1, hostile 1, and the planted bugs | All seeds passed. One planted bug was **not caught**, because the new rebroadcast also sent the evicted payout; it is now planted in both places (`2605581`) |
+| `9e99a62` | The tests with 21 liars of 64, four at once on four cores, by mistake | Three **failed** at a load average of over 500, and the run was cut short. One at a time on the whole host, those three and a fourth passed |
+| `9e99a62` | 300 simulator seeds, and the second checker with its tampering | All passed |
