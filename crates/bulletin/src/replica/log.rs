@@ -182,6 +182,11 @@ impl Log {
         spawn_blocking(move || log.archive.end_of(before)).await?
     }
 
+    /// How much of the log lies beyond `offset`.
+    pub fn bytes_after(&self, offset: u64) -> u64 {
+        self.end.borrow().offset.saturating_sub(offset)
+    }
+
     /// Some of the log's bytes from `offset` on, once there are any. They may end within a frame.
     pub async fn read(self: &Arc<Self>, offset: u64) -> io::Result<Bytes> {
         wait(&self.end, |end| end.offset > offset).await;

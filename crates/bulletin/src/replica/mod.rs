@@ -20,6 +20,7 @@ mod marshal;
 mod network;
 mod node;
 mod observer;
+mod pacer;
 mod pool;
 mod proposer;
 mod queue;

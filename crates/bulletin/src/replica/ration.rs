@@ -40,18 +40,3 @@ impl Ration {
         }
     }
 }
-
-/// Has the kernel space a feed's packets out. A block goes to all readers in one instant, and sent at full speed it
-/// would overflow a router's queue. Whoever lost a packet there would wait 200 ms or more for it.
-#[allow(unsafe_code, reason = "neither the standard library nor `socket2` offers this option")]
-pub(super) fn pace(feed: &TcpStream, bytes_per_s: NonZeroU32) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    if remote_address(feed)?.is_some() {
-        let (socket, rate) = (std::os::fd::AsRawFd::as_raw_fd(feed), (&raw const bytes_per_s).cast());
-        // SAFETY: `feed` keeps the socket open, and `rate` points at the four bytes that the option takes.
-        if unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate, 4) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
-    }
-    Ok(())
-}

@@ -16,12 +16,13 @@ use tokio::{
 use super::{
     budget::{MIN_COST_BYTES, cost},
     node::Node,
+    pacer::Pacer,
     pool::Waiter,
-    ration::{Ration, pace, remote_address},
+    ration::{Ration, remote_address},
 };
 use crate::{
     Admitted, Hash, Refusal,
-    block::{Malformed, Tagged},
+    block::{MAX_BODY_BYTES, Malformed, Tagged},
     lock,
     wire::{self, Frames, MAX_REQUEST_BYTES, Request, Response},
 };
@@ -35,6 +36,8 @@ const BATCH_BYTES: usize = 128 << 10;
 /// Fewer entries than this are not worth waking another thread for.
 const MIN_PART: usize = 128;
 const QUEUED_ANSWERS: usize = 1 << 14;
+/// A feed must outrun the log, and all feeds together must fit the link from which the budget was derived.
+const BUDGETS_PER_FEED: f64 = 1.15;
 
 struct Server {
     node: Arc<Node>,
@@ -42,6 +45,17 @@ struct Server {
     address_bytes_per_s: NonZeroU32,
     inbound: Ration,
     outbound: Ration,
+}
+
+impl Server {
+    /// How fast the log is sent to a reader that has it up to `offset`. A reader of history is not in step with the
+    /// others, so it may use its whole ration.
+    fn feed_bytes_per_s(&self, offset: u64) -> f64 {
+        match self.node.log.bytes_after(offset) > 2 * MAX_BODY_BYTES as u64 {
+            true => f64::from(self.address_bytes_per_s.get()),
+            false => f64::from(self.node.cluster.bytes_per_s.get()) * BUDGETS_PER_FEED,
+        }
+    }
 }
 
 pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible {
@@ -188,14 +202,21 @@ impl Session {
     /// Sends the log from this height on, until the reader hangs up.
     async fn feed(&mut self, height: u64) -> io::Result<()> {
         let Self { server, from, write, frames, .. } = self;
-        pace(write.as_ref(), server.address_bytes_per_s)?;
+        let mut pacer = Pacer::new();
         let copy = async {
             let mut offset = timeout(IDLE_TIMEOUT, server.node.log.offset_of(height)).await??;
             loop {
-                let piece = server.node.log.read(offset).await?;
+                let mut piece = server.node.log.read(offset).await?;
                 server.outbound.take(*from, piece.len()).await;
-                timeout(IDLE_TIMEOUT, write.write_all(&piece)).await??;
+                let bytes_per_s = server.feed_bytes_per_s(offset);
                 offset += piece.len() as u64;
+                while !piece.is_empty() {
+                    let bytes = match from {
+                        Some(_) => pacer.next_slice(piece.len(), bytes_per_s).await,
+                        None => piece.len(),
+                    };
+                    timeout(IDLE_TIMEOUT, write.write_all(&piece.split_to(bytes))).await??;
+                }
             }
         };
         tokio::select! {
