@@ -283,5 +283,20 @@ class Facts:
     def balance_before(self, account, place):
         return sum(change for at, change in self.movements[account] if at < place)
 
+    @cached_property
+    def seasonings(self):
+        """Each account's `(position at which it was credited, position at which that became available, amount)`."""
+        first_settled = {event["height"]: event["position"] for event in reversed(self.happened("block_settled"))}
+        seasonings = defaultdict(list)
+        for each in self.deposits:
+            if each["status"] == "credited":
+                seasoned = first_settled.get(each["height"] + self.params.seasoning_blocks, NEVER)
+                seasonings[each["account"]].append((self.settled_at[each["height"]], seasoned, each["amount"]))
+        return seasonings
+
+    def young_credit(self, account, position):
+        """For a request at this position, which is decided before its block settles anything."""
+        return sum(amount for credited, seasoned, amount in self.seasonings[account] if credited < position <= seasoned)
+
     def balance_after(self, account, position):
         return self.balance_before(account, (position + 1, -1))

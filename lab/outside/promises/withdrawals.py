@@ -10,7 +10,7 @@ CLAUSES = {
     "numbered": "sequence numbers have no gap or repeat, and follow the order of the log",
     "real_time": "a request first sent after another's 200 has a later number",
     "logged": "an accepted request is on the certified log at the position named, within its lifetime",
-    "funded": "a request is accepted only if the balance covers it, and refused for that only if it does not",
+    "funded": "a request is accepted only if what is available covers it, and refused for that only if it does not",
     "paid": "the n-th output to leave the federation is withdrawal n, with its script and exact amount",
     "mined": "a payout is in the final chain once",
     "prompt": "the ledger took a withdrawal within 2 minutes of its acceptance",
@@ -50,7 +50,7 @@ def is_fitting(facts, request, answer):
         return answer["received"] > facts.time_of(request) + facts.params.request_lifetime_s * 1000
     if request["intent"] in REFUSED:
         return (status, code) == (422, REFUSED[request["intent"]])
-    is_refusal = status == 422 and code in ("insufficient_balance", "insufficient_liquidity")
+    is_refusal = status == 422 and code in ("insufficient_balance", "not_available", "insufficient_liquidity")
     return status == 200 or is_refusal or (status, request["intent"]) == (409, "conflict")
 
 
@@ -63,16 +63,20 @@ def check_answers(facts):
         yield "fitting", all(is_fitting(facts, request, answer) for answer in answers), (request, outcomes)
         if answers and request["intent"] == "conflict":
             rivals[request["id"]].append(outcome(answers[0]))
-        if answers and outcome(answers[0])[1] == "insufficient_balance":
-            yield "funded", is_covered(facts, request, answers[0]["body"]["position"]) is False, request
+        if answers and (code := outcome(answers[0])[1]) in ("insufficient_balance", "not_available"):
+            yield "funded", verdict_on_funds(facts, request, answers[0]["body"]["position"]) == code, request
     for id, outcomes in rivals.items():
         both_expired = {code for _, code, _ in outcomes} == {"expired"}
         yield "one_id", both_expired or [status for status, _, _ in outcomes].count(409) == 1, (id, outcomes)
 
 
-def is_covered(facts, request, position):
-    place = facts.place(request, position)
-    return place and facts.balance_before(request["account"], place) >= request["amount"] + facts.params.withdrawal_fee
+def verdict_on_funds(facts, request, position):
+    if not (place := facts.place(request, position)):
+        return "not on the log"
+    left = facts.balance_before(request["account"], place) - request["amount"] - facts.params.withdrawal_fee
+    if left < 0:
+        return "insufficient_balance"
+    return "not_available" if left < facts.young_credit(request["account"], position) else "covered"
 
 
 def check_order(facts):
@@ -87,4 +91,4 @@ def check_order(facts):
         latest_send = max(latest_send, first_sent[request["number"]])
         age_ms = facts.log[request["position"]].time - facts.time_of(request)
         yield "logged", place and -2000 <= age_ms <= facts.params.request_lifetime_s * 1000, request
-        yield "funded", is_covered(facts, request, request["position"]), request
+        yield "funded", verdict_on_funds(facts, request, request["position"]) == "covered", request
