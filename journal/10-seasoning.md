@@ -14,7 +14,7 @@ Stranded withdrawals were never paid. And withdrawals went on while the federati
 | Spend a stranded payout's good coins again | Breaks P1 |
 | Pay stranded withdrawals from other coins | Leaves the good coins lost, and pays twice if the deposit returns |
 | Raise `confirmation_depth` to 70 | The same safety, but depositors wait 12 hours and so does all our own change, which is what liquidity is made of |
-| **Built:** season outsiders' coins alone (`b47e9ce`) | Depositors wait no longer, and our change is free when it settles |
+| **Built:** season outsiders' coins alone (`b47e9ce`) | Depositors are credited as soon as before, and our change is free when it settles |
 
 ## The choice
 
@@ -39,8 +39,8 @@ The test runs 30 of them, and also fails if 9 blocks strand nothing, so the rule
 They change when the planner chooses other coins: when the rule was built they were 806, 33 and 0 withdrawals. The zeros must not.
 
 **What it costs.** A retirement waits for the last deposit in the grace window to season: 64 blocks, or about 11 hours on Bitcoin, with the
-default. The first funding waits as long. A depositor who takes out at once more than all seasoned coins can pay is deferred and then
-refused. Our own payments to the reserve are outsiders' transactions too, though they count in the reserve at once.
+default. The first funding waits as long, and so does a depositor who wants a new deposit
+back. Our own payments to the reserve are outsiders' transactions too, though they count in the reserve at once.
 
 These details mattered.
 
@@ -60,7 +60,19 @@ These details mattered.
 
 ## What failed
 
-**Money paid in for a loss was spent on fees.** Our separate client found this, in `lab/outside/run --profile lean --seed 3`. Once a lost
+**One depositor could lock a solvent vault.** At first a deposit could be withdrawn as soon as it was credited, and was then paid with other people's seasoned
+coins. One who owned 20% of the vault paid the same money back in ten times, turned 99.9% of it young for 54,000 sat, and honest requests were refused for good.
+Now credit is not *available* while its coin is young (`dbf783f`), so the other coins always cover all that anyone may ask for. The same attack, repeated for 150 blocks
+with whatever was available, kept 20% young, and all 150 honest requests were accepted without delay.
+
+| Option | Verdict |
+|---|---|
+| Spend young coins when no others are left | The attacker then chooses when seasoning is off |
+| Credit a deposit only once it has seasoned | As safe, but P3 promises the credit at the confirmation depth |
+| Defer a request for young credit | Seasoning outlasts a request's lifetime, so it would end as `expired`, hours later and with no reason given |
+| **Built:** refuse it as `not_available`, and show `available` beside `balance` | A client knows what it may ask for. The wait goes by height, so a rewind does not free the credit of a deposit that it has lost |
+
+**Money paid in for a loss was spent on fees.** The second checker found this, in `lab/outside/run --profile lean --seed 3`. Once a lost
 deposit had been paid in, the books' reserve was as large as the loss, and every guard on fees took that for wealth. Two payouts bought
 children at the maximum rate, the federation was short again, and all withdrawals were deferred until a second payment. Dust was moved at
 its expense too. The guards now go by the reserve less what is missing (`c23fc24`). While the federation is short, payouts, sweeps and their

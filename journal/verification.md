@@ -24,7 +24,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | No alarm was raised for a drained reserve, or for a lost deposit that had been spent | Both alarms ask the right question (`96f916f`) |
 | | A forged proposal was checked at each posting, and a founder caused 197 attempts | [Both are bounded](03-key-generation.md) (`96f916f`) |
 | | A complaint just before the deadline made an abort name all 7 members | It named only the culprits (`96f916f`), and proving no longer restarts (`f6a4078`) |
-| | Paying customers can drain the reserve, since the withdrawal fee is flat | **Left,** with [alarms](11-dust.md) |
+| | Paying customers can drain the reserve, since the withdrawal fee is flat | [Each user pays for what it adds](31-prices.md) (`dbf783f`) |
 | | A reorganisation deeper than `reorg_memory_blocks` halts until the old chain returns | **Left.** [Resuming would credit deposits twice](09-deep-reorganisations.md) |
 | | n − `min_ready` + 1 members can abort a ceremony | **Left.** That is what `min_ready` asks for, and they are named |
 | | Share proofs can be replayed while proving lasts | A false one is now [its author's last](03-key-generation.md#no-member-can-fill-the-state-machines-thread) (`f1e6118`) |
@@ -203,3 +203,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `a0d10b6` to `5f80f13` | The signer's new scheduling: 1,300 simulator seeds, full chaos seeds 39, 42, 403 and 407, medium 103, thin 1, hostile 1, and the planted bugs | All seeds passed. One planted bug was **not caught**, because the new rebroadcast also sent the evicted payout; it is now planted in both places (`2605581`) |
 | `9e99a62` | The tests with 21 liars of 64, four at once on four cores, by mistake | Three **failed** at a load average of over 500, and the run was cut short. One at a time on the whole host, those three and a fourth passed |
 | `9e99a62` | 300 simulator seeds, and the second checker with its tampering | All passed |
+| `5eb6746` | The gateway's tests, twice | The first run **failed** on a busy host, and its output was lost. The second passed, as did four more of the two tests that prices had changed |
+| `316ca67` | 300 simulator seeds with prices, eight planted bugs in them, and the second checker's interface | All passed, and all eight were caught |
+| `c1d4eef` | The second checker, judging young credit, on a badly overloaded host | `lean` passed. `hostile` **failed** one clause of 73: a pinned payout took over three blocks, since the profile had not set `fee_patience_blocks` to 3 |

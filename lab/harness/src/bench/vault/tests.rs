@@ -66,3 +66,11 @@ fn a_vault_that_cannot_pay_shows_in_the_figures() {
     assert!(figures.refused == figures.sent && figures.wait_p99_ms > 1e12, "{figures:#?}");
     assert!(figures.correct, "the old epoch retires all the same");
 }
+
+#[test]
+fn with_prices_hostile_clients_delay_nobody_and_leave_the_reserve_no_poorer() {
+    let scenario = super::scenarios::all(10).into_iter().find(|it| it.name == "hostile-clients").unwrap();
+    let figures = Scenario { blocks: 40, withdrawal_rate: 0.1, ..scenario }.play(&[], 1).unwrap();
+    assert!(figures.correct && figures.refused + figures.fee_too_low + figures.late == 0, "{figures:#?}");
+    assert!(figures.reserve_at_end >= figures.reserve_at_start, "{figures:#?}");
+}
