@@ -4,9 +4,12 @@
 //!
 //! | Queue | Its order | Its share |
 //! |---|---|---|
-//! | control | evenly among authors | half, and what the others leave |
+//! | control | evenly among authors | half |
 //! | bulk | of arrival | seven sixteenths, and what the others leave |
-//! | doubtful | evenly among authors | a sixteenth, and never more |
+//! | doubtful | evenly among authors | a sixteenth |
+//!
+//! Only bulk entries take what the others leave. Every byte of a block delays the payouts in it, and control entries
+//! come in floods, such as a ceremony's dealings, that lose little by waiting.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -148,9 +151,7 @@ impl Pool {
         let mut queues = [CONTROL, BULK, DOUBTFUL].map(|queue| self.waiting(queue, proposed).peekable());
         let Room { earned_bytes: all, saved_bytes: mut saved } = room;
         let (mut chosen, mut left) = (Vec::new(), all);
-        for (queue, most) in
-            [(CONTROL, all / 2), (DOUBTFUL, all / DOUBTFUL_PARTS), (BULK, all), (CONTROL, all)]
-        {
+        for (queue, most) in [(CONTROL, all / 2), (DOUBTFUL, all / DOUBTFUL_PARTS), (BULK, all)] {
             let mut share = most.min(left);
             while share > 0
                 && let Some(cost) = queues[queue].peek().map(|next| cost(&next.append))
@@ -286,7 +287,7 @@ mod tests {
     }
 
     #[test]
-    fn each_queue_has_its_share_and_only_the_doubtful_one_never_takes_more() {
+    fn each_queue_has_its_share_and_only_the_bulk_one_takes_more() {
         let shares = |classes: &[(u8, Class)]| {
             let mut bench = Bench::new();
             for &(author, class) in classes {
@@ -297,7 +298,7 @@ mod tests {
         };
         let all = [(1, Class::Control), (2, PAID), (3, Class::Doubtful)];
         assert_eq!(shares(&all), [32, 28, 4]);
-        assert_eq!(all.map(|one| shares(&[one])), [[64, 0, 0], [0, 64, 0], [0, 0, 4]]);
+        assert_eq!(all.map(|one| shares(&[one])), [[32, 0, 0], [0, 64, 0], [0, 0, 4]]);
     }
 
     #[test]
@@ -312,7 +313,7 @@ mod tests {
                     }
                     served += count(&bench.block(), 0) * honest_bytes;
                 }
-                let even = 1_000 * EARNED / usize::from(flooders + 1);
+                let even = 1_000 * EARNED / 2 / usize::from(flooders + 1);
                 assert!(served > even * 8 / 10, "{served} of {even}, in {honest_bytes} beside {junk_bytes}");
             }
         }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Height, Key, KeyId};
 
-/// Keeps a chunk well inside the size of one entry.
-pub const OUTPUTS_PER_CHUNK: usize = 1_000;
+/// A chunk is then at most 19 kB, which hardly delays the payouts in the log block that carries it.
+pub const OUTPUTS_PER_CHUNK: usize = 250;
 
 /// Whom a deposit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,8 +19,8 @@ use crate::{
     timing::{CHUNK_PATIENCE, CHUNK_PATIENCE_PER_OUTPUT, MAX_STEP},
 };
 
-/// About 150 kB, or two full chunks: one can be ordered while the other is being read.
-const WINDOW_OUTPUTS: usize = 2 * OUTPUTS_PER_CHUNK;
+/// About 150 kB: half of it can be ordered while the other half is being read.
+const WINDOW_OUTPUTS: usize = 2_000;
 /// An ordinary block's one chunk is small, and after an outage many are wanted.
 const WINDOW_CHUNKS: usize = 16;
 
