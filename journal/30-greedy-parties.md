@@ -69,6 +69,22 @@ why. With few readers the budget came to 2.1 MB a second, and junk made nearly e
 a block to its peers and readers. Some of its own views failed, the timeouts doubled, and the stalling leader got twice as long to stall in.
 A test of each defence by itself would not have shown this.
 
+## Since then, on a busy host only
+
+The budget is now at most a sixteenth of the link, however few the readers (`001eb9c`), and [the entry on flow control](14-log-flow-control.md) has what that gained.
+**The target of twice the control is still missed.** A leader whose proposal starts and never arrives costs a whole view timeout of 900 ms in every round, and that alone is more than the target allows.
+
+These runs are of `7f34706`, on 32 vCPUs that were shared with builds and other tests, at a load average of 100 to 290. They say little about speed.
+
+| How it ran | Result |
+|---|---|
+| seed 1 with one handover, kept to two vCPUs | passed, with a worst 5 s p99 of 5,442 ms |
+| seed 1 with one handover, on any vCPU | its handover ended, and we stopped the run during its checks |
+| seeds 1 to 3 and their three controls, all at once and on any vCPU | the controls passed, with 1,166 to 1,924 ms. **All three greedy runs failed:** their first ceremony aborted |
+
+We suspected the feeds' new slices, since a feed that is woken late never makes the time up. So we ran three seeds with that mended beside three without, in the same way.
+None of the six had a key after 80 s, so that was not the cause, and we dropped the change. A starved host is the likely one, but we have not shown it.
+
 ## What we got wrong
 
 - **One attack starved another.** The greedy replica's small forgeries kept its own large junk out of its blocks. That is probably why one run, with the replica

@@ -206,3 +206,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `5eb6746` | The gateway's tests, twice | The first run **failed** on a busy host, and its output was lost. The second passed, as did four more of the two tests that prices had changed |
 | `316ca67` | 300 simulator seeds with prices, eight planted bugs in them, and the second checker's interface | All passed, and all eight were caught |
 | `c1d4eef` | The second checker, judging young credit, on a badly overloaded host | `lean` passed. `hostile` **failed** one clause of 73: a pinned payout took over three blocks, since the profile had not set `fee_patience_blocks` to 3 |
+| `7f34706` | The greedy profile, seeds 1 to 3 beside their controls, at a load average of 180 | The controls passed. All three greedy runs **failed** with an aborted ceremony, [probably for lack of processors](30-greedy-parties.md#since-then-on-a-busy-host-only). Seed 1 passed by itself on two vCPUs |
