@@ -14,17 +14,16 @@ use crate::{
     duties::{step::Step, watcher::Chain},
 };
 
-/// At 208 bytes each, 40 MiB. A larger vault's sweep has the rest made as it goes.
-const MAX_NONCES: usize = 200_000;
+/// At 216 bytes each, 27 MiB. A larger vault's sweep has the rest made as it goes.
+const MAX_NONCES: usize = 1 << 17;
 /// The fewest nonces that are worth a job, and the most that one job makes.
 const MIN_BATCH: usize = 64;
 const MAX_BATCH: usize = 1_024;
 
 #[derive(Default)]
 pub(crate) struct Stockpile {
-    /// The two match by position.
-    secret: Vec<SecretNonce>,
-    public: Vec<PublicNonce>,
+    /// Boxed, so that a sweep has the memory of those that it has used.
+    nonces: Vec<(SecretNonce, Box<PublicNonce>)>,
     /// Whether a batch is being made. One at a time takes one thread, at the lowest priority.
     is_growing: bool,
     /// For our own jobs, and for those that make what we lack.
@@ -33,7 +32,7 @@ pub(crate) struct Stockpile {
 
 impl Stockpile {
     pub fn count(&self) -> usize {
-        self.secret.len()
+        self.nonces.len()
     }
 
     /// Begins the next batch, if one is due.
@@ -51,14 +50,13 @@ impl Stockpile {
 
     pub fn made(&mut self, secret: Vec<SecretNonce>, public: Vec<PublicNonce>) {
         self.is_growing = false;
-        self.secret.extend(secret);
-        self.public.extend(public);
+        self.nonces.extend(secret.into_iter().zip(public.into_iter().map(Box::new)));
     }
 
     /// Gives up `count` nonces, if it has that many.
     pub fn take(&mut self, count: usize) -> Option<(Vec<SecretNonce>, Vec<PublicNonce>)> {
         let left = self.count().checked_sub(count)?;
-        Some((self.secret.split_off(left), self.public.split_off(left)))
+        Some(self.nonces.drain(left..).map(|(secret, public)| (secret, *public)).unzip())
     }
 }
 
