@@ -101,7 +101,7 @@ the gain, since nonces are most of the cost. That is a custodian's choice, so it
 members need not agree on it.
 
 - **A job is a list of independent sums,** one in each slot, and not one random combination. So each entry gets an exact verdict, and a
-  forged one does not slow its block.
+  forged one does not slow its block. Large blocks [now try a combination first](#fourth-step-a-random-combination-eight-buckets-at-a-time).
 - **The formulas are complete.** They take more multiplications than Jacobian ones, but an attacker who chooses points finds no special
   case.
 - **Blinding** doubles the cost of a secret times a point (90 µs for eight, against 44), which only key generation pays. With the generator
@@ -125,6 +125,20 @@ against 2.8, 3.0 and 3.8 s for `c780bb3` in turn with it. The worst 5 s were 147
 
 So our curve code grew from 241 lines to 827, of which about 570 run on a processor with IFMA. Another 120 choose between the two paths. If
 processors without IFMA stop mattering, about 260 lines can go.
+
+## Fourth step: a random combination, eight buckets at a time
+
+At 20,000 requests a second, each entry's own equation was still a third of what [a request costs](24-cost-of-a-request.md#third-attempt) a signer. So from
+192 entries on, `eightfold` adds up the buckets of the second step's batch check (`2efd936`). That needed no new job and no new formula, since a bucket is a list of points to
+sum. A batch that fails is checked again entry by entry, so a forged entry makes its block cost about 1.6 times what it did. These are µs for each signature, by the same example, on a busy host.
+
+| At once | 64 | 128 | 256 | 512 | 1,024 |
+|---|---|---|---|---|---|
+| each entry's own equation | 5.9 | 5.9 | 5.9 | 5.9 | 5.9 |
+| combined, first version | 9.4 | 6.7 | 4.9 | 4.1 | 3.8 |
+| combined, once points were read without closures | | | | | 3.4 |
+
+By counting additions we had expected 2.2. The additions are under a third of the time. The rest is turning bytes into limbs for each addition, sorting into buckets, and hashing.
 
 ## What we checked
 

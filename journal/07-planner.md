@@ -177,6 +177,9 @@ batch opens at the time in its first request's id, which is believed only betwee
 early payouts. We did not hold requests back at the leader, since every acceptance would then take as long as its batch. Nor did we set a
 pace of 10 ms, which would cost every follower two and a half times as many blocks.
 
+A batch that outgrows its coin changes it for one with a sixteenth to spare (`5b8db97`). With the closest fit, nearly every request of a large batch changed the
+coin again, [on every node](24-cost-of-a-request.md#third-attempt). We first left a quarter, and the test that a payout ties up little more than it pays failed.
+
 ## What we got wrong
 
 - The first float kept "the largest coins up to 45%". If a payout took a large coin while the sweep was being planned, the float was short,
