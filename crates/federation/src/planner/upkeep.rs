@@ -77,7 +77,7 @@ impl State {
         (value_of(&inputs) >= self.piece()).then_some(inputs)
     }
 
-    /// The smallest coins, if there are too many. Every deposit adds one, and a payout gives back as many as it takes.
+    /// The smallest coins, if there are too many. Every deposit adds one, and so does nearly every payout.
     fn surplus_coins(&self, pool: &Pool, budget: Amount) -> Option<Vec<Coin>> {
         let percent = if self.are_fees_low() { CHEAP_COINS_PERCENT } else { 100 };
         if pool.count() <= self.params.max_coins * percent / 100 {

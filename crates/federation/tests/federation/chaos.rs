@@ -353,11 +353,11 @@ impl Chaos {
         let free = state.vault().pools().flat_map(|(_, pool)| pool.largest_first());
         let held = state.held_deposits().filter_map(|held| held.coin());
         let flying = state.vault().flights().flat_map(|flight| flight.planned.inputs.iter().copied());
-        // A move that its operators left unsigned may have a child, whose input is then no coin yet.
-        let flying = flying.filter(|coin| state.vault().flight_of(&coin.outpoint.txid).is_none());
         for coin in free.chain(state.young_coins().map(|(_, coin)| coin)).chain(held).chain(flying) {
             assert!(known.insert(coin.outpoint, coin.amount).is_none());
         }
+        // A move that its operators left unsigned may have a child, whose input is then no coin yet.
+        known.retain(|outpoint, _| state.vault().flight_of(&outpoint.txid).is_none());
 
         let mut unspent = BTreeMap::new();
         for transaction in world.chain.iter().flat_map(|block| &block.txdata) {

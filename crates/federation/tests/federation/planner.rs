@@ -37,6 +37,19 @@ fn traffic(world: &mut World, seconds: u64) {
     }
 }
 
+/// Each withdrawal may cost this many vbytes beyond its own output. Sweeps do not count.
+fn assert_all_accepted(world: &World, max_overhead: u64) {
+    let accepted = world.count(|event| matches!(event, Event::Accepted { .. }));
+    assert_eq!(world.count(|event| matches!(event, Event::Refused { .. } | Event::Deferred { .. })), 0);
+    let unswept = world.planned().filter(|planned| planned.purpose != Purpose::Sweep);
+    let overhead: u64 = unswept.map(|planned| planned.vbytes - 31 * planned.payments.len() as u64).sum();
+    assert!(overhead <= max_overhead * accepted as u64, "{overhead} vB for {accepted} withdrawals");
+}
+
+fn free_coins(world: &World) -> u64 {
+    world.state.vault().pools().map(|(_, pool)| pool.count()).sum()
+}
+
 /// Rotates at these gaps under traffic, which must not notice.
 fn hand_over(coins: &[u64], gaps_s: &[u64]) {
     let mut world = World::funded(Params::default(), coins);
@@ -46,18 +59,8 @@ fn hand_over(coins: &[u64], gaps_s: &[u64]) {
         world.rotate(0..4);
     }
     traffic(&mut world, 25);
-    let accepted = world.count(|event| matches!(event, Event::Accepted { .. }));
-    let turned_away = world.count(|event| matches!(event, Event::Refused { .. } | Event::Deferred { .. }));
-    let unswept = world.planned().filter(|planned| planned.purpose != Purpose::Sweep);
-    let overhead: u64 = unswept.map(|planned| planned.vbytes - 31 * planned.payments.len() as u64).sum();
-    let pool = world.state.vault().pools().map(|(_, pool)| pool.count()).sum::<u64>();
-    println!(
-        "accepted {accepted}, turned away {turned_away}, {} vB each, pool {pool}",
-        overhead / accepted as u64
-    );
-    assert_eq!(turned_away, 0);
-    assert!(overhead <= 26 * accepted as u64, "{overhead} vB for {accepted} withdrawals");
-    let pool_coins = world.state.params().pool_coins;
+    assert_all_accepted(&world, 26);
+    let (pool, pool_coins) = (free_coins(&world), world.state.params().pool_coins);
     // Each payout gives back one coin more than it takes.
     let payouts = world.planned().filter(|planned| planned.is_payout()).count() as u64;
     assert!((pool_coins / 2..pool_coins * 2 + payouts).contains(&pool), "{pool} coins");
@@ -77,6 +80,17 @@ fn five_giants_among_crumbs_are_handed_over_unnoticed() {
 #[test]
 fn rotations_on_top_of_one_another_keep_the_pool() {
     hand_over(&coins(40_000, 3e6, 2.0, &[]), &[3, 3, 3, 8]);
+}
+
+/// Payouts add eight coins a second. Once there are too many, merging them adds an input to the cost of each payout.
+#[test]
+fn the_coins_that_payouts_add_do_not_pile_up() {
+    let params = Params { max_coins: 2_000, ..Params::default() };
+    let mut world = World::funded(params, &coins(1_000, 1e8, 2.0, &[4_000 * BTC; 5]));
+    world.events.clear();
+    traffic(&mut world, 300);
+    assert_all_accepted(&world, 36);
+    assert!(free_coins(&world) <= 2_000, "{} coins", free_coins(&world));
 }
 
 /// An empty vault stalled a rotation.

@@ -165,6 +165,19 @@ fn a_payment_of_too_many_coins_for_version_3_needs_no_child() {
     assert!(world.is_mined(&payout));
 }
 
+/// Nobody is charged for the maximum, so it is not paid in advance. Its recipient could pin it, as SECURITY.md says.
+#[test]
+fn with_flat_fees_such_a_payment_outlasts_the_same_rise_with_a_child() {
+    let mut world = World::unfounded_with(Params::default(), 4, 4, 2_000).found(2_000);
+    world.mining = false;
+    let payout = world.pay_out(18_000_000);
+    assert_eq!(payout.version, 2);
+    world.raise_fees(500, true);
+    world.mine(3);
+    assert!(world.is_mined(&payout));
+    world.finish();
+}
+
 #[test]
 fn an_evicted_sweep_is_mined_at_a_rate_that_stays() {
     let mut world = world_with(1_000);

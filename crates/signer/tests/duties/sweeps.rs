@@ -97,12 +97,18 @@ fn a_split_between_the_old_and_the_new_committee_delays_nothing() {
     assert_eq!(signers.len(), 2, "both keys have paid");
 }
 
-fn sweep_despite(fault: impl Fn(&mut World, usize)) -> Duration {
+/// The fault strikes at activation, and in a second run once the owners have asked for their signatures.
+fn sweep_despite(fault: impl Fn(&mut World, usize)) -> [Duration; 2] {
+    [0, 100].map(|strikes_ms| sweep_struck_at(strikes_ms, &fault))
+}
+
+fn sweep_struck_at(strikes_ms: u64, fault: impl Fn(&mut World, usize)) -> Duration {
     let mut world = World::funded(7, 7, 1_600);
     world.net.background_cost = Duration::from_micros(20);
     world.rotate(0..7);
-    world.run_for(ms(100));
+    world.run_for(ms(strikes_ms));
     [2, 3].into_iter().for_each(|node| fault(&mut world, node));
+    world.run_for(ms(100 - strikes_ms));
     let sweeps: Vec<_> = world.planned.iter().map(|(_, planned)| planned.txid).collect();
     let took = world.run_until("the sweep", |world| sweeps.iter().all(|txid| world.taken.contains_key(txid)));
     world.await_retirement();
@@ -112,18 +118,18 @@ fn sweep_despite(fault: impl Fn(&mut World, usize)) -> Duration {
 
 #[test]
 fn dead_members_sweeps_are_taken_over() {
-    assert!(worst(&[sweep_despite(|world, node| world.net.kill(node))]) < 2_500);
+    assert!(worst(&sweep_despite(|world, node| world.net.kill(node))) < 2_500);
 }
 
 #[test]
 fn paused_members_sweeps_are_taken_over() {
-    assert!(worst(&[sweep_despite(|world, node| world.net.nodes[node].paused = true)]) < 4_000);
+    assert!(worst(&sweep_despite(|world, node| world.net.nodes[node].paused = true)) < 4_000);
 }
 
 #[test]
 fn hung_coordinators_sweeps_are_taken_over() {
     assert!(
-        worst(&[sweep_despite(|world, node| world.net.nodes[node].vice = Some(Vice::NeverCoordinates))])
+        worst(&sweep_despite(|world, node| world.net.nodes[node].vice = Some(Vice::NeverCoordinates)))
             < 12_000
     );
 }
@@ -131,7 +137,7 @@ fn hung_coordinators_sweeps_are_taken_over() {
 #[test]
 fn a_sweep_gets_past_members_that_withhold_or_lie() {
     for vice in [Vice::WithholdsAnswers, Vice::CorruptsAnswers] {
-        assert!(worst(&[sweep_despite(|world, node| world.net.nodes[node].vice = Some(vice))]) < 6_000);
+        assert!(worst(&sweep_despite(|world, node| world.net.nodes[node].vice = Some(vice))) < 6_000);
     }
 }
 

@@ -158,9 +158,7 @@ impl World {
         let is_beyond_help = |Flight { planned, children, .. }: &&Flight| {
             let has_output =
                 state.vault().orphaned_coins().any(|(_, coin)| coin.outpoint.txid == planned.txid);
-            let child = children.last().and_then(|txid| state.vault().flight_of(txid));
-            let (fee, vbytes) = child.map_or((Amount::ZERO, 0), |it| (it.planned.fee, it.planned.vbytes));
-            planned.fee + fee < self.market_rate().of(planned.vbytes + vbytes) && !has_output
+            planned.fee < self.market_rate().of(planned.vbytes) && children.is_empty() && !has_output
         };
         if !undone.iter().any(is_beyond_help) {
             self.faults.could_bump_at = self.now;
