@@ -127,13 +127,19 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Review of the signer's scheduling | Calls that waited took 79% of the thread that pays. An expelled member, a trickle of sweeps or answers one by one could each hold up a sweep. A payout was submitted nine times, and its test did not assert the count | `df91877` ([calls](18-what-a-peer-may-ask.md#one-call-at-a-time), [sweeps](20-scheduling-sweeps.md#when-to-take-over)) |
 | | Behind idle liars in every region, payouts fell ever further behind | [`769220d`](19-coordinating-payouts.md#nonces-ahead-or-on-demand) |
 | Attacks on the money at `7ebe2eb` | Tight change broke P4, a handover shredded batches, small rises drained the reserve, and held deposits were moved for ever | [Children](08-raising-a-fee.md) and [held deposits](11-dust.md) (`b45ad23`) |
-| The simulator, after that | A retired key's orphan got no child (hostile seed 59), and a move's child stayed in flight (655). In seed 39 the test asked for a child that P1 forbids | [Both are mended](08-raising-a-fee.md#what-we-got-wrong) (`a1158e4`, `5dde52a`), and the test allows for that case |
+| The simulator, after that | A retired key's orphan got no child (hostile seed 59), and a move's child stayed in flight (655). In seed 39 the test asked for a child that P1 forbids | [Both are mended](08-raising-a-fee.md#what-we-got-wrong) (`a1158e4`, `5dde52a`), and the test allowed for that case until `e2cf289` |
 | | After a deep reorganisation, with blocks four times as slow, five withdrawals waited up to 129 s for their orphaned coin (hostile seed 1481), and a request was refused (2789) | **Left** |
 | Review of `7ebe2eb`: keys and ceremonies | A verdict on other dealings confirmed a bad share, and reports from an earlier start made every node exit | [Every statement has a basis](29-what-a-statement-is-bound-to.md) (`2de7685`) |
 | | A signer trusted an altered snapshot on its own disk for ever | [It signs its own](17-trusting-a-snapshot.md#what-failed-a-nodes-own-disk) (`f1e6118`) |
 | | An abort named only the honest member that was down; junk could fill the state machine's thread; a new passphrase changed a key file's owner | `f1e6118` ([blame](03-key-generation.md#blame)) |
 | Attacks on `7ebe2eb` | One member, or an outsider with forged receipts, kept votes and dealings off the log; honest load aborted a ceremony at 20 Mbit/s | [A fixed budget](14-log-flow-control.md) (`a53f006`) |
 | | One lying replica and one honest restart stopped the log for good | [No marker is needed](13-log-clients.md#a-replica-that-returns) (`a53f006`) |
+| Second reader of the tests that changed since `7ebe2eb` | The test of hung coordinators passed with all takeover removed, since its fault came after the signing | Each fault of a sweep now also strikes at activation, under the same limits (`e2cf289`) |
+| | The simulator excused more orphans than before, and the random histories no longer checked that children share no input | Both are as strict as they were (`e2cf289`). None of 1,400 seeds needed the excuse |
+| | A planner test's bound on the pool had been loosened by one coin for each payout. The pool does grow so, by 8 coins a second, until `max_coins` | A new test holds it to `max_coins` (`e2cf289`) |
+| | That test's limit on overhead went from 25 to 26 vB, and it measures 25.05. Once the added coins are being merged, a withdrawal's overhead is 35 vB | **Left.** It is [the price of two outputs](08-raising-a-fee.md) |
+| | The test that an oversized payout is mined in the first block after a rise ran only with prices on | **Weaker with flat fees.** A new test allows three blocks (`e2cf289`), but [its recipient can pin it](08-raising-a-fee.md#a-payment-too-large-for-version-3) |
+| | The documented client returns at the first acceptance, so on thin links a repeated request may not show a second gateway's answer | **Left.** The client of the other fault profiles is unchanged, and still compares them |
 
 ## Reviews and runs
 
@@ -207,3 +213,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `316ca67` | 300 simulator seeds with prices, eight planted bugs in them, and the second checker's interface | All passed, and all eight were caught |
 | `c1d4eef` | The second checker, judging young credit, on a badly overloaded host | `lean` passed. `hostile` **failed** one clause of 73: a pinned payout took over three blocks, since the profile had not set `fee_patience_blocks` to 3 |
 | `7f34706` | The greedy profile, seeds 1 to 3 beside their controls, at a load average of 180 | The controls passed. All three greedy runs **failed** with an aborted ceremony, [probably for lack of processors](30-greedy-parties.md#since-then-on-a-busy-host-only). Seed 1 passed by itself on two vCPUs |
+| `7ebe2eb` to `e2cf289` | A second reader went through every changed test, checker, client and CI step, and planted 10 defects: in the log's budget, its fair queue, rejoining, the takeover of sweeps and merging | Each was caught, but one only by a new test and not by the old one that is named for it. No seed's script and no CI step was lost. The findings are above |
+| `ad716ad` | The signer's 98 tests with `max_fee_rate` back at 500, where they now have 30 | Seven **failed** on their counts, since the tiny vault's payouts then take five coins. With 30 they take one, as they always did, so it stays |
