@@ -1,41 +1,52 @@
-# One client, and a gateway that tells it when to come back
+# A client that trusts no gateway, and a gateway that no client can keep
 
-A withdrawal's wait starts at the client. This entry covers when a client tries a second gateway, how a gateway sheds load, and when a
-client that was turned away comes back.
+A withdrawal's wait starts at the client, and the adversary may control any gateway and any depositor. This entry covers which gateways a
+client calls, how a gateway shares its room, and what happens under overload.
 
-## When to try a second gateway
+## Which gateways a client calls
 
-There used to be two clients. The library's, which `custody account` used, waited 5 s for a stalled gateway and ignored `Retry-After`. The
-benchmark had a better one of its own, so its figures were not a user's. Even that one sent every other request to a far or dead gateway,
-and gave it 750 ms. With a gateway paused or cut off, those 750 ms were most of the worst wait. Since `515385c` there is one client.
+At `7ebe2eb` the client probed its gateways, called the nearest, and tried a second only if the first failed. We put a liar beside an honest
+gateway, and had it answer every request with `overloaded` and `Retry-After: 60`. Of 3,001 requests, 529 were never accepted, while the honest
+gateway stood idle. The client also believed the first 400, 409 or 422 that it heard.
 
-| When to send a request to a second gateway | Verdict |
+Our first plan was a better ranking. It cannot work, because a liar can also say 200 and drop the request. No answer shows that, so **every
+request must reach every gateway in the end**, and the only question is when.
+
+| When the other gateways are called | Verdict |
 |---|---|
-| after a fixed 750 ms | kept only as the last resort, against a gateway that answers probes and sits on requests |
-| after the usual time of an answer | not built. In regions that is about 400 ms, so a hedged wait is near 1 s. And when the log is slow every request is late, so all would be sent twice |
-| always, to two at once | not built. It doubles what replicas receive |
-| **when the gateway fails a probe that needs nothing of the log** | chosen. It tells a dead gateway from a slow log in about 150 ms, and the same probes find the nearest |
+| after a fixed 750 ms, starting at any gateway (before `515385c`) | with a gateway paused, those 750 ms were most of the worst wait: 1,312 ms |
+| when the nearest fails a probe or a call, within a budget (`515385c` to `7ebe2eb`) | 654 ms in the same test (`eec7814`, one run each). But a liar could steer the probes, the ranking, the budget and the pauses |
+| for a random sample of the requests | not built. A liar that drops one request would mostly get away with it |
+| when the first has answered, or after 250 ms (`97add97`) | lost. It [accepted no more under overload](#with-the-window), where answers take over 250 ms anyway, and a paused gateway costs those 250 ms. We did not compare the two just below capacity, where it might save work |
+| **at once, and each on a schedule of its own** (`e8c5b06`) | chosen. Nothing that one gateway does changes what another is sent, so there is nothing to steer |
+| never, because the answer carries a proof | not built yet. It would spare the second call, and would help a client that knows only liars |
 
-A budget holds these second sends, or *hedges*, to a tenth of the answers, after the first 500. The price is 20 small probes a second from a
-client that has requests open, and up to 15 for a client that sends only one. [docs/api.md](../docs/api.md#a-good-client) has the rules.
+The same rule settles refusals: one counts only if all gateways refuse. `account withdraw` also asks them all for the terms that it signs
+(`21dc7bb`), since a false quote or federation id would have the request refused everywhere. The probes, the ranking and the budget are gone. Replicas know
+a copy by its bytes before they check its signature, so the log carries a request once.
 
-We ran `custody bench handover --network regions --signers 7 --coins 2000 --depositors 10000 --seed 2 --victim g1`, with `--gateway-choice
-in-turn` (the old habits) and `nearest` side by side, at `eec7814`. One run each, on 32 vCPUs of AMD EPYC that were shared with builds and
-other tests, at a load average of 70 to 100. So they show a direction, and are no claim for the full size.
+With the same liar, all 3,001 requests are now accepted, and the longest waits 232 ms. `custody chaos --profile greedy --handovers 1 --seed 1 --only gateway` has a liar
+that also hangs, dawdles, and forges 200, 400, 409 and 422. All 1,457 were accepted, with a worst 5 s p99 of 472 ms against 503 with no liar.
 
-| Worst 5 s p99, ms (median wait) | In turn | Nearest |
+A paused gateway costs no time either. With `custody bench handover --network regions --signers 7 --coins 2000 --depositors 10000 --seed 2 --victim g1 --fault
+pause-gateway`, the worst 5 s p99 was 551 ms at `7ebe2eb`, 632 with the head start, and 472 with all called at once. All these are single runs on four vCPUs of a busy
+host, and show only a direction.
+
+## How a gateway shares its room
+
+A gateway's places went to whoever came first. An account with one satoshi sent requests that expired on their way to the log, each of which
+held a place for 3 s, and 61% of honest calls got `busy`. Looking for the general case, we found four more ways to keep a gateway.
+
+| What could be taken | By | Now |
 |---|---|---|
-| no fault | 636 (445) | 602 (436) |
-| `--fault pause-gateway`, the near one | 1,312 (475) | **654** (433) |
-| `--fault kill-gateway`, the near one | 607 (425) | 602 (418) |
-| `--fault cut-west`, with the far one | 1,482 (697) | 1,458 (631) |
+| all its places | one account | an account holds a quarter at most, and those that wait are served round robin. A place is freed when the log has dealt with its request, and not when the client hangs up |
+| its ration at each replica | one account. An append that replicas put off lingered for 30 s | an append ends with its place, and the places are at most a second of the log's budget (`6c560ae`). We found this by reading |
+| all its connections | anyone | the address with the most gives way, on every HTTP port |
+| everyone's time to come back | anyone, with forged requests | [that mechanism](#when-to-come-back) is gone |
+| its threads | anyone. Forged requests on 8,000 connections starved the task that reads the log, and five of six honest calls got `catching_up` | calls have threads of their own, and a connection yields after each call (`a77fb3e`). With the gateway on one vCPU, six of six were then accepted, in 1.3 to 3.4 s |
 
-An earlier set, at a load average of 140 to 360, had 2,052 against 1,388 for the pause, and 1,724 against 1,278 for the cut.
-
-We expected a large gain when the west is cut off, since no request goes there any more. In the second set there was none in the worst 5 s.
-The west also holds a replica and two of the seven signers, and we did not find out which of them costs the time.
-
-Chaos and the tests still start each request at the next gateway, dead or not, since that is the harder case.
+We considered evicting the busiest account's request instead of queueing. But that request has already been sent, so evicting it would not
+bound what the replicas get. With the expiring requests, 100 of 100 honest calls are now accepted.
 
 ## Shedding load
 
@@ -44,16 +55,16 @@ overload's end. At `8cb87b4` nothing shed load in a surge of 15,000 a second. Ga
 and waits stayed above 30 s to the end. The state machine did defer requests when payouts fell behind. But a deferred request still costs
 every signer a signature check, its bound of 40,000 was eight seconds of work, and each gateway let 10,000 more on to the log.
 
-Since `3f888c9` a gateway turns a request away before it checks the signature. It does so when it is itself behind, when too many requests
-are undecided, or when those and the unpaid backlog come to more than `max_backlog`. That is a window, as in TCP: the log gets new requests
-only as fast as the signers report old ones paid. `max_backlog` is 15,000, because reports can be 1.2 s apart, so at 5,000 a second the
+Since `3f888c9` a gateway turns a request away before it checks the signature. It does so when it is itself behind, or when its
+undecided requests and the unpaid backlog come to more than `max_backlog`. That is a window, as in TCP: the log gets new requests
+only as fast as the signers report old ones paid. `max_backlog` was set to 15,000, because reports can be 1.2 s apart, so at 5,000 a second the
 backlog seems to be 10,000 when all is well.
 
 | Undecided requests allowed | Result |
 |---|---|
 | 2,000 | A run on a starved host collapsed. 75,000 requests drew 408,000 `busy` answers, because our clients came back after 50 ms |
 | 4,000 | Two gateways held more requests than the load generator had descriptors for, so the queue moved into the generator and nothing was shed in time |
-| **2,500** (`e0d5407`) | Chosen |
+| 2,500 (`e0d5407`) | Chosen then. It is now 10,000, since every gateway gets every request and the queue in front of the places is fair |
 
 These are runs of `custody bench handover --steady 36 --rate 1000 --surge 15000` at 43-of-64, on 32 idle vCPUs of AMD EPYC, with clients
 that give up at a 503. The two commits did not run alternately.
@@ -81,11 +92,29 @@ Mending the last fault showed the real one. N clients who each come back every s
 
 | Option | Verdict |
 |---|---|
-| `Retry-After: 1` for everyone, as before | the calls grow with the backlog |
-| exponential backoff alone | the calls level off, but the federation stands idle while the last clients sleep. Kept, up to 8 s, for calls that get no answer |
-| a queue inside the client | helps an exchange, but not a million depositors with a client each |
-| a queue of requests inside the gateway | a connection and memory for each, and forgers fill it |
-| **turns:** `Retry-After` names the end of a queue that is only one number | chosen. Returns come at a fixed rate, from any client that reads the header |
+| `Retry-After: 1` for everyone, and nothing else | the calls grow with the backlog |
+| exponential backoff alone | the calls level off, but the federation stands idle while the last clients sleep |
+| *turns* (`515385c` to `7ebe2eb`): `Retry-After` names the end of a queue that is only one number | returns came at a fixed rate, but in herds, since the backoff overrode them. Forgers could put everyone off by a minute, and a liar could keep a client with them |
+| **a fixed window in the client, a short queue in the gateway, and backoff** (`e8c5b06`) | chosen. An exchange's backlog waits in its own client, in order, and causes no calls. We had rejected the gateway's queue because forgers would fill it, but it now comes after the signature check. Separate clients have only the backoff |
+
+### With the window
+
+We ran `custody bench handover --steady 60 --rate 1000 --surge 24000 --on-503 retry --set max_backlog=60000` at 43-of-64, on 32 idle vCPUs of AMD EPYC
+without IFMA. The two commits ran alternately, three times each. Every request was accepted and paid.
+
+| | A head start (`97add97`) | All gateways at once (`7204c0d`) |
+|---|---|---|
+| accepted a second, mean | 6,481, 7,154, 6,828 | 6,987, 7,250, 7,359 |
+| the worst second over the best five (target 80%) | 38%, 45%, 44% | **36%, 38%, 32%** |
+| seconds until waits are normal (target 10) | 2.1, 19.8, 2.2 | 2.2, 1.8, 2.6 |
+| calls that failed | 0, 0, 0 | 0, 0, 103 |
+
+**The worst second still misses its target.** We expected the herds to be the cause, and they are gone: no gateway said 503 at all. What remains
+is a host with little processor time to spare, of which the signers take more than half. The worst second was the surge's first in two of the three runs, and
+later ones fell about as low. We have not found out why. A budget for the log below the host's capacity might even the seconds out, at the
+price of the mean, but we have not measured that on this code. Nor did we measure this host's steady rate, or run `7ebe2eb` beside it.
+
+### With turns
 
 We ran `custody bench handover --steady 60 --rate 1000 --surge 20000 --on-503 retry --seed 1`, at 43-of-64, just after `515385c`, on 32
 vCPUs of AMD EPYC that ran nothing else. One run each. In all four, every request was accepted and paid in the end.
@@ -97,8 +126,8 @@ vCPUs of AMD EPYC that ran nothing else. One run each. In all four, every reques
 | 5,000, with a client for each request | 7,382 | 4,560 | 9,701 | 36 of 58 | 0.8 | 3.2 |
 | **10,000** | 8,949 | 5,823 | 9,941 | 6 of 46 | 2.8 | 4.3 |
 
-Recovery and payment meet their targets. The rate misses its own: the mean is 90% of the best, but single seconds fall to 59%, where the
-target is 80% in each.
+Recovery and payment met their targets. The rate missed its own: the mean was 90% of the best, but single seconds fell to 59%, where the
+target is 80% in each. At `7ebe2eb` they fell to between 28% and 64%.
 
 Turns did not raise the rate. Without them the benchmark's limit on open calls does the same job, at the price of its lag, but real clients
 have no common limit. A rate of 5,000 returns a second was too low, because separate clients take a turn at both gateways and keep only one.
@@ -108,7 +137,7 @@ Acceptances then fell to about 6,000 a second once the surge had ended.
 seconds for those without a report, and had members report as soon as an eighth of the limit was paid (`a13a99b`). With the window as the
 only limit (`--signers 16 --set max_backlog=1500 --steady 30 --rate 100 --surge 3000`, on a busy host), the mean went from 1,335 to 1,400 a
 second, the seconds were no more even, and both had one with none. Most members learn of a payout only by looking at their mempool once a
-second. We reverted it (`530326e`). **The cause of the weak seconds is not known.**
+second. We reverted it (`530326e`).
 
 ## Retries that kept a gateway from catching up
 
@@ -117,15 +146,11 @@ s, and 5,000 clients gathered, each calling every 2 to 3 s. By our estimate that
 one connection's share of a full link, so they stayed behind, said `catching_up`, and kept the clients calling. The faults ended, and three
 minutes later nothing had changed.
 
-Now every 503 that a depositor cannot provoke at will gets a turn (`6946dc3`), at 500 a second while the gateway can decide nothing, and the
-client's own pauses grow to 8 s instead of 2. That seed then passed, with a longest wait of 107 s, which is near the limit of 120. The price
-is that after an outage the last of 5,000 clients returns 10 s later than it could. Clients that ignore `Retry-After` can still fill a link;
-only a proxy in front can stop them.
-
-Our review then found that a depositor could put every client's turn off by a minute, and that the client outran its caller's time limit.
-`6764693` mends both.
+We then gave a turn to every 503 that a depositor could not provoke at will (`6946dc3`), at 500 a second, and let the
+client's own pauses grow to 8 s instead of 2. That seed passed, with a longest wait of 107 s. We credited the turns, but the pauses alone
+hold 5,000 clients to 500 calls a second. Without turns (`026f6e5`) the seed passes too, with a longest wait of 76 s.
 
 ## Does it still stand?
 
-Yes, but the weak seconds are not explained. Nothing tests a thin link under clients that ignore their turns: the other fault tests have
-such clients, but chaos on thin links and `bench handover` use the one that obeys.
+Yes. Clients that hardly back off can still fill a thin link, as any flood can. Nothing tests that: the other fault tests have
+such clients, but chaos on thin links and `bench handover` use the documented one.

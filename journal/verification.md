@@ -45,9 +45,9 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A leader could stop the log's clock, and so hold a batch open | [Blocks count instead](15-leading-the-log.md) (`6066538`) |
 | | A returning replica believed an unsigned "final" | It reads its own certified log (`cbc2dd0`) |
 | | A damaged index had a hole, and would have called a paid request expired | [It is rebuilt](22-gateway-index.md) (`84126ee`) |
-| | A gateway's 422 is only its word, so a depositor who signs anew after a lie pays twice | **Left** |
+| | A gateway's 422 is only its word, so a depositor who signs anew after a lie pays twice | The client [believes a refusal only if all its gateways refuse](23-client-and-overload.md) (`e8c5b06`). **Left** for a client that knows only liars |
 | | The log's clock never comes back from a quorum's jump ahead | **Left.** [An expired request could otherwise be paid](15-leading-the-log.md) |
-| | 128 idle connections keep others from a metrics port, so a wiped node replays from genesis | **Left** |
+| | 128 idle connections keep others from a metrics port, so a wiped node replays from genesis | The busiest address gives way (`e8c5b06`) |
 | | A live `audit` fails while the log stands still. A client that half-closes its connection gets no answer | **Left** |
 | Review of `866a471` | With one slow honest member, liars could keep a payout or a sweep from being signed, in seven ways | [Payouts](19-coordinating-payouts.md) and [sweeps](20-scheduling-sweeps.md) (`8327680`, `2ebb117`) |
 | | Paying a retired address in every block kept heirs from taking over a sweep | Only a sweep counts as progress (`8327680`) |
@@ -80,7 +80,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A member with a full link ordered nonces from everyone (thin links, seeds 26 and 830) | It waits for a quorum (`3013a30`). Seed 26 still aborts 22 ceremonies before it finishes |
 | Chaos | Full seeds 39, 42, 403, 407 and 605 did not retire the old key in 180 s on small hosts | [Less waste](20-scheduling-sweeps.md), and faster arithmetic |
 | | A restarted node found its folder or port held by its dying predecessor (full 3 and 407, small 2 and 3) | [It waits](16-anchor-and-restarts.md) (`8e2d193`, `4083f8c`, `af8bff1`) |
-| | Clients' retries filled the gateways' links for good (thin links, seed 3) | [Every 503 says when to come back](23-client-and-overload.md) (`6946dc3`) |
+| | Clients' retries filled the gateways' links for good (thin links, seed 3) | [Clients back off to 8 s](23-client-and-overload.md) (`6946dc3`) |
 | Fuzzer | A snapshot with a damaged length asked for a terabyte, and ended the process | A map's claimed length is capped (`275528c`) |
 | Second checker | An unknown account's 400 turned into 422 `expired` once its id was old | It stays a 400 (`9b70aeb`) |
 | | `demo` had no `--json`, and the documents overstated how far a vote can rewind | `1faf7c1`, `c480096` |
@@ -140,6 +140,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | That test's limit on overhead went from 25 to 26 vB, and it measures 25.05. Once the added coins are being merged, a withdrawal's overhead is 35 vB | **Left.** It is [the price of two outputs](08-raising-a-fee.md) |
 | | The test that an oversized payout is mined in the first block after a rise ran only with prices on | **Weaker with flat fees.** A new test allows three blocks (`e2cf289`), but [its recipient can pin it](08-raising-a-fee.md#a-payment-too-large-for-version-3) |
 | | The documented client returns at the first acceptance, so on thin links a repeated request may not show a second gateway's answer | **Left.** The client of the other fault profiles is unchanged, and still compares them |
+| Attacks on gateways | A lying gateway could keep a client. One account could take all of a gateway's places, and anyone its connections and its threads | [Every gateway is called, and room is shared](23-client-and-overload.md) (`e8c5b06`, `6c560ae`, `a77fb3e`) |
 
 ## Reviews and runs
 
@@ -215,3 +216,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `7f34706` | The greedy profile, seeds 1 to 3 beside their controls, at a load average of 180 | The controls passed. All three greedy runs **failed** with an aborted ceremony, [probably for lack of processors](30-greedy-parties.md#since-then-on-a-busy-host-only). Seed 1 passed by itself on two vCPUs |
 | `7ebe2eb` to `e2cf289` | A second reader went through every changed test, checker, client and CI step, and planted 10 defects: in the log's budget, its fair queue, rejoining, the takeover of sweeps and merging | Each was caught, but one only by a new test and not by the old one that is named for it. No seed's script and no CI step was lost. The findings are above |
 | `ad716ad` | The signer's 98 tests with `max_fee_rate` back at 500, where they now have 30 | Seven **failed** on their counts, since the tiny vault's payouts then take five coins. With 30 they take one, as they always did, so it stays |
+| `026f6e5`, `7204c0d` | Thin links, seed 3; the greedy profile with only the gateway, the account or the outsider, and its control. By the author, on four busy vCPUs | All passed, with a worst 5 s p99 of 472, 908 and 520 ms against 503. A debug build with all attacks at once passed too, but was starved, and its longest wait was 99 s |
+| `97add97`, `7204c0d` | Overload by 24,000 requests a second, three runs each | Every request was paid. The worst second [missed its target](23-client-and-overload.md#with-the-window) in all six |
