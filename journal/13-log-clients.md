@@ -81,7 +81,7 @@ return takes about 2 s, and that it rests on the replica's clock. In case that w
 
 To wait for that without limit would turn "one wiped, one dead" into a permanent stop, and would also strand a replica that is merely late
 to the first boot. So once the log has stood still for 4.5 s the replica votes anyway, and counts as the one faulty replica. We got this
-wrong three times.
+wrong four times.
 
 1. The replica judged the standstill by its own log. We noticed when we removed the wait on purpose, and the test that wipes each replica
    still passed, because replicas catch up faster than they start. A new test withheld the blocks, and the replica voted after 4.5 s while
@@ -91,6 +91,9 @@ wrong three times.
 3. It believed the unsigned answer "final". A relay swapped the marker for other bytes and answered "final at height 1", and the replica
    voted. It then waited to find the marker in its own certified log (`cbc2dd0`), and now needs none. Signing "final" would have cost a signature for every entry,
    and only this one writer's safety rests on it.
+4. It took any one replica's certificate for growth. While it is away the others need the liar's vote, so a liar that keeps its last vote on each block to itself is the only one
+   to hold certificates. It showed ever higher heads and served none, and on a devnet nothing was accepted for 75 s. It could also have handed out old blocks one at a time.
+   Growth is now a block that `f + 1` replicas have, and whose stamp voters would still take.
 
 ## Does it still stand?
 

@@ -71,6 +71,14 @@ would reward whoever has the most accounts. Order of arrival is safe only if a p
 We had rejected this too, since one balance passes for any number of requests until the first is final, and a copy under a new tag was as good as the original.
 So the queue adds up what an account's waiting requests would take from it, and knows their ids, and an entry now waits once whoever brings it.
 
+**Nobody can save up turns.** Our first fair queue estimated how far an even service would have come, and forgot an author as soon as it had nothing waiting. Two liars could then
+run that estimate up with one small entry after another, while the others' largest entries waited. Those all fell due together, ahead of any honest entry: a dealing waited for 122 blocks,
+where even shares take 13. An exact estimate would not do, since a lying leader advances it by serving its friends out of turn. So there is no estimate now: an entry starts where its author's last
+one ended, or at the earliest start of those that wait. The price is that liars can hold that start back for a while, so that an honest member's recent reports count against its dealing. Authors must also be remembered, so doubtful requests now go by arrival.
+
+**Half of a queue is for accounts with nothing waiting.** A place in it is free after all if a lying leader first orders a refusable request with the same id. Sixteen accounts could then keep everyone else out. To look at each entry again before
+proposing it would not help, since the liar's block can be the one just before, which no state has applied yet.
+
 **Processor time is charged in bytes.** An entry costs at least 256, so the budget also bounds signature checks, which `entries_per_s` (`cbc2dd0`) did before.
 That limit came from this trial. One replica of four filled its blocks with badly signed statements of 130 bytes, beside 4 signers and 50 withdrawals a
 second, on 32 vCPUs (Xeon) with much other work. Each row is one run. A junk entry cost a signer 50 to 80 µs.

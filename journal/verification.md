@@ -141,6 +141,9 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | The test that an oversized payout is mined in the first block after a rise ran only with prices on | **Weaker with flat fees.** A new test allows three blocks (`e2cf289`), but [its recipient can pin it](08-raising-a-fee.md#a-payment-too-large-for-version-3) |
 | | The documented client returns at the first acceptance, so on thin links a repeated request may not show a second gateway's answer | **Left.** The client of the other fault profiles is unchanged, and still compares them |
 | Attacks on gateways | A lying gateway could keep a client. One account could take all of a gateway's places, and anyone its connections and its threads | [Every gateway is called, and room is shared](23-client-and-overload.md) (`e8c5b06`, `6c560ae`, `a77fb3e`) |
+| Review of the new log at `7f34706` | A liar that kept certificates to itself, and showed ever higher heads, kept a restarted replica from voting, and so stopped the log | [Only fresh blocks that `f + 1` have are growth](13-log-clients.md#a-replica-that-returns) |
+| | Lying members could save up their turns, and then keep every honest member's entries waiting for up to 128 KiB of each of theirs | [No estimate, and no author is forgotten](14-log-flow-control.md#the-choice-part-by-part) |
+| | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it is for accounts with nothing waiting. **Left:** they can still add up to 10 s to the wait for acceptance |
 
 ## Reviews and runs
 

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | control | evenly among authors | half |
 //! | bulk | of arrival | seven sixteenths, and what the others leave |
-//! | doubtful | evenly among authors | a sixteenth |
+//! | doubtful | of arrival | a sixteenth |
 //!
 //! Only bulk entries take what the others leave. Every byte of a block delays the payouts in it, and control entries
 //! come in floods, such as a ceremony's dealings, that lose little by waiting.
@@ -91,7 +91,7 @@ impl Pool {
             // Its authors are few, so their flows bound it, and none is ever kept out by the others.
             Queue::new(Order::Fair, usize::MAX, 2 * MAX_ENTRY_BYTES),
             Queue::new(Order::Arrival, bulk_bytes, bulk_bytes.div_ceil(AUTHOR_PARTS)),
-            Queue::new(Order::Fair, doubtful_bytes, doubtful_bytes.div_ceil(AUTHOR_PARTS)),
+            Queue::new(Order::Arrival, doubtful_bytes, doubtful_bytes.div_ceil(AUTHOR_PARTS)),
         ];
         Self { pending: HashMap::new(), queues, done: Default::default(), timestamp_ms: 0 }
     }
@@ -319,6 +319,31 @@ mod tests {
         }
     }
 
+    /// Most liars queue an entry of the largest size. Two keep those waiting for as long as they can, each with one smaller
+    /// entry after another, so that they are all overdue when the honest entry comes.
+    #[test]
+    fn liars_cannot_save_up_their_turns_and_then_take_them_together() {
+        const LIARS: u8 = 21;
+        const DEALING_BYTES: usize = 5_000;
+        let mut bench = Bench::new();
+        (3..=LIARS).for_each(|liar| assert_eq!(bench.offer(liar, Class::Control, MAX_ENTRY_BYTES, 1), 1));
+        let (mut served, mut large_ones) = (vec![1, 2], 0);
+        while large_ones < 4 {
+            for liar in served {
+                match liar {
+                    1 | 2 => assert_eq!(bench.offer(liar, Class::Control, EARNED, 1), 1),
+                    _ => large_ones += 1,
+                }
+            }
+            served = bench.block();
+        }
+
+        bench.offer(0, Class::Control, DEALING_BYTES, 1);
+        let blocks = (1..).find(|_| bench.block().contains(&0)).unwrap();
+        let even = usize::from(LIARS + 1) * DEALING_BYTES / (EARNED / 2);
+        assert!(blocks <= even, "it took {blocks} blocks, where even shares take {even}");
+    }
+
     #[test]
     fn an_attachment_that_is_saved_up_for_holds_back_neither_its_authors_reports_nor_requests() {
         let mut bench = Bench::new();
@@ -338,8 +363,15 @@ mod tests {
         assert_eq!([1, 2].map(|author| bench.offer(author, PAID, 256, 1_000)), [160, 160]);
         let authors = [(); 5].map(|()| bench.block()).concat();
         assert!(authors.len() == 320 && authors.is_sorted());
-        let taken: usize = (0..100).map(|author| bench.offer(author, PAID, 256, 100)).sum();
-        assert_eq!(taken, 40 * 64, "the queue holds four seconds");
+    }
+
+    #[test]
+    fn a_few_accounts_can_fill_only_half_of_the_queue_and_many_can_fill_four_seconds() {
+        let mut bench = Bench::new();
+        let busy: usize = (0..16).map(|author| bench.offer(author, PAID, 256, 1_000) * 256).sum();
+        assert_eq!(bench.offer(16, PAID, 256, 1), 1, "sixteen accounts keep another out");
+        let others: usize = (17..=255).map(|author| bench.offer(author, PAID, 2_560, 1) * 2_560).sum();
+        assert_eq!([busy, busy + others].map(|bytes| bytes / EARNED), [20, 40]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The order in which waiting entries get into blocks, and how many may wait. No I/O, and no clock.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use crate::{
     Hash,
@@ -32,7 +32,9 @@ struct Flow {
 pub(super) enum Order {
     #[default]
     Arrival,
-    /// Weighted fair queueing: an entry is due when it would be through, if all flows were served at once and evenly.
+    /// Fair queueing, for a few authors. Each flow's entries lie end to end on one scale of bytes, and an entry is due
+    /// where it ends. None starts before the earliest start of those that wait, and no flow is ever forgotten. So no flow
+    /// can have turns saved up: it gets only as many bytes ahead of another's entry as that one has had since then.
     Fair,
 }
 
@@ -45,8 +47,10 @@ pub(super) struct Queue {
     flows: HashMap<FlowId, Flow>,
     bytes: usize,
     arrivals: u64,
-    /// How many bytes a flow that always had entries would have been served.
-    served: usize,
+    /// In fair order, where each waiting entry starts, with its number of arrival.
+    starts: BTreeSet<Place>,
+    /// The latest that any entry has been due. Once nothing waits, all flows start even from here.
+    last_due: usize,
 }
 
 impl Queue {
@@ -70,17 +74,23 @@ impl Queue {
         flow.is_some_and(|flow| flow.stake + stake > 1.0 || flow.subjects.contains(&subject))
     }
 
-    /// The last entry may overrun a limit, so that one of any size gets in.
+    /// The last entry may overrun a limit, so that one of any size gets in. Half of the room is kept for flows with
+    /// nothing waiting, so that it takes thousands of authors to keep another out.
     pub fn push(&mut self, hash: Hash, admitted: &Admitted, cost: usize) -> Result<Place, Refusal> {
-        if self.bytes >= self.max_bytes {
+        let is_waiting = self.flows.get(&flow_id(admitted)).is_some_and(|flow| flow.bytes > 0);
+        if self.bytes >= if is_waiting { self.max_bytes / 2 } else { self.max_bytes } {
             return Err(Refusal::retry_later("the queue is full"));
         }
         let flow = self.flows.entry(flow_id(admitted)).or_default();
         if flow.bytes >= self.max_flow_bytes {
             return Err(Refusal::retry_later("the author has too much waiting"));
         }
+        self.arrivals += 1;
         if self.order == Order::Fair {
-            flow.due = flow.due.max(self.served) + cost;
+            let start = flow.due.max(self.starts.first().map_or(self.last_due, |&(start, _)| start));
+            self.starts.insert((start, self.arrivals));
+            flow.due = start + cost;
+            self.last_due = self.last_due.max(flow.due);
         }
         if let Class::Bulk { subject, stake } = admitted.class {
             flow.stake += stake;
@@ -88,7 +98,6 @@ impl Queue {
         }
         flow.bytes += cost;
         self.bytes += cost;
-        self.arrivals += 1;
         self.entries.insert((flow.due, self.arrivals), hash);
         Ok((flow.due, self.arrivals))
     }
@@ -97,14 +106,15 @@ impl Queue {
     pub fn remove(&mut self, place: Place, admitted: &Admitted, cost: usize) {
         self.entries.remove(&place);
         self.bytes -= cost;
-        self.served += cost.div_ceil(self.flows.len());
         let flow = self.flows.get_mut(&flow_id(admitted)).expect("every entry has a flow");
         flow.bytes -= cost;
         if let Class::Bulk { subject, stake } = admitted.class {
             flow.stake -= stake;
             flow.subjects.remove(&subject);
         }
-        if flow.bytes == 0 {
+        if self.order == Order::Fair {
+            self.starts.remove(&(place.0 - cost, place.1));
+        } else if flow.bytes == 0 {
             self.flows.remove(&flow_id(admitted));
         }
     }

@@ -8,14 +8,16 @@
 //! Any leader's block will do, and no leader can hold the log's clock back for long. So a liar cannot keep it waiting.
 //!
 //! If the log stands still instead, the others need its vote. It then votes on what its disk says; if
-//! that was wrong, it is one of the `f` faulty replicas.
+//! that was wrong, it is one of the `f` faulty replicas. A liar whose vote the others need can be the only one to hold
+//! certificates, and show them or hand them out as slowly as it likes. So only fresh blocks that `f + 1` replicas have
+//! count as growth.
 
-use std::{io, time::Duration};
+use std::{cmp::Reverse, io, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::node::Node;
+use super::{node::Node, proposer::MAX_PROPOSAL_AGE_MS};
 
 /// Present once this disk has been voted from.
 const VOTED_FILE: &str = "voted";
@@ -24,14 +26,29 @@ const STANDSTILL_VIEWS: u32 = 3;
 /// The same for a new disk.
 const NEW_DISK_STANDSTILL_VIEWS: u32 = 15;
 
+/// A block that a replica proved final.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Tip {
+    height: u64,
+    timestamp_ms: u64,
+}
+
+impl Tip {
+    /// Whether the log has grown to here, by a block whose timestamp voters would still take.
+    fn is_growth(self, before: Self, now_ms: u64, max_skew_ms: u64) -> bool {
+        self > before && self.timestamp_ms + max_skew_ms + MAX_PROPOSAL_AGE_MS >= now_ms
+    }
+}
+
 /// What the other replicas said.
 #[derive(Default)]
 struct Survey {
     answers: usize,
     any_live: bool,
-    /// Of the newest block that any of them proved final.
-    height: u64,
-    timestamp_ms: u64,
+    /// The newest block that any of them has.
+    newest: Tip,
+    /// The newest that `f + 1` have, so that an honest one will serve it.
+    common: Tip,
 }
 
 pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
@@ -41,17 +58,17 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
 
     let started = Instant::now();
     let others = survey_quorum(node, view_timeout).await;
-    let lost_disk = !has_voted && others.height > 0;
+    let lost_disk = !has_voted && others.newest.height > 0;
     let catch_up = async {
         if others.any_live || lost_disk {
-            follow_past(node, started, others.timestamp_ms).await;
+            follow_past(node, started, others.newest.timestamp_ms).await;
         }
-        node.log.reached(others.height).await;
+        node.log.reached(others.newest.height).await;
     };
     let patience = view_timeout * if has_voted { STANDSTILL_VIEWS } else { NEW_DISK_STANDSTILL_VIEWS };
     tokio::select! {
         () = catch_up => {}
-        () = standstill(node, others.height, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
+        () = standstill(node, others.common, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
     }
     if has_voted { Ok(()) } else { service::write_atomically(voted_file, []) }
 }
@@ -73,15 +90,17 @@ async fn follow_past(node: &Node, started: Instant, shown_ms: u64) {
     }
 }
 
-/// Resolves once neither this replica's log nor any other's has grown for `patience`.
-async fn standstill(node: &Node, mut height: u64, patience: Duration) {
+/// Resolves once the others' log has not grown for `patience`, and this replica has all of it.
+async fn standstill(node: &Node, mut before: Tip, patience: Duration) {
     loop {
-        while timeout(patience, node.log.reached(node.log.height() + 1)).await.is_ok() {}
-        let latest = survey_quorum(node, patience).await.height;
-        if latest <= height.max(node.log.height()) {
+        sleep(patience).await;
+        let latest = survey_quorum(node, patience).await.common;
+        if !latest.is_growth(before, node.now_ms(), node.config.timing().max_clock_skew_ms)
+            && timeout(patience, node.log.reached(latest.height)).await.is_ok()
+        {
             return;
         }
-        height = latest;
+        before = latest;
     }
 }
 
@@ -103,16 +122,31 @@ async fn survey_quorum(node: &Node, patience: Duration) -> Survey {
 async fn survey(node: &Node, patience: Duration) -> Survey {
     let others = node.cluster.replicas.iter().enumerate().filter(|&(index, _)| index != node.me);
     let heads = join_all(others.map(|(_, replica)| timeout(patience, node.cluster.head_of(replica)))).await;
-    let mut survey = Survey::default();
+    let (mut survey, mut tips) = (Survey::default(), Vec::new());
     for head in heads.into_iter().flatten().flatten() {
         survey.answers += 1;
         survey.any_live |= head.live;
         if let Some((header, certificate)) = head.certified
             && node.verifier.certifies(&certificate, &header.hash())
         {
-            survey.height = survey.height.max(header.height);
-            survey.timestamp_ms = survey.timestamp_ms.max(header.timestamp_ms);
+            tips.push(Tip { height: header.height, timestamp_ms: header.timestamp_ms });
         }
     }
-    survey
+    tips.sort_by_key(|&tip| Reverse(tip));
+    let nth = |place: usize| tips.get(place).copied().unwrap_or_default();
+    Survey { newest: nth(0), common: nth(node.cluster.max_faulty()), ..survey }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_blocks_that_a_liar_hands_out_one_by_one_are_no_growth() {
+        let (before, after) =
+            (Tip { height: 7, timestamp_ms: 50_000 }, Tip { height: 8, timestamp_ms: 50_100 });
+        assert!(after.is_growth(before, 61_100, 1_000));
+        assert!(!after.is_growth(before, 61_101, 1_000));
+        assert!(!after.is_growth(after, 50_200, 1_000));
+    }
 }

@@ -55,6 +55,19 @@ pub fn sign_head(head: &mut [u8], namespace: &[u8; 32], challenge: &[u8], key: &
     head[2..HEADER_AT].copy_from_slice(&SigningKey::from_bytes(key).sign(&message).to_bytes());
 }
 
+/// An unsigned head, of a block with this height and timestamp that these four keys certify.
+pub fn certified_head(height: u64, timestamp_ms: u64, namespace: &[u8; 32], keys: [[u8; 32]; 4]) -> Vec<u8> {
+    let header = [&height.to_be_bytes()[..], &timestamp_ms.to_be_bytes(), &[0; 64]].concat();
+    let hash = Sha256::new().chain_update(b"bulletin/block/v1").chain_update(&header).finalize();
+    let proposal = [&[0, 2, 1][..], &hash].concat();
+    let message = [b"\x35bulletin/v1/", &namespace[..], b"_FINALIZE", &proposal].concat();
+    let mut keys = keys.map(|key| SigningKey::from_bytes(&key));
+    keys.sort_by_key(|key| key.verifying_key().to_bytes());
+    let signatures = keys.map(|key| key.sign(&message).to_bytes()).concat();
+    let signers = [&4u64.to_be_bytes()[..], &[0b1111, 4]].concat();
+    [&[HEAD, 1][..], &[0; 64], &header, &proposal, &signers, &signatures].concat()
+}
+
 pub async fn receive(input: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
     let mut payload = vec![0; input.read_u32().await? as usize];
     input.read_exact(&mut payload).await?;

@@ -234,6 +234,35 @@ async fn a_restarted_replica_votes_again_although_only_a_liars_empty_blocks_beco
     load.check(&net).await;
 }
 
+/// Answers as replica 0 with a new final block every time, and serves none of them.
+async fn boast(mut client: TcpStream, namespace: [u8; 32], keys: [[u8; 32]; 4]) -> io::Result<()> {
+    loop {
+        if let [ASK_HEAD, challenge @ ..] = &frames::receive(&mut client).await?[..] {
+            let now_ms = service::now_ms();
+            let mut head = frames::certified_head(now_ms, now_ms, &namespace, keys);
+            frames::sign_head(&mut head, &namespace, challenge, &keys[0]);
+            frames::send(&mut client, &head).await?;
+        }
+    }
+}
+
+/// While a replica is away, a liar that keeps its own last vote on each block to itself is the only one to hold
+/// certificates. Here it sends no vote at all, and the test signs what it would have collected.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restarted_replica_votes_again_although_a_liar_shows_it_final_blocks_that_nobody_else_has() {
+    let mut net = Testnet::new(4);
+    let (namespace, keys) = (net.cluster.namespace, [0, 1, 2, 3].map(|index| net.setups[index].key));
+    (1..4).for_each(|index| net.start(index));
+    let load = Load::start(&net.cluster).await;
+    net.kill(3);
+    net.setups[3].cluster.replicas[0].client_address =
+        relay::listen(move |client| boast(client, namespace, keys));
+    net.start(3);
+    until_voting(&net, 3, 2).await;
+    load.flows(10).await;
+    load.check(&net).await;
+}
+
 /// Two processes hold replica 0's key. One talks to replicas 1 and 2, the other to replica 3, so in
 /// each of its turns the key signs two different blocks.
 ///
