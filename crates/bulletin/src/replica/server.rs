@@ -22,7 +22,8 @@ use super::{
 };
 use crate::{
     Admitted, Hash, Refusal,
-    block::{MAX_BODY_BYTES, Malformed, Tagged},
+    block::{MAX_ENTRY_BYTES, Malformed, Tagged},
+    cluster::BURST,
     lock,
     wire::{self, Frames, MAX_REQUEST_BYTES, Request, Response},
 };
@@ -48,10 +49,11 @@ struct Server {
 }
 
 impl Server {
-    /// How fast the log is sent to a reader that has it up to `offset`. A reader of history is not in step with the
-    /// others, so it may use its whole ration.
+    /// How fast the log is sent to a reader that has it up to `offset`. One that is more than a full block behind may use
+    /// its whole ration, or it would hardly gain on a busy log.
     fn feed_bytes_per_s(&self, offset: u64) -> f64 {
-        match self.node.log.bytes_after(offset) > 2 * MAX_BODY_BYTES as u64 {
+        let full_block_bytes = self.node.cluster.bytes_in(BURST) + MAX_ENTRY_BYTES;
+        match self.node.log.bytes_after(offset) > full_block_bytes as u64 {
             true => f64::from(self.address_bytes_per_s.get()),
             false => f64::from(self.node.cluster.bytes_per_s.get()) * BUDGETS_PER_FEED,
         }
