@@ -14,6 +14,8 @@ use crate::{
 
 /// A withdrawal of less than this pays for no further input, however small the free coins are.
 const LEAST_AMOUNT_PER_INPUT: Amount = Amount::from_sat(1_000_000);
+/// This many coins fit a payout of version 3, with some to spare for its fee and its children.
+pub(crate) const ORDINARY_INPUTS: u64 = 150;
 /// A quote's `max_fee` allows for twice the fee rate, and this much more, since low rates move by large factors.
 const QUOTE_MARGIN: u64 = 10;
 /// Prices follow a rise only after this long, so that no jump of the market catches a request on its way from its quote.
@@ -77,8 +79,21 @@ impl State {
 
     /// The planner keeps the vault within `max_coins`, so its largest coins reach `amount` with no more than this many.
     fn most_inputs_charged(&self, amount: Amount) -> u64 {
-        let per_input = (self.accounts.total() / self.params.max_coins).max(LEAST_AMOUNT_PER_INPUT);
-        (amount.to_sat() / per_input.to_sat()).min(MAX_PAYOUT_VBYTES / Size::INPUT_VBYTES)
+        (amount.to_sat() / self.amount_per_input().to_sat()).min(MAX_PAYOUT_VBYTES / Size::INPUT_VBYTES)
+    }
+
+    fn amount_per_input(&self) -> Amount {
+        (self.accounts.total() / self.params.max_coins).max(LEAST_AMOUNT_PER_INPUT)
+    }
+
+    /// A payout of less than this is oversized only because of the small coins that others have left, and merges cure that.
+    pub(crate) fn ordinary_amount(&self) -> Amount {
+        self.amount_per_input().min(self.piece() / 2) * ORDINARY_INPUTS
+    }
+
+    /// Whether a request is better off waiting for a merge than paying for this funding.
+    pub(crate) fn awaits_a_merge(&self, request: &Request, funding: &Funding) -> bool {
+        funding.prepaid && request.amount < self.ordinary_amount()
     }
 
     /// The price of paying `amount`, which is at most [`Amount::MAX_MONEY`], to `script`.
@@ -88,6 +103,7 @@ impl State {
         let id = RequestId::new(self.now, [0; 10]);
         let request = Request { account: Key::default(), id, amount, max_fee: None, script: script.into() };
         let funding = self.active().and_then(|_| self.find_funding(&request).ok());
+        let funding = funding.filter(|funding| !self.awaits_a_merge(&request, funding));
         let fee =
             funding.map_or(dearest_at(self.price_rate()), |funding| self.price_if(true, &request, &funding));
         let risen = dearest_at(self.params.clamp(rate + rate.0 + QUOTE_MARGIN));

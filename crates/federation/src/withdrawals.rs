@@ -177,7 +177,11 @@ impl State {
         })?;
         let fee = self.price(request, &funding);
         if fee > request.max_fee.unwrap_or(self.params.withdrawal_fee) {
-            return Err(Rejection::Refused(Refusal::FeeTooLow, Some(fee)));
+            return Err(if patient && self.awaits_a_merge(request, &funding) {
+                Rejection::Deferred(Deferral::CoinsInFlight)
+            } else {
+                Rejection::Refused(Refusal::FeeTooLow, Some(fee))
+            });
         }
         self.check_funds(request, fee)?;
         if !self.can_pay_out_at(funding.fees, fee) {

@@ -7,6 +7,7 @@ use crate::{
     Purpose, State,
     budget::Priority,
     coin::{Coin, value_of},
+    prices::ORDINARY_INPUTS,
     transaction::Size,
     vault::Pool,
 };
@@ -61,10 +62,18 @@ impl State {
     }
 
     /// With heavy tails, a few hundred coins that are less than half a piece complete the vault's larger half. Merged,
-    /// they make a float of so few coins that all the others can be swept at once.
+    /// they make a float of so few coins that all the others can be swept at once. Small coins are also gathered for a
+    /// request that waits because they would make its payout oversized, and so dear.
     fn coins_to_gather(&self, pool: &Pool, liquidity: &Liquidity, budget: Amount) -> Option<Vec<Coin>> {
-        let lack = ((pool.value() + liquidity.borrowed) / 2).checked_sub(liquidity.borrowed)?;
-        let count = pool.count_to_reach(lack, (pool.count() / FEW_COINS) as usize)?;
+        let count_to_reach = |amount: Amount, most: u64| {
+            pool.count_to_reach(amount.checked_sub(liquidity.borrowed).unwrap_or_default(), most as usize)
+        };
+        let is_asked = self.params.fee_cover_percent >= 100 && self.lacks_liquidity();
+        let count = if is_asked && count_to_reach(self.ordinary_amount(), ORDINARY_INPUTS).is_none() {
+            pool.count() as usize
+        } else {
+            count_to_reach((pool.value() + liquidity.borrowed) / 2, pool.count() / FEW_COINS)?
+        };
         let mut inputs: Vec<Coin> = pool
             .largest_first()
             .take(count)

@@ -221,3 +221,19 @@ fn a_falling_reserve_says_how_long_it_will_last_until_it_is_paid_into_or_stops_f
     world.wait(600_000);
     assert_eq!((helped.state.drain(), world.state.drain()), (None, None));
 }
+
+/// Made of crumbs, this payout would be oversized, and its quote used to be four times its amount.
+#[test]
+fn a_whale_who_leaves_only_crumbs_makes_nobody_pay_the_highest_rate() {
+    let mut world = priced(&[BTC; 2]);
+    let (amount, request) = (8_000_000, world.request(8_000_000));
+    world.pay(&world.address(0), &[40_000; 1_000], Some(Memo::Account(world.account())));
+    world.settle();
+    withdraw(&mut world, 2 * BTC - 100_000);
+    let quote = world.state.quote(sats(amount), &recipient());
+    assert!(Some(quote.max_fee) <= request.max_fee, "{quote:?}");
+    let answer = world.ask(&request);
+    assert!(matches!(answer, Some(Event::Deferred { .. })), "{answer:?}");
+    world.advance(8);
+    assert!(matches!(world.ask(&request), Some(Event::Accepted { .. })));
+}
