@@ -197,6 +197,11 @@ impl Vault {
         self.orphans.keys()
     }
 
+    /// Whether one of them is ours, and still expected back.
+    pub(crate) fn awaits_an_orphan(&self) -> bool {
+        !self.orphans.is_empty() && self.awaited_flights().any(|flight| flight.orphaned)
+    }
+
     /// Those of their coins that were still free. The others are held, or spent by a transaction that now waits.
     pub fn orphaned_coins(&self) -> impl Iterator<Item = &(Epoch, Coin)> {
         self.orphans.values().flatten()
@@ -327,12 +332,17 @@ impl Vault {
         self.reunite_children();
         for (epoch, pool) in self.pools.clone() {
             for coin in pool.largest_first() {
-                if let Some(coins) = self.orphans.get_mut(&coin.outpoint.txid) {
-                    coins.push((epoch, coin));
+                if self.is_orphan(&coin.outpoint.txid) {
                     self.take(epoch, &[coin]);
+                    self.set_aside(epoch, coin);
                 }
             }
         }
+    }
+
+    /// Keeps an orphan's coin, which no transaction has had, until the orphan returns.
+    pub(crate) fn set_aside(&mut self, epoch: Epoch, coin: Coin) {
+        self.orphans[&coin.outpoint.txid].push((epoch, coin));
     }
 
     /// A parent that flies again may need its children to get back into the mempool.

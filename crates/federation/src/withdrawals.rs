@@ -170,7 +170,8 @@ impl State {
         if !self.can_afford(Amount::ZERO) {
             return Err(Refusal::ReserveLow.into());
         }
-        let patient = self.now.since(request.id.time()) < self.params.liquidity_patience_ms;
+        let patient = self.now.since(request.id.time()) < self.params.liquidity_patience_ms
+            || self.vault.awaits_an_orphan();
         let funding = self.find_funding(request).map_err(|unfunded| match unfunded {
             Unfunded::ForNow if patient => Rejection::Deferred(Deferral::CoinsInFlight),
             _ => Refusal::InsufficientLiquidity.into(),
@@ -262,6 +263,16 @@ impl State {
     pub(crate) fn measure_backlog(&mut self) {
         let age_ms = self.oldest_unrelayed().map_or(0, |payout| self.uptime.since(payout.planned_at));
         let behind = age_ms > self.params.max_backlog_ms || self.backlog() > self.params.max_backlog;
-        self.withdrawals.backlogged = behind || self.withdrawals.unsettled_count > MAX_UNSETTLED;
+        self.withdrawals.backlogged =
+            behind || self.is_held_up_by_a_rewind() || self.withdrawals.unsettled_count > MAX_UNSETTLED;
+    }
+
+    /// Whether a withdrawal that the ledger has not taken yet spends an orphan's coin. P4: any new one would wait with it.
+    fn is_held_up_by_a_rewind(&self) -> bool {
+        let unrelayed =
+            self.vault.flights_from(self.withdrawals.relayed).filter(|it| it.holds_back_payouts());
+        let batched = self.planner.reserved_coins().map(|(_, coin)| coin);
+        let mut coins = unrelayed.flat_map(|flight| &flight.planned.inputs).chain(batched);
+        self.vault.orphans().next().is_some() && coins.any(|coin| self.vault.is_orphan(&coin.outpoint.txid))
     }
 }

@@ -101,6 +101,7 @@ impl State {
     /// Runs at the end of each block of the log. Payouts come first.
     pub(crate) fn plan(&mut self) {
         self.count_block();
+        self.replace_orphaned_coins();
         if self.is_batch_due() {
             self.close_batch();
         }

@@ -217,6 +217,24 @@ impl State {
         batch.payments.push(Payment { sequence, amount: request.amount, script: request.script.clone() });
     }
 
+    /// The open batch gives back each coin that a rewind has undone, if a free one will do. P1: no transaction has had it.
+    pub(super) fn replace_orphaned_coins(&mut self) {
+        let Some(mut batch) = self.planner.batch.take() else { return };
+        let vbytes = batch.size.with_change(OUTPUTS_FOR_CHILDREN).vbytes();
+        let need = batch.fee() + self.child_money(vbytes) * OUTPUTS_FOR_CHILDREN;
+        for input in &mut batch.inputs {
+            if self.vault.is_orphan(&input.outpoint.txid)
+                && let least = (need + input.amount).checked_sub(batch.surplus).unwrap_or_default()
+                && let Some(coin) = self.vault.pool(batch.epoch).and_then(|pool| pool.best_fit(least))
+            {
+                batch.surplus = batch.surplus + coin.amount - input.amount;
+                self.vault.take(batch.epoch, &[coin]);
+                self.vault.set_aside(batch.epoch, std::mem::replace(input, coin));
+            }
+        }
+        self.planner.batch = Some(batch);
+    }
+
     /// After a block stamped ahead, the log's clock stands still until real time catches up. Payouts must not.
     pub(super) fn count_block(&mut self) {
         let stood_still = std::mem::replace(&mut self.planner.last_block, self.uptime) == self.uptime;
