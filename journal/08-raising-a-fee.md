@@ -111,6 +111,10 @@ More than about 170 coins do not fit in 10,000 vB, so the recipient of such an *
 | Defer the request, and merge coins for it | Not built. Such requests would wait a settlement, and a third of a vault of equal coins could no longer leave at once in a handover. A deferred request is also free, so its owner could have us merge and split for nothing |
 | **Built:** with prices on, it pays the maximum and its account is charged. With flat fees it pays the usual rate | No drain in either case. With flat fees its recipient can pin it, and so delay a retirement. Only devnets have those |
 
+That let one depositor set another's price. A whale that took the large coins and left crumbs had an honest withdrawal of 0.08 BTC quoted at 0.34 BTC, since each crumb
+paid most of its value for its own input. So the second option is now built for *ordinary* amounts, those that 150 coins of a well-kept vault reach. Such a request is quoted the usual
+price and deferred, and the planner merges small coins meanwhile. That gives nothing away: their makers have paid for those inputs, and no split undoes a merge.
+
 ## What we got wrong
 
 - **Our first figures showed no difference between any of the rivals.** The benchmark moved the market just after each block, when nothing was waiting.

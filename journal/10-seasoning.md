@@ -81,6 +81,11 @@ children may still draw on the whole of it, since what was accepted must be paid
 After a rewind, our own coins that had been set aside were not counted as on their way, so a solvent vault refused a request for good. Seed
 18 of the simulator's hostile ledger found that, and such a request is now deferred (`ed75a02`).
 
+Two seeds of 3,000 showed that this was not enough when blocks are slow. At `5dde52a`, seed 2789 refused a request a second before its coins came back, because patience went by the
+clock alone. It now lasts until our undone transactions have returned. In seed 1481 the open batch held a coin of an undone sweep, which needed two blocks to get back, and
+four more requests joined it. Deferring those was half of the cure: the first still waited 150 s. The batch is no transaction yet, so it now changes such a coin for a good one, and the same
+withdrawal waits 18 s. That also saves a batch from a lost deposit. A payout that was already planned can only wait, by P1, and nothing is accepted behind it.
+
 ## Does it still stand?
 
 Yes.

@@ -128,7 +128,13 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Behind idle liars in every region, payouts fell ever further behind | [`769220d`](19-coordinating-payouts.md#nonces-ahead-or-on-demand) |
 | Attacks on the money at `7ebe2eb` | Tight change broke P4, a handover shredded batches, small rises drained the reserve, and held deposits were moved for ever | [Children](08-raising-a-fee.md) and [held deposits](11-dust.md) (`b45ad23`) |
 | The simulator, after that | A retired key's orphan got no child (hostile seed 59), and a move's child stayed in flight (655). In seed 39 the test asked for a child that P1 forbids | [Both are mended](08-raising-a-fee.md#what-we-got-wrong) (`a1158e4`, `5dde52a`), and the test allowed for that case until `e2cf289` |
-| | After a deep reorganisation, with blocks four times as slow, five withdrawals waited up to 129 s for their orphaned coin (hostile seed 1481), and a request was refused (2789) | **Left** |
+| | After a deep reorganisation, with blocks four times as slow, five withdrawals waited up to 129 s for their orphaned coin (hostile seed 1481), and a request was refused (2789) | [The batch changes its coin, and patience outlasts the rewind](10-seasoning.md) |
+| Review of the money at `473bdf4` | A whale who left only crumbs had an honest withdrawal of 0.08 BTC quoted at 0.34 BTC, or refused | [It waits for a merge](08-raising-a-fee.md#a-payment-too-large-for-version-3) |
+| | A member took a move that it had not yet looked for to be in the mempool, so one that nobody could sign got a child (thin-links seed 195) | A move is missing until it has been seen |
+| | With flat fees, a pinned oversized payout delays a retirement. A pin through a lasting rise costs the reserve about 650,000 sat | **Left** |
+| | An owner of 255 parts in 256 of the vault who withdraws in quarters costs the reserve 0.01 BTC in splits, at 10 sat/vB. With 15 parts in 16 the reserve still gains | **Left.** A withdrawal would have to pay for pieces, as a deposit does |
+| | A thin or overdrawn reserve and small coins held up a retirement, in 7 of about 900 random histories | **Left.** A top-up ends it |
+| | A sweep of dust alone, or its child, can make a coin below the least change, which a later handover may leave | **Left.** The other choice is to leave that dust at once |
 | Review of `7ebe2eb`: keys and ceremonies | A verdict on other dealings confirmed a bad share, and reports from an earlier start made every node exit | [Every statement has a basis](29-what-a-statement-is-bound-to.md) (`2de7685`) |
 | | A signer trusted an altered snapshot on its own disk for ever | [It signs its own](17-trusting-a-snapshot.md#what-failed-a-nodes-own-disk) (`f1e6118`) |
 | | An abort named only the honest member that was down; junk could fill the state machine's thread; a new passphrase changed a key file's owner | `f1e6118` ([blame](03-key-generation.md#blame)) |
@@ -221,3 +227,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `ad716ad` | The signer's 98 tests with `max_fee_rate` back at 500, where they now have 30 | Seven **failed** on their counts, since the tiny vault's payouts then take five coins. With 30 they take one, as they always did, so it stays |
 | `026f6e5`, `7204c0d` | Thin links, seed 3; the greedy profile with only the gateway, the account or the outsider, and its control. By the author, on four busy vCPUs | All passed, with a worst 5 s p99 of 472, 908 and 520 ms against 503. A debug build with all attacks at once passed too, but was starved, and its longest wait was 99 s |
 | `97add97`, `7204c0d` | Overload by 24,000 requests a second, three runs each | Every request was paid. The worst second [missed its target](23-client-and-overload.md#with-the-window) in all six |
+| `473bdf4` | A hostile review of the money: 3,000 seeds of the hostile ledger, and about 900 random histories of extreme amounts, deposits, rates and handovers, with prices and without | No seed failed, and no history panicked, unbalanced the books or left a withdrawal unpaid. One left the reserve poorer in an unchanged market, and seven did not retire (see the findings). Seeds 1481 and 2789 had shifted, so they were replayed at `5dde52a`: both **failed,** and both pass with the fixes |

@@ -83,11 +83,13 @@ impl Tracker {
         self.open.get(&number).map(|number| &self.flights[number])
     }
 
-    /// What we would tell the others of this flight.
+    /// What we would tell the others of this flight. A move is missing until we have seen it: nobody may be left to
+    /// sign it, and its child would then stay in flight for ever.
     pub fn sighting(&self, number: PlanNumber) -> Sighting {
-        match self.flights.get(&number).map(|tracked| tracked.standing) {
-            Some(Standing::Mined) => Sighting::Mined,
-            Some(Standing::Missing) => Sighting::Missing,
+        match self.flights.get(&number).map(|tracked| (tracked.standing, tracked)) {
+            Some((Standing::Mined, _)) => Sighting::Mined,
+            Some((Standing::Missing, _)) => Sighting::Missing,
+            Some((_, tracked)) if tracked.planned.is_best_effort() && !tracked.was_taken => Sighting::Missing,
             _ => Sighting::Pooled,
         }
     }
