@@ -54,7 +54,7 @@ figure goes stale. That was the wrong guess: a receipt proves nothing, so whoeve
 
 **Founders give a link speed, and not a byte rate.** The prototype ran at 600 kB/s on 100 Mbit/s and at 165 on 20, which is 91% and 125% of what
 19 copies leave. With 125 kB/s it made waits of 2 to 3 s. But a budget above the link is no limit at all once somebody fills it, so we take 85%:
-559 and 112 kB/s. The price is that at 20 Mbit/s only about 300 withdrawals a second fit. A ceremony's deadline is derived too, so that its dealings pass on an eighth of the budget.
+559 and 112 kB/s. The price is that at 20 Mbit/s only about 300 withdrawals a second fit. A ceremony's deadline is derived too, so that its dealings pass on a twenty-fourth of the budget. It was an eighth at first, until a review worked out that 21 liars and a lying leader could use all of that time.
 
 **Each leader has its own bucket.** We had once rejected a bucket, because a liar could drain it at one voter, which then could not vote for an honest
 burst. That is true only of a shared one. The price is that a dead leader's share is lost. A bucket first held 200 ms of the budget. But a liar can
@@ -95,10 +95,11 @@ The third row breaks P4's two minutes. The limit cost honest traffic nothing tha
 271, 244 and 223 without. We did not make voters check signatures, since a liar can sign well. Nor do they refuse entries that they have not admitted themselves, since a
 client that writes to one honest replica would then cost it its blocks. Buckets go by each replica's own clock, since a liar would stamp ahead.
 
-**The kernel paces each feed, and each address has a ration.** One host hides lost packets, and on 74 machines they were the largest cost: at 100 Mbit/s the worst 5 s
+**Each feed is paced, and each address has a ration.** One host hides lost packets, and on 74 machines they were the largest cost: at 100 Mbit/s the worst 5 s
 stayed near 1.2 s whatever we did to the window (1,261, 1,137 and 1,289 ms). A block that is written to 19 readers at once overflows the link's queue. Up to an eighth of a reader's bytes were
 retransmitted, and one replica had had 1,428 timeouts of 200 ms or more. Serving near readers one after another gave 678 ms, but whoever posed as many readers delayed each block by half
-a second. `SO_MAX_PACING_RATE` needs no word from the reader. In a trial through a real queue of 100 Mbit/s it took the p99 from 246 to 92 ms.
+a second. `SO_MAX_PACING_RATE` needs no word from the reader. In a trial through a real queue of 100 Mbit/s it took the p99 from 246 to 92 ms, but it
+[lost on real machines](#pacing-on-real-machines).
 We limit an address's bytes and not its number of feeds, because one reader of history once stopped the log for a second, and many nodes behind one address are harmless.
 
 ## Results
@@ -122,8 +123,32 @@ We first blamed the processors, and were wrong: on a quiet host it was 10 s. Sev
 took the leader's link longer than its timeout, and one address's ration was half of that link. With 664, 559 and 300 kB/s the same attacks gave 3.5, 2.6 and 2.8 s, in single runs on a busy host. So the budget is now at most a sixteenth of the link, however few the readers.
 That still misses our target of twice the run with nobody greedy, which a leader's stalls alone exceed: a proposal that starts and never arrives costs the view's timeout of 900 ms.
 
-On 74 machines at `cf7df24`, in one run each, the worst 5 s was 1,368 ms at 100 Mbit/s with 40,000 deposits at once, and 2,895 ms at 20 Mbit/s. The window had given 905 to 1,145, and 2,115 to 5,460.
-While chunks or dealings fill the budget, the leaders send 70 to 97 Mbit/s and retransmit, and blocks reach the signers 300 to 600 ms late. So the budget made that first case slower.
+## Pacing on real machines
+
+The budget made the hardest case slower at first. With every node at 100 Mbit/s and 40,000 deposits at activation, the window had given a worst 5 s p99 of 905 to 1,145 ms on
+[the machines in four regions](27-real-machines.md), and the budget gave 1,368. Requests were accepted on time, but their blocks reached the signers 300 to 600 ms late, for as long as dealings or chunks flowed.
+We sampled each machine's traffic and TCP counters, and tried one change after another. Each row is one run. The trials were switches on `5f80f13` that were never committed.
+
+| Design | Worst 5 s p99, ms | Key generation, s | A leader's retransmissions a second, at the peak |
+|---|---|---|---|
+| the kernel paces each feed at 3 budgets (`cf7df24`) | 1,368 | 2.4 | not counted |
+| the same, and signers pace their sweeps (`a0d10b6`) | 1,319 | 3.3 | about 110 |
+| the same, with statements kept to half of a block, and chunks of 200 outputs | 2,202 | 2.7 | 100 to 150 |
+| the same, and the kernel paces at 1.2 budgets | 1,558 | 4.4 | about 100 |
+| the replica writes slices of 5 ms, at 1.15 budgets, with whole blocks and chunks of 1,000 (as `7f34706`) | 783 | 1.8 | not counted |
+| slices, half of a block, and chunks of 500 | 684 | 2.3 | not counted |
+| **slices, half of a block, and chunks of 200** (as `7828388`, which has 250) | **635** | 2.4 | none while chunks flowed |
+
+**We guessed wrong twice.** We first blamed the sweep, but the waits were highest after it had ended. Then we blamed the mean rate, since the leaders sent 70 to 97 Mbit/s. But with half of that rate
+they lost as many packets, and the waits grew. The cause was the burst. The kernel paces whole segments, and with an MTU of 60,000 bytes one segment holds a block, so seventeen feeds still reached the
+link's short queue in the same instant. Slices that the replica times itself end that on any MTU, need no word from a reader, and removed our only `unsafe` call outside `eightfold`.
+
+Once nothing is lost, a payout waits for its block's size, since the replica sends it to every reader. That is why smaller blocks helped only then. They have three costs. Key generation takes half a second longer at 100 Mbit/s.
+A report names four times as many chunks, so reports took 25 kB a second of the log during this flood, where they had taken 19. And a flood of deposits settles more slowly on thin links.
+
+At 20 Mbit/s the kernel's pacing gave 2,895 and 3,291 ms, with the log standing still for over 2 s in the ceremony. Slices and small blocks gave 2,053 ms in one run, and the longest gap in the log was 0.5 s. That run also had a
+leader timeout of 200 ms. Its peak was in the sweep, when every signer downloads 9 MB of ledger blocks over the link that its payouts use. It also showed that 1.15 budgets is too slow for catching up: the benchmark's own reader took a minute over the
+log of the funding. A feed that is a full block behind now gets its address's whole ration (`ca1c316`).
 
 ## What else failed
 
@@ -155,7 +180,7 @@ set only when a block became final, so it froze just when it mattered.
 
 Yes. [SECURITY.md](../SECURITY.md#known-weaknesses) says what a liar can still do with its own share. Beside that:
 
-- A flood of deposits settles at two chunks for each round trip of the log, so 40,000 take about 17 s in four regions, and longer on thin links.
+- A flood of deposits settles at 2,000 outputs for each round trip of the log, so 40,000 take about 17 s in four regions, and longer on thin links.
 - The budget assumes that readers spread evenly over the replicas. When one replica is down its readers move, and a full log then overfills another's link.
 - The derived deadline allows for dealings, and not for many escrows while liars also flood. Each escrow that arrives puts its deadline off, but the first must come in time.
-- The ration's three budgets, and pacing at that rate, are reasoned and not tuned. The relays on one host lose nothing, so only real machines can judge them.
+- The ration's three budgets and the slices' 5 ms are reasoned and not tuned. The relays on one host lose nothing, so only real machines can judge them.

@@ -72,6 +72,9 @@ skipped; the miss is the first second. We did not split that between its timeout
 [Later runs, at `a2cc236`](../docs/performance.md#a-machine-for-each-node), show that one run says little about thin links: at 20 Mbit/s the
 worst 5 s ranged from 2,115 to 5,460 ms.
 
+On the byte budget, a paused eastern leader still gave 962 ms (`cf7df24`). A leader timeout of 200 ms gave 902, which is no clear gain in one run each, so we kept 350. With it the slowest request
+was planned after 372 ms, so the rest of its wait came afterwards. We take that to be the eastern signers moving to another replica. Once they have moved, waits stay near 680 ms, because every quorum then spans the longest links.
+
 ## A leader that stamps its block ahead
 
 After a block that is stamped ahead, honest leaders repeat its time until their own clocks reach it. Batches close by the log's clock, and

@@ -14,9 +14,9 @@ const LEAST_COPIES: u64 = 16;
 const SMALL_BYTES_PER_S: u64 = 100_000;
 /// A dealing has about this much for each member.
 const DEALING_BYTES_PER_MEMBER: u64 = 80;
-/// Honest members are sure of one part in this many of the log. Requests may take half of it, lying leaders half of the
-/// rest, and lying members and reports half of that.
-const ASSURED_PARTS: u64 = 8;
+/// A deadline lets the dealings through on one part in this many of the log. Statements have half of it, a lying leader
+/// can waste half of that, and lying members and reports can take most of the rest.
+const ASSURED_PARTS: u64 = 24;
 
 /// What the log has to cross.
 #[derive(Clone, Copy, Debug)]
@@ -63,8 +63,8 @@ mod tests {
     fn a_thin_link_gets_a_smaller_budget_and_a_longer_deadline() {
         let derive =
             |mbit| Links { mbit, members: 64, readers: 68, replicas: 4 }.settings().map(|(_, value)| value);
-        assert_eq!(derive(20), ["111842", "23438"]);
-        assert_eq!(derive(100), ["559210", "10000"]);
+        assert_eq!(derive(20), ["111842", "70316"]);
+        assert_eq!(derive(100), ["559210", "14063"]);
         assert_eq!(derive(10_000), ["8000000", "10000"]);
     }
 
