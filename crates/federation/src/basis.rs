@@ -11,18 +11,13 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Key, Position, State, Statement,
+    Basis, Digest, Key, Position, State, Statement,
     ceremony::{Ceremony, digest_of},
     units::BlockName,
 };
 
 /// A report or a checkpoint must reach the log within this many blocks, which is 100 s at the fastest pace.
 const REMEMBERED_BLOCKS: usize = 4_096;
-
-/// A statement's basis. It is the last bytes of the entry, and at most a hash long.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Basis(#[serde(with = "hex")] pub Vec<u8>);
 
 /// The names of the newest blocks, oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]

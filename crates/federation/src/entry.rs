@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use threshold::{Claim, Hints, Secret, keygen::Complaint};
 
 use crate::{
-    Basis, CeremonyId, Checkpoint, Digest, Key, PlanNumber, Request, State,
+    CeremonyId, Checkpoint, Digest, Key, PlanNumber, Request, State,
     ceremony::Findings,
     governance::Motion,
     settlement::{Chunk, Observation, Report},
@@ -22,6 +22,11 @@ const SIGNATURE_AT: usize = 1 + 32;
 const BODY_AT: usize = SIGNATURE_AT + 64;
 /// The first byte of a request that has a `max_fee`. In all else it is a [`Kind::Request`].
 const REQUEST_WITH_MAX_FEE: u8 = 2;
+
+/// What a statement is [bound to](crate::basis). It is the last bytes of the entry, and at most a hash long.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Basis(#[serde(with = "hex")] pub Vec<u8>);
 
 /// The first byte of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -48,11 +48,10 @@ pub mod units;
 pub mod vault;
 pub mod withdrawals;
 
-pub use basis::Basis;
 pub use bitcoin::{Amount, SignedAmount};
 pub use checkpoints::Checkpoint;
 pub use committee::{Card, Committee};
-pub use entry::{Body, Entry, Statement};
+pub use entry::{Basis, Body, Entry, Statement};
 pub use event::Event;
 pub use genesis::Genesis;
 pub use params::Params;

@@ -29,6 +29,6 @@ pub use contract::{
     salt::Salt,
 };
 pub use mandate::Mandate;
-pub use shell::{Config, Error, checkup, run, secure};
+pub use shell::{Config, Error, checkup, secure, start::run};
 pub use signer::{Signer, Status};
 pub use timing::Time;

@@ -7,7 +7,7 @@ use eightfold::{INFINITY, Job, Processor, Xy};
 use k256::{ProjectivePoint, Scalar};
 use zeroize::Zeroizing;
 
-use crate::curve::{Point, SecretScalar};
+use crate::curve::{Point, SecretScalar, points};
 use crate::multiscalar::{GENERATOR, Table};
 
 /// A whole vector costs more than a library takes for one sum alone.
@@ -165,13 +165,4 @@ pub(crate) fn times_small(point: ProjectivePoint, factor: u32) -> ProjectivePoin
 /// `x ‖ y`, and zeros for infinity.
 pub(crate) fn xy(point: Option<Point>) -> Xy {
     point.map_or(INFINITY, Point::to_bytes)
-}
-
-/// libsecp256k1 checks that each result is on the curve. One that a fault had spoilt would hardly be, and stops the node.
-pub(crate) fn points(results: Zeroizing<Vec<Xy>>) -> impl Iterator<Item = Option<Point>> {
-    (0..results.len()).map(move |index| {
-        let point = Point::from_bytes(&results[index]);
-        assert!(point.is_some() || results[index] == INFINITY, "the arithmetic has left the curve");
-        point
-    })
 }

@@ -4,6 +4,7 @@
 //! [`arithmetic`](crate::arithmetic). Scalars are `k256`'s, also constant-time. Everything on [`Point`] and on `k256`'s
 //! points is for public values only.
 
+use eightfold::{INFINITY, Xy};
 use k256::elliptic_curve::PrimeField;
 use k256::elliptic_curve::point::AffineCoordinates;
 use k256::elliptic_curve::subtle::{Choice, ConditionallySelectable};
@@ -173,6 +174,16 @@ pub(crate) fn random_bytes(rng: &mut (impl RngCore + CryptoRng)) -> Zeroizing<[u
     let mut bytes = Zeroizing::new([0; 32]);
     rng.fill_bytes(&mut *bytes);
     bytes
+}
+
+/// libsecp256k1 checks that each of `eightfold`'s results is on the curve.
+/// One that a fault had spoilt would hardly be, and stops the node.
+pub(crate) fn points(results: Zeroizing<Vec<Xy>>) -> impl Iterator<Item = Option<Point>> {
+    (0..results.len()).map(move |index| {
+        let point = Point::from_bytes(&results[index]);
+        assert!(point.is_some() || results[index] == INFINITY, "the arithmetic has left the curve");
+        point
+    })
 }
 
 /// `-scalar` if `negate`, and otherwise `scalar`.

@@ -10,8 +10,7 @@ use std::sync::LazyLock;
 use k256::elliptic_curve::{Field, PrimeField, ops::Reduce};
 use k256::{Scalar, U256};
 
-use super::SLOTS;
-use super::field::{Mask, Vector, splat, transpose};
+use super::field::{Mask, SLOTS, Vector, splat, transpose};
 
 /// The length of the number that stands for a whole scalar: a multiple of its windows' width.
 pub const WHOLE_BITS: usize = 258;

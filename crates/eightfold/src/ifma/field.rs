@@ -5,7 +5,8 @@ use std::array::from_fn;
 
 use bytemuck::cast;
 
-use super::SLOTS;
+/// How many values a vector holds.
+pub const SLOTS: usize = 8;
 
 /// One 64-bit word for each slot.
 pub type Vector = __m512i;

@@ -15,13 +15,11 @@ use std::array::from_fn;
 use k256::{FieldBytes, Scalar, elliptic_curve::ops::Reduce};
 use zeroize::{Zeroize, Zeroizing};
 
-use self::field::Element;
+use self::field::{Element, SLOTS};
 use self::multiply::{plus_times_generator, times, times_small};
 use self::point::{Projective, VECTORS_PER_INVERSION};
 use crate::{INFINITY, Job, Xy};
 
-/// How many values a vector holds.
-const SLOTS: usize = 8;
 /// More than `compute` ever uses. A test checks that nothing is left beyond it.
 const WIPED_STACK_BYTES: usize = 128 * 1024;
 

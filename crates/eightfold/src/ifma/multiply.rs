@@ -7,9 +7,8 @@ use std::sync::LazyLock;
 use k256::elliptic_curve::{BatchNormalize, PrimeField, point::AffineCoordinates};
 use k256::{AffinePoint, ProjectivePoint, Scalar, U256};
 
-use super::SLOTS;
 use super::digits::{Digits, HALF_BITS, WHOLE_BITS};
-use super::field::{Element, splat};
+use super::field::{Element, SLOTS, splat};
 use super::point::{Affine, Projective};
 
 /// The bits in a digit for the generator. Its 32 entries fill four vectors, which two permutations can pick from.

@@ -1,8 +1,7 @@
 //! Eight points, by the complete formulas that `k256` uses too (Renes, Costello and Batina, "Complete addition formulas
 //! for prime order elliptic curves", 2016, algorithms 7 to 9). Equal points, opposite points and infinity are no special cases.
 
-use super::SLOTS;
-use super::field::{Element, Mask};
+use super::field::{Element, Mask, SLOTS};
 use crate::Xy;
 
 /// Enough to make the inversion's share small, and few enough to stay on the stack.

@@ -4,6 +4,7 @@
 //! go into the key, and `phases` moves it along. `activate_if_proven` there is the only way for a key to become
 //! active. Everything is public, so anyone who replays the log derives the same key.
 
+mod findings;
 mod phases;
 mod soundness;
 mod statements;
@@ -20,7 +21,7 @@ use threshold::{
 };
 use utoipa::ToSchema;
 
-pub use self::soundness::Findings;
+pub use self::findings::Findings;
 use crate::{
     CeremonyId, Committee, Digest, Epoch, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
     settlement::Observation, units::BlockName,

@@ -18,13 +18,14 @@ use draft::MAX_VBYTES;
 use payout::Batch;
 pub(crate) use payout::{Funding, Unfunded};
 use serde::{Deserialize, Serialize};
-pub use sweep::MAX_SWEEP_INPUTS;
 
 use crate::{
     Epoch, Event, FeeRate, Height, Params, Planned, Purpose, State, Uptime, coin::Coin, transaction::Size,
     vault::Flight,
 };
 
+/// Small enough that signing a sweep transaction delays nothing, and that a sweep spreads over every coordinator.
+pub const MAX_SWEEP_INPUTS: u64 = 200;
 /// Planning a whole sweep, or all the upkeep that is due, in one block of the log would stall every node's payouts.
 const MAX_RESHAPED_PER_BLOCK: usize = 8;
 

@@ -13,8 +13,6 @@ use crate::{
     transaction::Size,
 };
 
-/// Small enough that signing one delays nothing, and that a sweep spreads over every coordinator.
-pub const MAX_SWEEP_INPUTS: u64 = 200;
 /// An epoch's unsettled sweeps fill at most this many ledger blocks, besides those that wait for their depth.
 const WINDOW_BLOCKS: u64 = 6;
 

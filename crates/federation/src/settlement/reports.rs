@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bitcoin::BlockHash;
 use serde::{Deserialize, Serialize};
 
-use super::{Stuck, Summary, stuck};
+use super::Summary;
 use crate::{
     Committee, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
     units::median,
@@ -13,6 +13,8 @@ use crate::{
 
 /// The most blocks that one report votes on.
 pub const MAX_REPORT_BLOCKS: usize = 32;
+/// The most flights that one report lists, which keeps it to a few kilobytes. The rest are listed later.
+pub(super) const MAX_STUCK: usize = 1_000;
 
 /// What a member's ledger node shows now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +30,15 @@ impl Observation {
     pub fn to_bytes(&self) -> Vec<u8> {
         crate::encode(self)
     }
+}
+
+/// A flight that is in no block, and in trouble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stuck {
+    /// Its plan's number.
+    pub number: PlanNumber,
+    /// Whether it is not in the mempool either.
+    pub missing: bool,
 }
 
 /// A member's whole view, which replaces its last one. So a lost or overtaken report needs no repair.
@@ -80,7 +91,7 @@ impl State {
     pub(crate) fn take_report(&mut self, author: &Key, report: &Report) {
         let plausible = report.position < self.position
             && report.blocks.len() <= MAX_REPORT_BLOCKS
-            && stuck::is_well_formed(&report.stuck);
+            && is_well_formed(&report.stuck);
         if plausible && self.is_serving(author) && !self.is_stale_report(author, report) {
             self.settlement
                 .reports
@@ -105,7 +116,7 @@ impl State {
         let tip = median(reports.iter().map(|report| report.observation.tip));
         let fee_rate = median(reports.iter().map(|report| report.observation.fee_rate));
         let relayed = median(reports.iter().map(|report| report.relayed));
-        self.settlement.stuck = stuck::tally(&reports);
+        self.settlement.stuck = tally_stuck(&reports);
         if let (Some(tip), Some(fee_rate), Some(relayed)) = (tip, fee_rate, relayed) {
             self.settlement.observe(tip, self.params.clamp(fee_rate));
             self.mark_relayed(relayed);
@@ -132,4 +143,25 @@ impl State {
         let since_resume = self.reports_of(committee).filter(|r| r.position >= self.settlement.resumed_at);
         since_resume.filter(|report| report.lost == Some(hash)).count() > committee.max_faulty()
     }
+}
+
+/// A list names each flight once, so that its author is counted once.
+fn is_well_formed(list: &[Stuck]) -> bool {
+    list.len() <= MAX_STUCK && list.is_sorted_by(|a, b| a.number < b.number)
+}
+
+/// The flights that more than half of these reports list, each with whether more than half miss it.
+fn tally_stuck(reports: &[&Report]) -> BTreeMap<PlanNumber, bool> {
+    let is_most = |count: usize| count > reports.len() / 2;
+    let mut votes: BTreeMap<PlanNumber, (usize, usize)> = BTreeMap::new();
+    // Liars alone must not make us count their lists after every report.
+    if is_most(reports.iter().filter(|report| !report.stuck.is_empty()).count()) {
+        for stuck in reports.iter().flat_map(|report| &report.stuck) {
+            let (listed, missing) = votes.entry(stuck.number).or_default();
+            *listed += 1;
+            *missing += usize::from(stuck.missing);
+        }
+    }
+    let carried = votes.into_iter().filter(|(_, (listed, _))| is_most(*listed));
+    carried.map(|(number, (_, missing))| (number, is_most(missing))).collect()
 }

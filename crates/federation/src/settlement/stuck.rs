@@ -4,15 +4,9 @@
 //! the flights that its member sees in trouble, and a flight is **stuck** while most members list it. The lists are
 //! empty while all is well.
 
-use std::collections::BTreeMap;
+use super::reports::{MAX_STUCK, Observation, Stuck};
+use crate::{State, vault::Flight};
 
-use serde::{Deserialize, Serialize};
-
-use super::{Observation, Report};
-use crate::{PlanNumber, State, vault::Flight};
-
-/// The most flights that one report lists, which keeps it to a few kilobytes. The rest get their turn later.
-const MAX_STUCK: usize = 1_000;
 /// What pays enough is mined within this many blocks, unless something is wrong.
 pub const MAX_BLOCKS_TO_MINE: u64 = 3;
 
@@ -25,15 +19,6 @@ pub enum Sighting {
     Pooled,
     /// In neither.
     Missing,
-}
-
-/// A flight that is in no block, and in trouble.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stuck {
-    /// Its plan's number.
-    pub number: PlanNumber,
-    /// Whether it is not in the mempool either.
-    pub missing: bool,
 }
 
 impl State {
@@ -91,25 +76,4 @@ impl State {
             && number < self.relayed()
             && self.settlement.stuck.get(&number) == Some(&true)
     }
-}
-
-/// A list names each flight once, so that its author is counted once.
-pub(super) fn is_well_formed(list: &[Stuck]) -> bool {
-    list.len() <= MAX_STUCK && list.is_sorted_by(|a, b| a.number < b.number)
-}
-
-/// The flights that more than half of these reports list, each with whether more than half miss it.
-pub(super) fn tally(reports: &[&Report]) -> BTreeMap<PlanNumber, bool> {
-    let is_most = |count: usize| count > reports.len() / 2;
-    let mut votes: BTreeMap<PlanNumber, (usize, usize)> = BTreeMap::new();
-    // Liars alone must not make us count their lists after every report.
-    if is_most(reports.iter().filter(|report| !report.stuck.is_empty()).count()) {
-        for stuck in reports.iter().flat_map(|report| &report.stuck) {
-            let (listed, missing) = votes.entry(stuck.number).or_default();
-            *listed += 1;
-            *missing += usize::from(stuck.missing);
-        }
-    }
-    let carried = votes.into_iter().filter(|(_, (listed, _))| is_most(*listed));
-    carried.map(|(number, (_, missing))| (number, is_most(missing))).collect()
 }

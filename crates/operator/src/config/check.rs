@@ -12,7 +12,7 @@ use keys::{KeyFile, ReplicaKey, SignerKeys};
 use service::DataDir;
 use service::config::{load, resolve};
 
-use super::Role;
+use super::role::Role;
 use crate::card::replica_public_key;
 use crate::checks::Checks;
 use crate::words::names;

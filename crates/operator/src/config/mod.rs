@@ -1,6 +1,7 @@
 //! Nodes' configuration files: writing one, and trying it before the node does.
 
 mod check;
+mod role;
 
 use std::path::Path;
 
@@ -9,45 +10,7 @@ use follower::Federation;
 use serde::Deserialize;
 use toml_edit::{DocumentMut, Item, Value};
 
-pub use self::check::check;
-
-const HEADING: &str = "\
-# Relative paths start at this file's folder. CUSTODY_<FIELD> in the environment overrides a field, with __
-# between levels. `custody config check` tries it all.
-
-";
-
-/// A kind of node.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum Role {
-    /// Holds a share, and signs.
-    Signer,
-    /// A replica of the log.
-    Bulletin,
-    /// Serves the API.
-    Gateway,
-}
-
-impl Role {
-    fn template(self) -> String {
-        let keys = |name| include_str!("keys.toml").replace("{key}", name);
-        let follower = include_str!("follower.toml");
-        match self {
-            Self::Signer => [HEADING, &keys("signer"), include_str!("signer.toml"), follower].concat(),
-            Self::Bulletin => [HEADING, &keys("replica"), include_str!("bulletin.toml"), follower].concat(),
-            Self::Gateway => [HEADING, include_str!("gateway.toml"), follower].concat(),
-        }
-    }
-
-    /// Whether the node itself would take this text.
-    fn accepts(self, text: &str) -> Result<(), toml::de::Error> {
-        match self {
-            Self::Signer => toml::from_str::<signer::Config>(text).map(drop),
-            Self::Bulletin => toml::from_str::<follower::replica::Config>(text).map(drop),
-            Self::Gateway => toml::from_str::<gateway::Config>(text).map(drop),
-        }
-    }
-}
+pub use self::{check::check, role::Role};
 
 /// A commented configuration, with these fields set.
 pub fn generate(role: Role, settings: &[(String, String)]) -> Result<String> {

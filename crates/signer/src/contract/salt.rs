@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use federation::Position;
 use rand::{CryptoRng, RngCore};
 use threshold::{
     Secret,
     signing::{self, PublicNonce, SecretNonce},
 };
 
-use crate::duties::step::Step;
+use crate::Time;
 
 /// The salt of one job's nonces.
 pub struct Salt {
@@ -41,11 +42,8 @@ pub(crate) struct Salts {
 }
 
 impl Salts {
-    pub fn next(&mut self, step: &Step) -> Salt {
+    pub fn next(&mut self, position: Position, now: Time) -> Salt {
         self.given += 1;
-        Salt {
-            secret: self.secret.clone(),
-            label: [self.given, step.state.position().0, step.now.as_nanos() as u64],
-        }
+        Salt { secret: self.secret.clone(), label: [self.given, position.0, now.as_nanos() as u64] }
     }
 }

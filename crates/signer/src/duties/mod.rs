@@ -16,6 +16,7 @@
 
 pub(crate) mod allowance;
 mod ceremony;
+mod chain;
 mod coordinator;
 mod pace;
 mod peers;

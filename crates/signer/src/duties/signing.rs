@@ -166,7 +166,11 @@ impl Caller {
             Call::Ping { .. } => None,
             Call::Order(count) => {
                 let Some((secret, public)) = stockpile.take(count) else {
-                    return Some(Job::Nonces { link, count, salt: stockpile.salts.next(step) });
+                    return Some(Job::Nonces {
+                        link,
+                        count,
+                        salt: stockpile.salts.next(step.state.position(), step.now),
+                    });
                 };
                 self.supply(step, link, secret, public);
                 None

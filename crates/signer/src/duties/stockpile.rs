@@ -11,7 +11,7 @@ use threshold::signing::{PublicNonce, SecretNonce};
 use crate::{
     Action, Job, Lane,
     contract::salt::Salts,
-    duties::{step::Step, watcher::Chain},
+    duties::{chain::Chain, step::Step},
 };
 
 /// At 216 bytes each, 27 MiB. A larger vault's sweep has the rest made as it goes.
@@ -43,7 +43,10 @@ impl Stockpile {
         let lacking = wanted(step, chain).saturating_sub(self.count());
         if lacking >= MIN_BATCH {
             self.is_growing = true;
-            let job = Job::Stockpile { count: lacking.min(MAX_BATCH), salt: self.salts.next(step) };
+            let job = Job::Stockpile {
+                count: lacking.min(MAX_BATCH),
+                salt: self.salts.next(step.state.position(), step.now),
+            };
             step.act(Action::Run(Lane::Background, job));
         }
     }

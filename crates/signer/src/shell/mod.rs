@@ -10,7 +10,7 @@ mod error;
 mod gauges;
 mod ledger;
 mod links;
-mod start;
+pub(crate) mod start;
 mod workers;
 
 use std::{borrow::Borrow, collections::BTreeMap, iter, path::PathBuf, sync::Arc, time::SystemTime};
@@ -24,7 +24,6 @@ use keys::{KeyFile, Passphrase, SignerKeys};
 use links::Links;
 pub use links::secure;
 use service::Probes;
-pub use start::run;
 use threshold::Secret;
 use tokio::{
     runtime::Handle,

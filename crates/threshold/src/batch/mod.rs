@@ -9,8 +9,8 @@ use secp256k1::{PublicKey, XOnlyPublicKey, schnorr::Signature};
 
 use crate::{
     Arithmetic,
-    arithmetic::{Secrecy, arithmetic, points, xy},
-    curve::{Point, PublicScalar},
+    arithmetic::{Secrecy, arithmetic, xy},
+    curve::{Point, PublicScalar, points},
     hash::Hasher,
     multiscalar::{sum_of_products, sum_of_products_on},
     verify,

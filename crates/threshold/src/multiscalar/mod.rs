@@ -1,16 +1,18 @@
 //! Pippenger's bucket method. It takes variable time: for public values only.
 
 mod buckets;
+mod digits;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use buckets::{Buckets, Finite};
+use digits::signed_digits;
 use eightfold::{Job, Processor, Xy};
 use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::point::AffineCoordinates};
 pub(crate) use table::{GENERATOR, Table};
 
-use crate::{arithmetic::points, curve::Point};
+use crate::curve::{Point, points};
 
 /// The sum of each point times its scalar. Short scalars cost less.
 pub(crate) fn sum_of_products(terms: &[(AffinePoint, Scalar)]) -> ProjectivePoint {
@@ -83,21 +85,5 @@ pub(crate) fn sum_of_products_on(processor: Processor, terms: &[(AffinePoint, Sc
     let by_bit: Vec<_> = points(processor.run(Job::Evaluate(1, &by_bit))).collect();
     by_bit.into_iter().rev().fold(ProjectivePoint::IDENTITY, |total, sum| {
         total.double() + sum.map_or(AffinePoint::IDENTITY, Point::to_affine)
-    })
-}
-
-/// The scalar in base 2^width, lowest place first, with digits of at most half the base either side of zero.
-/// The last one that is not zero may lie one place beyond the scalar's 256 bits.
-fn signed_digits(scalar: &Scalar, width: usize) -> impl Iterator<Item = i32> {
-    let mut bytes = [0; 34];
-    bytes[2..].copy_from_slice(&scalar.to_bytes());
-    bytes.reverse();
-    let (base, mut carry) = (1 << width, 0);
-    (0..256 / width + 1).map(move |place| {
-        let (byte, shift) = (place * width / 8, place * width % 8);
-        let digit =
-            (i32::from(u16::from_le_bytes([bytes[byte], bytes[byte + 1]])) >> shift & (base - 1)) + carry;
-        carry = i32::from(digit > base / 2);
-        digit - carry * base
     })
 }

@@ -4,7 +4,10 @@ use std::sync::LazyLock;
 
 use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::BatchNormalize};
 
-use super::{Buckets, Finite, signed_digits};
+use super::{
+    buckets::{Buckets, Finite},
+    digits::signed_digits,
+};
 use crate::curve::Point;
 
 /// Made once, so it can be large.

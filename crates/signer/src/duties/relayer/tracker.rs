@@ -9,7 +9,7 @@ use federation::{Height, PlanNumber, Planned, settlement::Sighting};
 
 use crate::{
     Action, Time,
-    duties::{step::Step, watcher::Chain},
+    duties::{chain::Chain, step::Step},
     ledger::Question,
     timing::{CHECK_EVERY, FIRST_CHECK_AFTER, FRESH_MS, HURRIED_CHECK_EVERY},
 };

@@ -9,10 +9,10 @@ use std::{collections::BTreeMap, time::Duration};
 use federation::{Digest, Position, Statement, settlement::OUTPUTS_PER_CHUNK};
 use service::Retry;
 
-use super::Chain;
 use crate::{
     Action, Time,
     duties::{
+        chain::Chain,
         step::Step,
         waves::{STOPPED, Waves},
     },

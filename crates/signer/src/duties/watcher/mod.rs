@@ -1,11 +1,9 @@
 //! Tells the log what our own ledger node shows: reports, and the chunks of agreed blocks.
 
-mod chain;
 mod chunks;
 
 use std::time::Duration;
 
-pub(crate) use chain::Chain;
 pub(crate) use chunks::Chunks;
 use federation::{
     State, Statement,
@@ -14,7 +12,7 @@ use federation::{
 
 use crate::{
     Action, Time,
-    duties::{relayer::Relayer, step::Step},
+    duties::{chain::Chain, relayer::Relayer, step::Step},
     timing::{LAZY_REPORT_GAP, MIN_REPORT_GAP, ON_ITS_WAY},
 };
 

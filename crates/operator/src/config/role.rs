@@ -1,0 +1,39 @@
+//! The kinds of node, and the template of each one's configuration.
+
+const HEADING: &str = "\
+# Relative paths start at this file's folder. CUSTODY_<FIELD> in the environment overrides a field, with __
+# between levels. `custody config check` tries it all.
+
+";
+
+/// A kind of node.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Role {
+    /// Holds a share, and signs.
+    Signer,
+    /// A replica of the log.
+    Bulletin,
+    /// Serves the API.
+    Gateway,
+}
+
+impl Role {
+    pub(super) fn template(self) -> String {
+        let keys = |name| include_str!("keys.toml").replace("{key}", name);
+        let follower = include_str!("follower.toml");
+        match self {
+            Self::Signer => [HEADING, &keys("signer"), include_str!("signer.toml"), follower].concat(),
+            Self::Bulletin => [HEADING, &keys("replica"), include_str!("bulletin.toml"), follower].concat(),
+            Self::Gateway => [HEADING, include_str!("gateway.toml"), follower].concat(),
+        }
+    }
+
+    /// Whether the node itself would take this text.
+    pub(super) fn accepts(self, text: &str) -> Result<(), toml::de::Error> {
+        match self {
+            Self::Signer => toml::from_str::<signer::Config>(text).map(drop),
+            Self::Bulletin => toml::from_str::<follower::replica::Config>(text).map(drop),
+            Self::Gateway => toml::from_str::<gateway::Config>(text).map(drop),
+        }
+    }
+}
