@@ -27,7 +27,7 @@ all moves, wait for that (`996cbcf`). `sweep_cost`, and so the alarm `reserve_sh
 
 Each later fix asked the reserve a question of its own, until there were seven, and they disagreed. A sweep could overdraw the reserve and its child could not,
 so with a small reserve one jump in fees kept the old epoch from ever retiring. Since `b45ad23` every fee has one of [six priorities](../docs/protocol.md#planning), and
-`State::budget` alone says what each may spend. Small coins wait only so that withdrawals can go on: once those have stopped, they are swept with the rest.
+`State::affordable` alone says what each may spend. Small coins wait only so that withdrawals can go on: once those have stopped, they are swept with the rest.
 
 **What it costs.** Enough small coins can make a retirement wait until fees fall or the reserve is topped up. The large coins are handed
 over meanwhile, and withdrawals go on. We prefer that to spending depositors' money, since operators can end it at any time.

@@ -46,7 +46,7 @@ class Clients:
         self.sent, self.pending = [], []
 
     def requests(self, kind, rng):
-        """The `(request, script)` pairs of one turn."""
+        """The `(request, script)` pairs that are sent together."""
         account, age_ms, federation = rng.choice(self.rich), 0, self.net.manifest["federation_id"]
         address, script, least = random_destination(rng)
         amount = 600 + min(int(rng.lognormvariate(11, 1.8)), 20_000_000)

@@ -49,7 +49,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Whether the last update was the present, and still is. It turns false by itself when the node is cut off.
+    /// Whether the last update was the present, and still is. It becomes false by itself when the node is cut off.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Relaxed) && self.reader.is_caught_up()
     }

@@ -14,8 +14,8 @@ use bitcoin::{Amount, Txid};
 use super::draft::Draft;
 use crate::{
     FeeRate, Planned, Purpose, State,
-    budget::Priority,
     coin::{Coin, value_of},
+    reserve::Priority,
     transaction::{DUST, MAX_CHILD_VBYTES, Size},
     vault::Flight,
 };

@@ -10,9 +10,9 @@ use bitcoin::Amount;
 use crate::{
     Epoch, Purpose, State,
     books::signed,
-    budget::Priority,
     coin::Coin,
     deposits::Place,
+    reserve::Priority,
     transaction::{DUST, Size},
 };
 
@@ -34,7 +34,7 @@ impl State {
     /// Takes the held coins that should move now, largest first. P1: a held coin leaves its record here, once.
     fn take_movable(&mut self) -> BTreeMap<Epoch, Vec<Coin>> {
         let fee = self.sweep_fee_rate().of(Size::of(1, 1).vbytes());
-        let (mut moving, mut budget) = (BTreeMap::<_, Vec<_>>::new(), None);
+        let (mut moving, mut left) = (BTreeMap::<_, Vec<_>>::new(), None);
         let to_move = self.held.to_move.clone();
         for &coin in to_move.iter().rev().take_while(|coin| coin.amount >= fee * MIN_WORTH + DUST) {
             let held = &self.held.all[&coin.outpoint];
@@ -46,9 +46,9 @@ impl State {
             if !held.is_mature(self.settled_height()) || self.vault.is_orphan(&coin.outpoint.txid) {
                 continue;
             }
-            let budget = budget.get_or_insert_with(|| self.budget(Priority::Optional, Amount::MAX_MONEY));
-            *budget -= signed(fee);
-            if budget.is_negative() {
+            let left = left.get_or_insert_with(|| self.affordable(Priority::Optional, Amount::MAX_MONEY));
+            *left -= signed(fee);
+            if left.is_negative() {
                 break;
             }
             moving.entry(epoch).or_default().push(coin);

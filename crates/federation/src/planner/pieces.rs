@@ -9,8 +9,8 @@ use bitcoin::Amount;
 use super::{child::OUTPUTS_FOR_CHILDREN, draft::Draft};
 use crate::{
     Epoch, FeeRate, Purpose, State,
-    budget::Priority,
     coin::{Coin, value_of},
+    reserve::Priority,
     transaction::{DUST, Size},
 };
 
@@ -57,8 +57,8 @@ impl State {
             return count;
         }
         let each = fee_rate.of(Size::CHANGE_VBYTES) + self.kept_for(1);
-        let budget = self.budget(Priority::Optional, each * count).to_unsigned().unwrap_or_default();
-        (budget.to_sat() / each.to_sat()).max(OUTPUTS_FOR_CHILDREN)
+        let affordable = self.affordable(Priority::Optional, each * count).to_unsigned().unwrap_or_default();
+        (affordable.to_sat() / each.to_sat()).max(OUTPUTS_FOR_CHILDREN)
     }
 }
 

@@ -7,9 +7,9 @@ use super::MAX_RESHAPED_PER_BLOCK;
 use crate::{
     Epoch, Event, Planned, Purpose, State,
     books::signed,
-    budget::Priority,
     coin::{Coin, value_of},
     epochs::EpochState,
+    reserve::Priority,
     transaction::Size,
 };
 

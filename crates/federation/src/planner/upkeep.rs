@@ -5,9 +5,9 @@ use bitcoin::Amount;
 use super::{MAX_RESHAPED_PER_BLOCK, draft::Draft, float::Liquidity};
 use crate::{
     Purpose, State,
-    budget::Priority,
     coin::{Coin, value_of},
     prices::ORDINARY_INPUTS,
+    reserve::Priority,
     transaction::Size,
     vault::Pool,
 };
@@ -44,9 +44,9 @@ impl State {
     fn draft_split(&self, pool: &Pool, liquidity: &Liquidity) -> Option<Draft> {
         let idle_ms = IDLE_MS.max(self.planner.settle_ms);
         let is_idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > idle_ms);
-        let budget = if is_idle { Amount::MAX } else { liquidity.for_upkeep() };
+        let spare = if is_idle { Amount::MAX } else { liquidity.for_upkeep() };
         let mut giants = pool.largest_first().take_while(|coin| coin.amount >= self.piece() * 2);
-        let coin = giants.find(|coin| coin.amount <= budget)?;
+        let coin = giants.find(|coin| coin.amount <= spare)?;
         self.draft_pieces(Purpose::Split, self.active_epoch(), vec![coin])
             .filter(|draft| draft.change.len() > 1)
     }
@@ -55,16 +55,16 @@ impl State {
         if self.is_fee_spike() || liquidity.borrowing_vbytes >= WINDOW_BLOCKS * self.params.block_vbytes {
             return None;
         }
-        let budget = liquidity.for_upkeep();
+        let spare = liquidity.for_upkeep();
         let inputs =
-            self.coins_to_gather(pool, liquidity, budget).or_else(|| self.surplus_coins(pool, budget))?;
+            self.coins_to_gather(pool, liquidity, spare).or_else(|| self.surplus_coins(pool, spare))?;
         self.draft_pieces(Purpose::Merge, self.active_epoch(), inputs)
     }
 
     /// With heavy tails, a few hundred coins that are less than half a piece complete the vault's larger half. Merged,
     /// they make a float of so few coins that all the others can be swept at once. Small coins are also gathered for a
     /// request that waits because they would make its payout oversized, and so dear.
-    fn coins_to_gather(&self, pool: &Pool, liquidity: &Liquidity, budget: Amount) -> Option<Vec<Coin>> {
+    fn coins_to_gather(&self, pool: &Pool, liquidity: &Liquidity, spare: Amount) -> Option<Vec<Coin>> {
         let count_to_reach = |amount: Amount, most: u64| {
             pool.count_to_reach(amount.checked_sub(liquidity.borrowed).unwrap_or_default(), most as usize)
         };
@@ -80,14 +80,14 @@ impl State {
             .filter(|coin| self.is_mergeable(coin))
             .take(self.max_inputs())
             .collect();
-        while value_of(&inputs) > budget {
+        while value_of(&inputs) > spare {
             inputs.pop();
         }
         (value_of(&inputs) >= self.piece()).then_some(inputs)
     }
 
     /// The smallest coins, if there are too many. Every deposit adds one, and so does nearly every payout.
-    fn surplus_coins(&self, pool: &Pool, budget: Amount) -> Option<Vec<Coin>> {
+    fn surplus_coins(&self, pool: &Pool, spare: Amount) -> Option<Vec<Coin>> {
         let percent = if self.are_fees_low() { CHEAP_COINS_PERCENT } else { 100 };
         if pool.count() <= self.params.max_coins * percent / 100 {
             return None;
@@ -95,7 +95,7 @@ impl State {
         let worthwhile = pool.smallest_from(self.sweep_fee_rate().of(2 * Size::INPUT_VBYTES));
         let inputs: Vec<Coin> =
             worthwhile.take_while(|coin| self.is_mergeable(coin)).take(self.max_inputs()).collect();
-        (inputs.len() == self.max_inputs() && value_of(&inputs) <= budget).then_some(inputs)
+        (inputs.len() == self.max_inputs() && value_of(&inputs) <= spare).then_some(inputs)
     }
 
     /// Two such coins make less than a piece, so a merge always leaves fewer coins, and no split undoes it.

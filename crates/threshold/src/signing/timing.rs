@@ -129,7 +129,7 @@ mod valgrind {
     #[allow(unsafe_code, reason = "Valgrind is spoken to by a sequence of instructions")]
     fn ask(request: usize, address: usize, length: usize) -> usize {
         let (arguments, mut answer) = ([request, address, length, 0, 0, 0], 0);
-        // SAFETY: the rotations add up to whole turns, so they do nothing. Valgrind reads `arguments`, and sets `answer`.
+        // SAFETY: the rotations add up to whole circles, so they do nothing. Valgrind reads `arguments`, and sets `answer`.
         unsafe {
             std::arch::asm!(
                 "rol rdi, 3", "rol rdi, 13", "rol rdi, 61", "rol rdi, 51", "xchg rbx, rbx",

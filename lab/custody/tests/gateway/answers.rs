@@ -81,7 +81,7 @@ async fn duplicates_and_conflicts(record: &mut Record<'_>) {
 
     let id = id_at(now_ms());
     let rivals: Vec<_> = (0..10).map(|extra| bank.sign(0, id, &somebody(), 60_000 + extra)).collect();
-    let answers = join_all(rivals.iter().enumerate().map(|(turn, rival)| bank.ask(turn % 2, rival))).await;
+    let answers = join_all(rivals.iter().enumerate().map(|(index, rival)| bank.ask(index % 2, rival))).await;
     let mut verdicts: Vec<_> = answers.iter().map(verdict).collect();
     verdicts.sort();
     assert_eq!(verdicts, [vec!["200"], vec!["409 id_conflict"; 9]].concat());
@@ -153,7 +153,7 @@ async fn overdrafts(record: &mut Record<'_>) -> Result<()> {
 
     // Each alone would empty the account.
     let rivals: Vec<_> = (0..6).map(|_| bank.request(NEWCOMER, 100_000 - FEE)).collect();
-    let answers = join_all(rivals.iter().enumerate().map(|(turn, rival)| bank.ask(turn % 2, rival))).await;
+    let answers = join_all(rivals.iter().enumerate().map(|(index, rival)| bank.ask(index % 2, rival))).await;
     assert_eq!(answers.iter().filter(|answer| verdict(answer) == "422 insufficient_balance").count(), 5);
     record.answers.extend(rivals.into_iter().zip(answers));
     // The refused ones must stay refused, now that the account could pay them.

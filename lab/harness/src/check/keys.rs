@@ -82,7 +82,7 @@ pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
 pub(super) fn check(history: &History, activations: &[Activation]) -> Vec<String> {
     let check_one = |(index, activation): (usize, &Activation)| {
         let committee = activation.committee.ok_or("no motion proposed its committee")?;
-        require(activation.epoch == Epoch(index as u64), "it is out of turn")?;
+        require(activation.epoch == Epoch(index as u64), "it is out of order")?;
         if let Some(parent) = index.checked_sub(1) {
             check_authority(history, activation, &activations[parent])?;
         }

@@ -108,7 +108,7 @@ impl World {
         }
     }
 
-    /// On a forked log, a payout can be signed and then never have its turn to be submitted. It counts for P1.
+    /// On a forked log, a payout can be signed and then never be submitted. It counts for P1.
     pub fn overhear(&mut self, pid: Pid, call: &Call) {
         let (Call::Signed { number, signatures, .. }, Some(_)) = (call, self.faults.forked_at) else {
             return;

@@ -214,7 +214,7 @@ impl Clients {
         for output in payout.unsigned().output.iter().take(payout.payments.len()) {
             let (sequence, request) = self.owed.pop_front().context("a payout pays what is not owed")?;
             let is_right = output.value == request.amount && output.script_pubkey == request.script;
-            ensure!(is_right, "payout {} does not pay withdrawal {sequence} in its turn", payout.txid);
+            ensure!(is_right, "payout {} does not pay withdrawal {sequence} in order", payout.txid);
             if request.account == ACCOUNT {
                 self.waits_ms.push(now.since(request.id.time()));
             } else {

@@ -22,7 +22,7 @@ use super::party::{Party, Score};
 use crate::{Answer, History, lock};
 
 /// It keeps to each lie for this long, since some work only on a client that has come to trust it.
-const TURN: Duration = Duration::from_secs(2);
+const LIE_SPAN: Duration = Duration::from_secs(2);
 /// Just less than a client might wait before it asks elsewhere.
 const DAWDLE: Duration = Duration::from_millis(700);
 
@@ -55,7 +55,7 @@ pub(super) struct Liar {
     /// The final answers that it has made up.
     told: Mutex<HashMap<RequestId, Vec<Answer>>>,
     /// The present lie's place in [`LIES`], and when it was first told.
-    turn: Mutex<(usize, Option<Instant>)>,
+    current: Mutex<(usize, Option<Instant>)>,
     upstream: String,
     http: reqwest::Client,
     score: Score,
@@ -66,8 +66,8 @@ impl Liar {
     /// It is given the `upstream` gateway, from which it gets true answers.
     pub(super) fn new(upstream: String, score: Score) -> Result<Arc<Self>> {
         let (port, http) = (service::free_ports(1)?, reqwest::Client::builder().no_proxy().build()?);
-        let (url, (told, turn)) = (format!("http://{}", port.address(0)), Default::default());
-        Ok(Arc::new(Self { url, told, turn, upstream, http, score, port }))
+        let (url, (told, current)) = (format!("http://{}", port.address(0)), Default::default());
+        Ok(Arc::new(Self { url, told, current, upstream, http, score, port }))
     }
 
     pub(super) fn serve(self: &Arc<Self>, party: &Party) -> Result<()> {
@@ -88,11 +88,11 @@ impl Liar {
     }
 
     fn next_lie(&self) -> Lie {
-        let mut turn = lock(&self.turn);
-        if turn.1.get_or_insert_with(Instant::now).elapsed() > TURN {
-            *turn = (turn.0 + 1, Some(Instant::now()));
+        let mut current = lock(&self.current);
+        if current.1.get_or_insert_with(Instant::now).elapsed() > LIE_SPAN {
+            *current = (current.0 + 1, Some(Instant::now()));
         }
-        LIES[turn.0 % LIES.len()]
+        LIES[current.0 % LIES.len()]
     }
 
     async fn pass_on(&self, request: &SignedRequest) -> reqwest::Result<(StatusCode, Json<Value>)> {

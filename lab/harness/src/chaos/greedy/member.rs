@@ -17,7 +17,7 @@ use crate::{
 /// Each attack on the log sends this much to each replica. Together they are a few times what 100 Mbit/s can carry to
 /// a full committee.
 const BYTES_PER_S: usize = 200_000;
-const FLOOD_TURN: Duration = Duration::from_secs(1);
+const FLOOD_SPAN: Duration = Duration::from_secs(1);
 
 pub(super) fn attack_log(party: &Party, devnet: &Devnet, name: &str) -> Result<()> {
     let folder = devnet.dir().join(name);
@@ -46,9 +46,9 @@ pub(super) async fn attack_signers(
         .retain_mut(|card| party.signers.get(&card.name).map(|it| card.endpoint = it.to_string()).is_some());
     for kind in <flood::Kind as clap::ValueEnum>::value_variants().iter().cycle() {
         let flood = Flood::of(&victims, devnet, recorder, &[name.into()], &[*kind])?;
-        // On a starved host the links may take longer than a turn to come up.
+        // On a starved host the links may take longer than one flood to come up.
         for _ in 0..5 {
-            sleep(FLOOD_TURN).await;
+            sleep(FLOOD_SPAN).await;
             if flood.answered() > 0 {
                 break;
             }

@@ -35,7 +35,7 @@ const FEEDS: usize = 40;
 const KNOCKERS: usize = 4;
 const HOARDED_ENTRIES: usize = 64;
 /// A feed of history starts again after this long, so that it never runs out.
-const HISTORY_TURN: Duration = Duration::from_secs(5);
+const HISTORY_SPAN: Duration = Duration::from_secs(5);
 const READS: [&str; 6] =
     ["metrics", "v1/ceremonies", "v1/reserves", "v1/members", "v1/alarms", "v1/withdrawals?limit=50"];
 
@@ -152,13 +152,13 @@ async fn follow_from_the_start(party: &Party, replica: SocketAddr, score: &Score
 
 async fn read_history(party: Party, replica: SocketAddr, score: Score) -> io::Result<()> {
     let feed = follow_from_the_start(&party, replica, &score).await?;
-    tokio::time::timeout(HISTORY_TURN, wire::hear(feed, &score)).await?
+    tokio::time::timeout(HISTORY_SPAN, wire::hear(feed, &score)).await?
 }
 
 async fn stall_feed(party: Party, replica: SocketAddr, score: Score) -> io::Result<()> {
     let feed = follow_from_the_start(&party, replica, &score).await?;
     socket2::SockRef::from(&feed).set_recv_buffer_size(4_096)?;
-    sleep(6 * HISTORY_TURN).await;
+    sleep(6 * HISTORY_SPAN).await;
     Ok(())
 }
 

@@ -33,7 +33,7 @@ use crate::{
 const STUFFING_BYTES_PER_S: [(&str, usize, usize); 2] =
     [("blocks-of-forgeries", 500_000, 0), ("blocks-of-junk", 1_500_000, LARGE_BYTES)];
 const LARGE_BYTES: usize = 30_000;
-const STALL_TURN: Duration = Duration::from_secs(3);
+const STALL_SPAN: Duration = Duration::from_secs(3);
 /// Its proposals then come just within the time that a leader has.
 const LATENESS: Duration = Duration::from_millis(200);
 /// A feed is true for this long, so that its reader settles on it.
@@ -121,11 +121,11 @@ pub(super) async fn stall(party: &Party, world: &World, name: &String) -> Result
     others.retain(|other| other != name);
     loop {
         for (stall, effect) in [("late", Effect::Delay(LATENESS)), ("silent", Effect::Cut { breaks: true })] {
-            sleep(STALL_TURN).await;
+            sleep(STALL_SPAN).await;
             let _rule = world.network.impose(slice::from_ref(name), &others, effect)?;
             score.sent(1);
             score.note(stall);
-            sleep(STALL_TURN).await;
+            sleep(STALL_SPAN).await;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What the reserve may spend, and on what. Every rule that asks whether we can pay for something asks `State::budget`.
+//! What the reserve may spend, and on what. Every rule that asks whether we can pay for something asks `State::affordable`.
 //!
 //! What we have promised is paid whatever the reserve holds. New withdrawals come next. Anyone can send us any number of
 //! small coins, cheaply while fees are low, so those get only what a handover of the large ones would leave.
@@ -55,7 +55,7 @@ impl Params {
 impl State {
     /// As much of `wanted` as the reserve may spend at this priority. It is negative if the reserve lacks even what it
     /// must keep.
-    pub(crate) fn budget(&self, priority: Priority, wanted: Amount) -> SignedAmount {
+    pub(crate) fn affordable(&self, priority: Priority, wanted: Amount) -> SignedAmount {
         let (wanted, above_floor) = (signed(wanted), self.net_reserve() - signed(self.params.reserve_floor));
         let after = |coins| wanted.min(above_floor - signed(self.kept_for(coins)));
         match priority {
@@ -65,7 +65,7 @@ impl State {
             Priority::Handover | Priority::Withdrawal => after(0),
             // Small coins wait so that withdrawals can go on. Once those have stopped, waiting only stalls the handover.
             Priority::SmallCoins if !self.can_afford_a_payout() => {
-                self.budget(Priority::Handover, wanted.unsigned_abs())
+                self.affordable(Priority::Handover, wanted.unsigned_abs())
             }
             // An ample reserve saves a pass over the coins.
             _ if after(self.coin_count()) == wanted => wanted,
@@ -75,7 +75,7 @@ impl State {
     }
 
     pub(crate) fn can_pay(&self, priority: Priority, cost: Amount) -> bool {
-        self.budget(priority, cost) == signed(cost)
+        self.affordable(priority, cost) == signed(cost)
     }
 
     /// Whether the reserve can pay this and stay at its floor. What covers a lost deposit does not count.
