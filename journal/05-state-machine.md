@@ -64,4 +64,9 @@ stop the test's members, but real signers already try each earlier set of keys. 
 
 ## Does it still stand?
 
-Yes. None of our reviews has found a way to spend a coin twice.
+Yes. None of our reviews has found a way to spend a coin twice. Two things have changed around it.
+
+- A pure function of the log is only as good as what it lets onto the log. A statement used to count on any log that had the same genesis
+  file, and now [names what its author was looking at](29-what-a-statement-is-bound-to.md).
+- A request that waits for coins now also waits [through a rewind](10-seasoning.md), however long that takes, and
+  [for a merge](08-raising-a-fee.md#a-payment-too-large-for-version-3) if only small coins are left.

@@ -12,8 +12,8 @@ is just what no longer happens. And the audit checked its replay only against it
 ## The choice: three defences
 
 1. **A version,** for changes that are meant. Genesis and snapshots name it, and a build refuses any but its own (`8100774`).
-2. **A recorded log,** for changes that are not (`a2cc236`). It holds 87 kB, replays in 0.1 s, and pins the hash of the whole state after
-   every block. It fails at block 12 for the fee change, and at block 14 for `HEADROOM`. We keep the entries and not only the script,
+2. **A recorded log,** for changes that are not (`a2cc236`). The first held 87 kB, replayed in 0.1 s, and pinned the hash of the whole state after
+   every block. It failed at block 12 for the fee change, and at block 14 for `HEADROOM`. We keep the entries and not only the script,
    because a script answers the state that it finds, and changes whenever a test helper does.
 3. **Attestations,** for what the recording does not reach, and for bad memory. Each member's report carries a *fingerprint* of its state
    (`8100774`).
@@ -30,7 +30,7 @@ These were weighed by argument. Only the last was built.
 | **a running hash of nine kinds of decision, and two sums** | a difference shows only once it changes a decision. Checkpoints still find the rest |
 
 It touches no account, so 2 million cost the same as one. A block with one decision takes 1.1 µs more (the median of 200, timed around
-`extend_fingerprint` in a test build; 32 vCPUs of AMD EPYC, shared with builds and other tests). A report grows by 33 bytes, and a snapshot
+`extend_fingerprint` in a test build; 32 vCPUs of AMD EPYC, shared with builds and other tests). A report grew by 33 bytes, and a snapshot
 by at most 37 kB. A new fingerprint makes a report due within 1.2 s, which under load is already so. Without that, a quiet ledger would hide
 a difference for a third of `presence_ms`.
 
@@ -65,7 +65,13 @@ on across a conversion.
 
 ## Does it still stand?
 
-Yes, with these limits.
+Yes. The rules are now at version 2, with a recorded log of their own, and two things have changed.
+
+- **Attestations could be turned against us.** Reports that anyone copied from an earlier start of the same genesis file outvoted every
+  sound node of the later one. A report now counts only [on the log that its author read](29-what-a-statement-is-bound-to.md) (`2de7685`).
+- A report attests only the first 8 bytes of the fingerprint (`9e99a62`), which is enough to show a fault.
+
+These limits remain.
 
 - A signer that is far behind may meet a signed checkpoint before it has caught up and reported. It then exits, and is shown as absent.
 - Gateways and replicas attest nothing. They stop when they are outvoted, and report their rules only as a metric and in `/v1/status`.

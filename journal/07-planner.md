@@ -83,7 +83,7 @@ spent.
 
 - **There is one operation.** A sweep, a split and a merge all turn free coins into *pieces* of 1/`pool_coins` of the vault. A sweep used to
   make "its part" of 2,000 coins, and its large coins on top.
-- **There is one budget.** All three borrow from what is free. Sweeps leave 45% of it, and the others 75%.
+- **There is one limit.** All three borrow from what is free. Sweeps leave 45% of it, and the others 75%.
 - **Demand is not estimated.** A batch used to take a coin of six times its expected outflow, and tie all that up. It now holds the smallest
   coin that will do, and changes it for the next as it grows. So a coin can return to its pool, but only from the open batch, which is no
   transaction and has no mandate. P1 rests where it did: `Vault::take` and `launch`, and nothing returns a coin from a flight.
@@ -160,14 +160,14 @@ in vB, and the runs above 25 vB.
 | **83 ms after it** | 83, 21.2, 30% | 83, 22.1, 0 | 83, 22.8, 0 | 83, 16.9, 10% | 83, 14.2, 0 |
 | 98 ms after it | 98, 18.7, 11% | 98, 19.3, 0 | 98, 22.8, 0 | 98, 15.1, 6% | 98, 13.0, 0 |
 | 118 ms after it | 118, 16.1, 2% | 118, 16.5, 0 | 118, 19.0, 0 | 118, 13.3, 4% | 118, 11.6, 0 |
-| a budget, 40 to 100 ms | 100, 23.2, 26% | 83, 23.3, 0 | 81, 23.0, 0 | 94, 20.8, 16% | 50, 20.0, 0 |
-| a budget, 70 to 120 ms | 115, 19.7, 8% | 86, 23.0, 0 | 81, 23.0, 0 | 120, 16.6, 6% | 77, 15.3, 0 |
-| a budget, 45 to 83 ms | 83, 23.8, 38% | 83, 22.5, 0 | 83, 22.8, 0 | 83, 20.3, 17% | 65, 17.8, 0 |
+| earned credit, 40 to 100 ms | 100, 23.2, 26% | 83, 23.3, 0 | 81, 23.0, 0 | 94, 20.8, 16% | 50, 20.0, 0 |
+| earned credit, 70 to 120 ms | 115, 19.7, 8% | 86, 23.0, 0 | 81, 23.0, 0 | 120, 16.6, 6% | 77, 15.3, 0 |
+| earned credit, 45 to 83 ms | 83, 23.8, 38% | 83, 22.5, 0 | 83, 22.8, 0 | 83, 20.3, 17% | 65, 17.8, 0 |
 
 Timed from its first request, a batch holds one request more for the same longest wait. At 83 ms it is quicker than the old rule on every
 shape, and costs at most half a vbyte more. The default is 85 (`23afb77`), which leaves 2 ms for a request to reach the leader.
 
-**A fee budget lost, and was not built.** Each request earned 22 or 23 vB, each payout spent its cost, and the wait shrank as credit grew.
+**Earned credit lost, and was not built.** Each request earned 22 or 23 vB, each payout spent its cost, and the wait shrank as credit grew.
 We expected it to win. But the worst 5 seconds are the calmest, and that is just when the credit runs out: it shortens the waits that do not
 count, and spends fees on them. It wins only on traffic that comes in clumps. Even that would not last through a handover, whose float, then
 of 300 coins, kept payouts 55 to 75 ms apart.

@@ -94,7 +94,7 @@ host's load fell between the runs, so that is no proof.
 ## Wrong guesses
 
 - The first runs at 10,000 a second had a p99 of 6 s, which looked like a bottleneck. The benchmark had given every entry the same author,
-  whose limit is 2 MiB a second. It did show a cost: an entry that is told "later" is admitted again at each retry, and the replicas' CPU
+  whose limit was then 2 MiB a second. It did show a cost: an entry that is told "later" is admitted again at each retry, and the replicas' CPU
   rose to 6 cores.
 - We blamed the engine's tracing spans for its 6 ms of CPU a block at each replica. Turning them off saved about a tenth. A profile is
   mostly the kernel switching and waking threads; signatures are a few percent. One worker thread instead of two saved nothing that we could
@@ -109,6 +109,9 @@ the quiet one that failed: the twin had no entries to propose, and its rival alw
 
 ## Does it still stand?
 
-Yes. A restart often costs one more view timeout, or about 300 ms, and we guess that the replica votes before all its links are up. We have
+Yes. The latencies above were measured before the log had [a budget](14-log-flow-control.md). For a while the engine's clock also ran at half
+speed under a heavy load, before any view had failed. That went when the budget came (`a53f006`), so only failed views slow it now.
+
+The timeouts have a price: a lying leader can [stall each of its views](30-greedy-parties.md) until they expire. A restart often costs one more view timeout, or about 300 ms, and we guess that the replica votes before all its links are up. We have
 not tested a leader that crafts malformed consensus messages. Other entries cover [the log's clients](13-log-clients.md),
 [its flow control](14-log-flow-control.md) and [its leaders](15-leading-the-log.md).

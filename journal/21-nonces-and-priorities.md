@@ -63,8 +63,8 @@ took 10.2, 11.4 and 25.5 s. With 128 signers on a host at a load average over 20
 ## Ten times the coins
 
 A vault of 400,000 coins took 106.6 s to sweep, or 18 times as long as 40,000, where our target allows 11 times. Nothing in a sweep is worse
-than linear, but the large vault's nonces were mostly not made ahead. So the stockpile now follows the vault, up to 524,288 nonces where it
-was 131,072 (`a038223`). A member makes t for every n coins and an eighth more, where it made one for each coin. The window of unsettled
+than linear, but the large vault's nonces were mostly not made ahead. So we let the stockpile follow the vault, up to 524,288 nonces where it
+had been 131,072 (`a038223`). A member makes t for every n coins and an eighth more, where it made one for each coin. The window of unsettled
 sweeps also grew from six ledger blocks to six more than the depth (`90a1704`).
 
 | | Sweep, s | Signers' CPU in the handover, s | Largest signer, MiB |
@@ -76,6 +76,9 @@ sweeps also grew from six ledger blocks to six more than the depth (`90a1704`).
 **Both got faster, and the ratio got worse.** We had expected the larger stockpile to be full by the rotation. But 64 signers need about a
 thousand core-seconds for it, and the benchmark rotates 5 s after the coins have settled. A federation that has held its coins for a minute
 is ready, and `--warm-up` measures that case. We did not change the default, which would have hidden the miss.
+
+**The larger stockpile has since gone,** because it did not fit a signer's 256 MiB. With a limit of 200,000 (`5064ca2`), the largest signer still took
+272 MiB for 400,000 coins. So the limit is 131,072 again, and a nonce's memory is freed once it is used (`f70ab4f`).
 
 ## Smoothing a ceremony
 
@@ -130,4 +133,5 @@ has a node of its own and a block every ten minutes.
 ## Does it still stand?
 
 Yes, but we chose the stockpile and the idle class when a signature cost over 3 ms, and it [now costs 0.5](02-curve-arithmetic.md). We have
-not yet measured whether they still earn their lines, on one host or with a machine for each node.
+not yet measured whether they still earn their lines, on one host or with a machine for each node. The stockpile covers a vault of about
+170,000 coins at 43-of-64, and a larger one has the rest of its nonces made during the sweep.

@@ -94,7 +94,8 @@ as `hex:…`. Commands that only read take either form, as does the API, whose a
 
 ## Does it still stand?
 
-Yes, at these costs.
+Yes. A decision in the index now also holds the price that was paid or asked, so a repeated request gets the same [price](31-prices.md) too. An honest
+gateway's answers are for good, but a client cannot tell which gateway is honest, so it [asks them all](23-client-and-overload.md). The index has these costs.
 
 - A wiped gateway replays from genesis, since a snapshot holds no old decisions. A gateway could start from a snapshot and say 503 to older
   requests. We did not build that second mode: it would have to tell "never decided" from "decided before my time" in every read, and

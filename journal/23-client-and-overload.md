@@ -94,7 +94,7 @@ Mending the last fault showed the real one. N clients who each come back every s
 |---|---|
 | `Retry-After: 1` for everyone, and nothing else | the calls grow with the backlog |
 | exponential backoff alone | the calls level off, but the federation stands idle while the last clients sleep |
-| *turns* (`515385c` to `7ebe2eb`): `Retry-After` names the end of a queue that is only one number | returns came at a fixed rate, but in herds, since the backoff overrode them. Forgers could put everyone off by a minute, and a liar could keep a client with them |
+| *appointments* (`515385c` to `7ebe2eb`): `Retry-After` names the end of a queue that is only one number | returns came at a fixed rate, but in herds, since the backoff overrode them. Forgers could put everyone off by a minute, and a liar could keep a client with them |
 | **a fixed window in the client, a short queue in the gateway, and backoff** (`e8c5b06`) | chosen. An exchange's backlog waits in its own client, in order, and causes no calls. We had rejected the gateway's queue because forgers would fill it, but it now comes after the signature check. Separate clients have only the backoff |
 
 ### With the window
@@ -114,14 +114,14 @@ is a host with little processor time to spare, of which the signers take more th
 later ones fell about as low. We have not found out why. A budget for the log below the host's capacity might even the seconds out, at the
 price of the mean, but we have not measured that on this code. Nor did we measure this host's steady rate, or run `7ebe2eb` beside it.
 
-### With turns
+### With appointments
 
 We ran `custody bench handover --steady 60 --rate 1000 --surge 20000 --on-503 retry --seed 1`, at 43-of-64, just after `515385c`, on 32
 vCPUs of AMD EPYC that ran nothing else. One run each. In all four, every request was accepted and paid in the end.
 
 | Returns a second, at each of two gateways | Accepted a second: mean | least | best five seconds | Seconds under 80% of the best | Normal waits, s after the backlog | The benchmark's own lag, p99, s |
 |---|---|---|---|---|---|---|
-| no turns | 8,875 | 6,055 | 9,969 | 9 of 47 | 1.4 | 16.6 |
+| no appointments | 8,875 | 6,055 | 9,969 | 9 of 47 | 1.4 | 16.6 |
 | 5,000 | 8,648 | 5,321 | 9,657 | 11 of 48 | 1.1 | 6.8 |
 | 5,000, with a client for each request | 7,382 | 4,560 | 9,701 | 36 of 58 | 0.8 | 3.2 |
 | **10,000** | 8,949 | 5,823 | 9,941 | 6 of 46 | 2.8 | 4.3 |
@@ -129,8 +129,8 @@ vCPUs of AMD EPYC that ran nothing else. One run each. In all four, every reques
 Recovery and payment met their targets. The rate missed its own: the mean was 90% of the best, but single seconds fell to 59%, where the
 target is 80% in each. At `7ebe2eb` they fell to between 28% and 64%.
 
-Turns did not raise the rate. Without them the benchmark's limit on open calls does the same job, at the price of its lag, but real clients
-have no common limit. A rate of 5,000 returns a second was too low, because separate clients take a turn at both gateways and keep only one.
+Appointments did not raise the rate. Without them the benchmark's limit on open calls does the same job, at the price of its lag, but real clients
+have no common limit. A rate of 5,000 returns a second was too low, because separate clients take an appointment at both gateways and keep only one.
 Acceptances then fell to about 6,000 a second once the surge had ended.
 
 **A wrong guess.** The backlog's limit is a window that members' reports open, and these come with the ledger's blocks. So we took the weak
@@ -141,14 +141,14 @@ second. We reverted it (`530326e`).
 
 ## Retries that kept a gateway from catching up
 
-At first only `busy` and `overloaded` had turns. Then `lab/chaos thin 3 3` failed, on links of 5 Mbit/s. Its faults stopped the log for 50
+At first only `busy` and `overloaded` had appointments. Then `lab/chaos thin 3 3` failed, on links of 5 Mbit/s. Its faults stopped the log for 50
 s, and 5,000 clients gathered, each calling every 2 to 3 s. By our estimate that is 9 Mbit/s at each gateway. Their readers of the log got
 one connection's share of a full link, so they stayed behind, said `catching_up`, and kept the clients calling. The faults ended, and three
 minutes later nothing had changed.
 
-We then gave a turn to every 503 that a depositor could not provoke at will (`6946dc3`), at 500 a second, and let the
-client's own pauses grow to 8 s instead of 2. That seed passed, with a longest wait of 107 s. We credited the turns, but the pauses alone
-hold 5,000 clients to 500 calls a second. Without turns (`026f6e5`) the seed passes too, with a longest wait of 76 s.
+We then gave an appointment to every 503 that a depositor could not provoke at will (`6946dc3`), at 500 a second, and let the
+client's own pauses grow to 8 s instead of 2. That seed passed, with a longest wait of 107 s. We credited the appointments, but the pauses alone
+hold 5,000 clients to 500 calls a second. Without appointments (`026f6e5`) the seed passes too, with a longest wait of 76 s.
 
 ## Does it still stand?
 

@@ -21,7 +21,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 8 | [Raising a fee](08-raising-a-fee.md) | No transaction is ever replaced, so each payout carries the money for two children: a cheap one at once, and a dear one late. |
 | 9 | [Reorganisations](09-deep-reorganisations.md) | The grace window ends at a height, and a deep reorganisation takes no credit back. |
 | 10 | [Seasoning](10-seasoning.md) | A deposit is credited at once, but is neither spent nor withdrawn until no rewind can take it away. |
-| 11 | [Dust](11-dust.md) | A deposit that cannot pay for its input is held, a held one is moved once, and one budget says what the reserve may pay for. |
+| 11 | [Dust](11-dust.md) | A deposit that cannot pay for its input is held, a held one is moved once, and one function says what the reserve may pay for. |
 | 12 | [The log's engine](12-log-engine.md) | The log runs on `commonware` simplex, with a flat file for its history. |
 | 13 | [The log's clients](13-log-clients.md) | Writers, readers and returning replicas believe no single replica. |
 | 14 | [Flow control on the log](14-log-flow-control.md) | The log has a fixed budget of bytes, shared fairly among leaders, members and requests. A window that adapted lost, since anyone could steer it. |
@@ -42,3 +42,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 29 | [What a statement is bound to](29-what-a-statement-is-bound-to.md) | Every statement ends with a hash of what its author was looking at, so no copy counts on another log. |
 | 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. |
 | 31 | [Prices](31-prices.md) | Each user pays for the vbytes that it adds, and whoever makes a coin pays for spending it. |
+| 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. |

@@ -150,6 +150,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Review of the new log at `7f34706` | A liar that kept certificates to itself, and showed ever higher heads, kept a restarted replica from voting, and so stopped the log | [Only fresh blocks that `f + 1` have are growth](13-log-clients.md#a-replica-that-returns) |
 | | Lying members could save up their turns, and then keep every honest member's entries waiting for up to 128 KiB of each of theirs | [No estimate, and no author is forgotten](14-log-flow-control.md#the-choice-part-by-part) |
 | | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it is for accounts with nothing waiting. **Left:** they can still add up to 10 s to the wait for acceptance |
+| Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. Only `State`'s methods and the `Event` that they emit still form a circle |
 
 ## Reviews and runs
 
