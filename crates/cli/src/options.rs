@@ -8,7 +8,7 @@ use keys::KeyFile;
 
 #[derive(clap::Args)]
 pub(crate) struct Gateways {
-    /// A gateway's URL. Give several, and the nearest that works is used.
+    /// A gateway's URL. Give several, and one that is honest and works is enough for a withdrawal.
     #[arg(
         long = "gateway",
         value_name = "URL",

@@ -1,5 +1,6 @@
 //! A depositor's side: where to pay, and withdrawing so that no retry can pay twice.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Address, ScriptBuf, address::NetworkUnchecked};
 use federation::settlement::Memo;
 use federation::{Amount, Digest, Epoch, Key, Params};
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use gateway::Client;
 use gateway::api::{Accepted, Quote, SignedRequest, Withdrawal, WithdrawalStatus};
 use keys::AccountKey;
@@ -101,7 +102,8 @@ impl Order {
             ensure!(same, "{} holds another withdrawal; use a new file for each", file.display());
             return Ok(request);
         }
-        let offers = join_all(gateway.each().map(|gateway| offer(gateway, &to, amount))).await;
+        let gateways: Vec<_> = gateway.each().collect();
+        let offers = newest_offers(gateways.len(), |index| offer(&gateways[index], &to, amount)).await;
         let (federation, quote) = reconcile(offers, federation)?;
         let (fee, max_fee) = (quote.fee, max_fee.unwrap_or(quote.max_fee));
         ensure!(fee <= max_fee, "the price is {} now, which is more than `--max-fee`", sat(fee.to_sat()));
@@ -119,10 +121,34 @@ impl Order {
 /// What one gateway would have us sign: for which federation, and at what price.
 type Offer = (Digest, Quote);
 
-async fn offer(gateway: Client, to: &Address<NetworkUnchecked>, amount: Amount) -> Result<Offer> {
+async fn offer(gateway: &Client, to: &Address<NetworkUnchecked>, amount: Amount) -> Result<Offer> {
     let status = gateway.status().await?;
     ensure!(to.is_valid_for_network(status.network), "that is no address on {}", status.network);
     Ok((status.federation_id, gateway.quote(to.assume_checked_ref(), amount).await?))
+}
+
+/// An offer or an error from each gateway. Those that have answered are asked again until the last one has, so that a
+/// slow liar cannot make an honest quote stale.
+async fn newest_offers<F>(gateways: usize, ask: impl Fn(usize) -> F) -> Vec<Result<Offer>>
+where
+    F: Future<Output = Result<Offer>>,
+{
+    let ask = &ask;
+    let ask_after = |pause, gateway| async move {
+        tokio::time::sleep(pause).await;
+        (gateway, ask(gateway).await)
+    };
+    let mut calls: FuturesUnordered<_> = (0..gateways).map(|each| ask_after(Duration::ZERO, each)).collect();
+    let mut newest = BTreeMap::new();
+    while newest.len() < gateways
+        && let Some((gateway, offer)) = calls.next().await
+    {
+        if offer.is_ok() || !newest.contains_key(&gateway) {
+            newest.insert(gateway, offer);
+        }
+        calls.push(ask_after(POLL_INTERVAL, gateway));
+    }
+    newest.into_values().collect()
 }
 
 /// Terms that the log accepts if any one offer is true. A bound that is too high is harmless: the log sets the price.
@@ -236,5 +262,19 @@ mod tests {
             assert!(federation == truth.0 && quote.fee <= truth.1.fee && quote.max_fee >= truth.1.max_fee);
         }
         assert!(reconcile(vec![Ok(offer(2, 100)), Ok(truth)], None).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_gateway_cannot_make_an_honest_quote_stale() {
+        let start = tokio::time::Instant::now();
+        let ask = |gateway| async move {
+            if gateway == 0 {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                bail!("no answer");
+            }
+            Ok(offer(1, if start.elapsed() < Duration::from_secs(3) { 100 } else { 900 }))
+        };
+        let (_, quote) = reconcile(newest_offers(2, ask).await, None).unwrap();
+        assert_eq!(quote.max_fee, offer(1, 900).1.max_fee);
     }
 }
