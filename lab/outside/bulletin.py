@@ -35,8 +35,24 @@ def certifies(reader, digest, namespace, replicas):
     return is_quorum and all(is_signed(key, message, reader.take(64)) for key in signers)
 
 
+def framed(*frames):
+    return b"".join(len(frame).to_bytes(4) + frame for frame in frames)
+
+
+def hello(namespace):
+    return framed(b"\x01\x01" + namespace)
+
+
 def ask_head(namespace, challenge):
-    return b"".join(len(frame).to_bytes(4) + frame for frame in (b"\x01\x01" + namespace, b"\x03" + challenge))
+    return hello(namespace) + framed(b"\x03" + challenge)
+
+
+def append_request(tag, request, script):
+    """For a request without a `max_fee`."""
+    author, signature, id = (bytes.fromhex(request[field].replace("-", "")) for field in ("account", "signature", "id"))
+    hints = even_y(author) + even_y(signature[:32])
+    entry = b"\x00" + author + signature + hints + id + request["amount"].to_bytes(8) + script
+    return framed(b"\x02" + tag + len(entry).to_bytes(4) + entry)
 
 
 @cache
@@ -93,7 +109,7 @@ def entries(body, position, federation):
             fields = {"kind": "forged"}
         # No statement is read to its end, and a basis is as long as its kind says.
         basis = entry[-16:] if fields["kind"] in ("report", "checkpoint") else entry[-32:]
-        signed = {"author": author.hex(), "entry_signature": signature.hex(), "basis": basis}
+        signed = {"author": author.hex(), "entry_signature": signature.hex(), "basis": basis, "size": len(entry)}
         yield SimpleNamespace(position=position, **signed, **fields)
 
 
@@ -118,8 +134,8 @@ def statement(reader):
             return {"kind": "verdict", "ceremony": ceremony, "good_shares": good, "checked_escrows": valid | invalid}
         case 4:
             ceremony, start = reader.leb128(), reader.at
-            tip, _fee_rate = reader.leb128(), reader.leb128()
-            observed = {"tip": tip, "observation": reader.data[start : reader.at]}
+            tip, fee_rate = reader.leb128(), reader.leb128()
+            observed = {"tip": tip, "fee_rate": fee_rate, "observation": reader.data[start : reader.at]}
             return {"kind": "share_proof", "ceremony": ceremony, **observed, "signature": counted(reader)}
         case 5:
             return {"kind": "key_proof", "ceremony": reader.leb128(), "signature": counted(reader)}
@@ -129,6 +145,8 @@ def statement(reader):
             _lost = reader.leb128() and counted(reader)
             attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(8)}
             return {"kind": "report", "blocks": blocks, "fee_rate": fee_rate, **attestation}
+        case 7:
+            return {"kind": "chunk"}
         case 8:
             checkpoint = {"position": reader.leb128(), "bytes": reader.leb128(), "digest": reader.take(32).hex()}
             return {"kind": "checkpoint", "checkpoint": checkpoint}

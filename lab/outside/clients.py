@@ -45,6 +45,9 @@ class Clients:
         self.epochs = []  # The longest list that any gateway has shown.
         self.sent, self.pending = [], []
 
+    def max_fee(self, rng):
+        """None is needed while fees are flat."""
+
     def requests(self, kind, rng):
         """The `(request, script)` pairs that are sent together."""
         account, age_ms, federation = rng.choice(self.rich), 0, self.net.manifest["federation_id"]
@@ -75,10 +78,11 @@ class Clients:
             case "stranger":
                 account = Account(rng)
         ids = [uuid7(rng, now_ms() - age_ms) for _ in range({"twins": 2, "racing": 3}.get(kind, 1))]
-        requests = [account.sign(federation, id, address, script, amount) for id in ids]
+        max_fee = self.max_fee(rng)
+        requests = [account.sign(federation, id, address, script, amount, max_fee) for id in ids]
         match kind:
             case "conflict":
-                requests.append(account.sign(federation, ids[0], address, script, amount + 1))
+                requests.append(account.sign(federation, ids[0], address, script, amount + 1, max_fee))
             case "forged":
                 requests[0]["account"] = rng.choice([each for each in self.rich if each is not account]).key
             case "altered":

@@ -199,6 +199,12 @@ class Facts:
         return tips[bisect_right(times, time) - 1]
 
     @cached_property
+    def deposit_fees(self):
+        """With prices on, fees are claims, which `promises/prices.py` works out again."""
+        credits = (event["deposit"] for event in self.happened("deposit_credited"))
+        return {each["outpoint"]: each["fee"] for each in credits if self.params.fee_cover_percent}
+
+    @cached_property
     def deposits(self):
         """What each settled deposit's fate must be, from the chain alone."""
         deposits = []
@@ -219,7 +225,8 @@ class Facts:
                 if reason or memo != "reserve":
                     place = {"txid": transaction.txid, "vout": vout, "epoch": epoch["epoch"], "height": height}
                     fate = {"status": "held" if reason else "credited", "reason": reason}
-                    deposits.append({**place, **fate, "amount": amount, "account": None if memo == "reserve" else memo})
+                    money = {"amount": amount, "fee": self.deposit_fees.get(f"{transaction.txid}:{vout}", 0)}
+                    deposits.append({**place, **fate, **money, "account": None if memo == "reserve" else memo})
         return deposits
 
     @cached_property
@@ -238,6 +245,7 @@ class Facts:
         for number, answers in enumerate(self.decisions):
             if answer := next((answer for answer in answers if answer["status"] == 200), None):
                 told = {key: answer["body"][key] for key in ("sequence", "position")}
+                told["fee"] = answer["body"]["fee"] if self.params.fee_cover_percent else self.params.withdrawal_fee
                 accepted.append({**self.requests[number], **told, "number": number, "told": answer["received"]})
         return sorted(accepted, key=lambda request: request["sequence"])
 
@@ -258,10 +266,11 @@ class Facts:
         movements = defaultdict(list, {key: [((0, 0), amount)] for key, amount in self.opening.items()})
         for deposit in self.deposits:
             if deposit["status"] == "credited":
-                movements[deposit["account"]].append(((self.settled_at[deposit["height"]], NEVER), deposit["amount"]))
+                credit = deposit["amount"] - deposit["fee"]
+                movements[deposit["account"]].append(((self.settled_at[deposit["height"]], NEVER), credit))
         for request in self.accepted:
             place = self.place(request, request["position"]) or (request["position"], 0)
-            movements[request["account"]].append((place, -request["amount"] - self.params.withdrawal_fee))
+            movements[request["account"]].append((place, -request["amount"] - request["fee"]))
         return movements
 
     @cached_property
@@ -273,7 +282,9 @@ class Facts:
             if txid not in self.taken and (txid, vout) not in listed:
                 changes[self.settlement_of(txid)] += amount
         for request in self.accepted:
-            changes[request["position"]] += self.params.withdrawal_fee
+            changes[request["position"]] += request["fee"]
+        for deposit in self.deposits:
+            changes[self.settled_at[deposit["height"]]] += deposit["fee"]
         for txid, (transaction, _) in self.taken.items():
             changes[self.planned_at.get(txid, 0)] -= self.fee(transaction)
         for event in self.happened("coin_left"):
@@ -291,7 +302,8 @@ class Facts:
         for each in self.deposits:
             if each["status"] == "credited":
                 seasoned = first_settled.get(each["height"] + self.params.seasoning_blocks, NEVER)
-                seasonings[each["account"]].append((self.settled_at[each["height"]], seasoned, each["amount"]))
+                credit = each["amount"] - each["fee"]
+                seasonings[each["account"]].append((self.settled_at[each["height"]], seasoned, credit))
         return seasonings
 
     def young_credit(self, account, position):

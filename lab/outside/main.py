@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 import hostile
+import priced
 import scenario
 
 # Each profile's scenario, and its own defaults.
@@ -17,6 +18,7 @@ PROFILES = {
     "faults": (scenario.Scenario, {}),
     "hostile": (hostile.Hostile, {"replace": 7, "rate": 15, "phase_ms": 4000}),
     "lean": (hostile.Lean, {"coins": 100, "rate": 10}),
+    "priced": (priced.Priced, {"rate": 20, "phase_ms": 4000}),
 }
 
 

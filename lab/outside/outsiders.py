@@ -66,12 +66,13 @@ class Outsiders:
         coins = [self.rng.choice([330, 546, 29_999, 30_000, self.rng.randrange(330, 30_000)]) for _ in range(300)]
         await self.deposit([*coins[:100], self.miner.memo(), *coins[100:200], self.miner.memo(b"\0"), *coins[200:]])
 
-    async def pin(self):
+    async def pin(self, max_fee=None):
         """A recipient spends its output with the largest child, at just too little to be mined once fees have risen."""
         clients, recipient, rate = self.clients, Account(self.rng), self.higher_rate()
         key, id = bytes.fromhex(recipient.key), uuid7(self.rng, now_ms())
         script, federation = taproot_script(key), self.net.manifest["federation_id"]
-        request = self.rng.choice(clients.rich).sign(federation, id, segwit_address(1, key), script, PIN_AMOUNT)
+        sender = self.rng.choice(clients.rich)
+        request = sender.sign(federation, id, segwit_address(1, key), script, PIN_AMOUNT, max_fee)
         async with self.miner.lock:
             clients.send("plain", request, script)
             for _ in range(40):

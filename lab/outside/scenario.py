@@ -48,10 +48,11 @@ async def decided(exchange):
 
 class Scenario:
     settings = []  # Further genesis parameters.
+    clients_class = Clients
 
     def __init__(self, options, net):
         self.options, self.net = options, net
-        self.clients = Clients(net, options.seed, LIFETIME_S)
+        self.clients = self.clients_class(net, options.seed, LIFETIME_S)
         self.miner = Miner(net, self.clients, options.seed, options.depth, options.block_ms)
         self.faults = Faults(net, self.miner, options.seed)
         self.gateways = range(options.gateways)

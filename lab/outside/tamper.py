@@ -67,7 +67,7 @@ def answers(facts, test):
 def accept(test):
     def tamper(facts):
         for row in answers(facts, test):
-            row.update(status=200, body={"sequence": 10**6, "position": 1})
+            row.update(status=200, body={"sequence": 10**6, "fee": 0, "position": 1})
 
     return tamper
 
@@ -258,6 +258,20 @@ TAMPERINGS = {
     "halted": accept_after("halted"),
     "short": accept_after("resumed"),
     "missing": lambda facts: bump(facts.last("/v1/reserves"), "missing"),
+    "capped": lambda facts: facts.accepted[-1].update(max_fee=facts.accepted[-1]["fee"] - 1),
+    "price": lambda facts: bump(facts.accepted[-1], "fee"),
+    "too_low": lambda facts: bump(answers(facts, lambda row, _: "price" in row["body"])[0]["body"], "price"),
+    "quoted": lambda facts: bump(facts.rows["quote"][-1]["body"], "max_fee"),
+    "deposit_fee": lambda facts: bump(facts.deposits[-1], "fee"),
+    "available": lambda facts: bump(facts.last("/v1/accounts/"), "available", -1),
+    "patience": lambda facts: facts.mined_at.pop(facts.rows["pin"][0]["txid"]),
+    "thrift": lambda facts: bump(vars(facts.params), "fee_patience_blocks", 3),
+    "budget": lambda facts: bump(vars(facts.entries["report"][-1]), "size", 1_000_000),
+    "doubtful": lambda facts: [bump(vars(entry), "size", 1_000) for entry in facts.entries["request"]],
+    "blame": lambda facts: facts.happened("ceremony_aborted")[0]["failed"].append(facts.ceremonies[1]["members"][0]),
+    "moved": lambda facts: facts.events.append(facts.happened("held_moved")[0]),
+    "rejoined": lambda facts: facts.last("/v1/replicas")["items"][0].update(voting=False),
+    "through": lambda facts: facts.rows["wallet"][0].update(request=None),
 }
 
 

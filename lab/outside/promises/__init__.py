@@ -8,14 +8,15 @@ from collections import Counter, defaultdict
 
 from facts import Facts
 
-from . import coins, deposits, keys, log, loss, operators, outsiders, reads, rules, secrets, solvency
-from . import transactions, withdrawals
+from . import coins, deposits, fairness, keys, log, loss, operators, outsiders, prices, reads, rules, secrets
+from . import solvency, transactions, withdrawals
 
 PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets}
 PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads, "The rules": rules}
 BY_PROFILE = {
     "faults": PROMISES,
     "hostile": PROMISES | {"A hostile ledger": outsiders, "Solvency": solvency, "Alarms and lists": operators},
+    "priced": PROMISES | {"Prices": prices, "Solvency": solvency, "Fairness": fairness},
     # The others take a settled block to be final.
     "lean": {name: PROMISES[name] for name in ("P1", "P2", "P4", "P5", "The log")}
     | {"Solvency": solvency, "A loss": loss},

@@ -51,6 +51,7 @@ def is_fitting(facts, request, answer):
     if request["intent"] in REFUSED:
         return (status, code) == (422, REFUSED[request["intent"]])
     is_refusal = status == 422 and code in ("insufficient_balance", "not_available", "insufficient_liquidity")
+    is_refusal = is_refusal or (facts.params.fee_cover_percent and (status, code) == (422, "fee_too_low"))
     return status == 200 or is_refusal or (status, request["intent"]) == (409, "conflict")
 
 
@@ -64,16 +65,26 @@ def check_answers(facts):
         if answers and request["intent"] == "conflict":
             rivals[request["id"]].append(outcome(answers[0]))
         if answers and (code := outcome(answers[0])[1]) in ("insufficient_balance", "not_available"):
-            yield "funded", verdict_on_funds(facts, request, answers[0]["body"]["position"]) == code, request
+            yield "funded", code in refusals_on_funds(facts, request, answers[0]["body"]["position"]), request
     for id, outcomes in rivals.items():
         both_expired = {code for _, code, _ in outcomes} == {"expired"}
         yield "one_id", both_expired or [status for status, _, _ in outcomes].count(409) == 1, (id, outcomes)
 
 
-def verdict_on_funds(facts, request, position):
+def refusals_on_funds(facts, request, position):
+    """The flat fee is tried first. A refusal for the price does not say what that was, but it was within the bound."""
+    flat = facts.params.withdrawal_fee
+    if (verdict := verdict_on_funds(facts, request, position, flat)) != "covered":
+        return {verdict}
+    verdict = verdict_on_funds(facts, request, position, request.get("max_fee", flat))
+    is_young = verdict == "insufficient_balance" and facts.young_credit(request["account"], position)
+    return {verdict, "not_available"} if is_young else {verdict}
+
+
+def verdict_on_funds(facts, request, position, fee):
     if not (place := facts.place(request, position)):
         return "not on the log"
-    left = facts.balance_before(request["account"], place) - request["amount"] - facts.params.withdrawal_fee
+    left = facts.balance_before(request["account"], place) - request["amount"] - fee
     if left < 0:
         return "insufficient_balance"
     return "not_available" if left < facts.young_credit(request["account"], position) else "covered"
@@ -91,4 +102,4 @@ def check_order(facts):
         latest_send = max(latest_send, first_sent[request["number"]])
         age_ms = facts.log[request["position"]].time - facts.time_of(request)
         yield "logged", place and -2000 <= age_ms <= facts.params.request_lifetime_s * 1000, request
-        yield "funded", verdict_on_funds(facts, request, request["position"]) == "covered", request
+        yield "funded", verdict_on_funds(facts, request, request["position"], request["fee"]) == "covered", request
