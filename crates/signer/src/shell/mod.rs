@@ -1,7 +1,7 @@
 //! Sockets, threads and the clock around a [`Signer`](crate::Signer). Nothing here decides anything.
 //!
-//! The duties, their links and their submissions share one thread, so a payout crosses no other. Reading the log and
-//! serving probes happen on a second, reading blocks on a third, greeting strangers on a fourth,
+//! The duties, their urgent links and their submissions share one thread, so a payout crosses no other. Reading the log and
+//! serving probes happen on a second, reading blocks and background links on a third, greeting strangers on a fourth,
 //! and large jobs on the `workers`.
 
 pub mod checkup;
@@ -69,7 +69,7 @@ struct Shell {
     inputs: mpsc::Sender<Input>,
     /// The thread that reads the log and serves probes.
     aside: Handle,
-    /// The thread that reads the ledger's blocks.
+    /// The thread that reads the ledger's blocks, and carries the background links.
     reader: Handle,
 }
 

@@ -14,7 +14,7 @@ use tokio::{
 use super::{Error, QUEUED_INPUTS, Shell, gauges, ledger, links::Links, public, workers::Workers};
 use crate::{Config, Signer, checkup::Health};
 
-/// Every signer on a host reads a new block at the same moment. That must yield to payouts, and still outrun a sweep.
+/// Reading the ledger's blocks and a sweep's messages must yield to payouts, and still outrun the sweep's arithmetic.
 const READER_NICENESS: i32 = 10;
 
 /// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
@@ -78,7 +78,14 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let signer = crate::misbehave::Process::new(signer, config.misbehave.as_ref(), file, &identity, &writer)?;
     let shell = Shell {
         signer,
-        links: Links::start(listener, id, Arc::clone(&identity), inputs.clone(), health.subscribe())?,
+        links: Links::start(
+            listener,
+            id,
+            Arc::clone(&identity),
+            inputs.clone(),
+            health.subscribe(),
+            reader.clone(),
+        )?,
         endpoints: config.endpoints.clone(),
         health,
         workers: Workers::start(&inputs)?,

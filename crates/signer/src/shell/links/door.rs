@@ -7,7 +7,7 @@ use federation::Key;
 use service::Seats;
 use tokio::{
     net::{TcpListener, TcpStream},
-    runtime::{Builder, Handle},
+    runtime::Builder,
     time::{sleep, timeout},
 };
 
@@ -22,9 +22,9 @@ const NICENESS: i32 = 10;
 /// What a new link takes from its peer's allowance. It wakes every duty, and makes us dial that peer at once.
 const LINK_PRICE: f64 = 16.0;
 
-/// Serves the port for as long as the duties run. Links are carried by the runtime that this is called in.
+/// Serves the port for as long as the duties run.
 pub(super) fn open(listener: TcpListener, shared: Arc<Shared>) -> io::Result<()> {
-    let (duties, runtime) = (Handle::current(), Builder::new_current_thread().enable_all().build()?);
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let listener = {
         let (listener, _inside) = (listener.into_std()?, runtime.enter());
         TcpListener::from_std(listener)?
@@ -32,14 +32,14 @@ pub(super) fn open(listener: TcpListener, shared: Arc<Shared>) -> io::Result<()>
     let serve = async move {
         service::set_thread_niceness(NICENESS);
         tokio::select! {
-            () = listen(listener, &shared, &duties) => {}
+            () = listen(listener, &shared) => {}
             () = shared.inputs.closed() => {}
         }
     };
     thread::Builder::new().name("door".into()).spawn(move || runtime.block_on(serve)).map(drop)
 }
 
-async fn listen(listener: TcpListener, shared: &Arc<Shared>, duties: &Handle) {
+async fn listen(listener: TcpListener, shared: &Arc<Shared>) {
     let [mut peers, mut strangers] = [(); 2].map(|()| Seats::new(MAX_HANDSHAKES));
     loop {
         let Ok((socket, from)) = listener.accept().await else {
@@ -49,13 +49,13 @@ async fn listen(listener: TcpListener, shared: &Arc<Shared>, duties: &Handle) {
         };
         let handshakes = if shared.table().is_a_peers(from.ip()) { &mut peers } else { &mut strangers };
         if handshakes.make_room(from.ip()).await {
-            let greeting = greet(socket, Arc::clone(shared), duties.clone());
+            let greeting = greet(socket, Arc::clone(shared));
             handshakes.seat(from.ip(), |_| timeout(HANDSHAKE_TIMEOUT, greeting));
         }
     }
 }
 
-async fn greet(socket: TcpStream, shared: Arc<Shared>, duties: Handle) -> io::Result<()> {
+async fn greet(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
     if checkup::is_call(&socket).await? {
         let health = shared.health.borrow().clone();
         return checkup::answer(socket, health, &shared.credentials.identity).await;
@@ -65,8 +65,9 @@ async fn greet(socket: TcpStream, shared: Arc<Shared>, duties: Handle) -> io::Re
     let stream = shared.credentials.accept(tuned(socket)?, is_welcome).await?;
     shared.table().note_address(&stream.peer, false, from);
     if shared.meter.try_pay(Payer { peer: stream.peer, lane: stream.lane, dialled: false }, LINK_PRICE) {
-        let stream = stream.move_to(&duties)?;
-        duties.spawn(async move { shared.carry(stream, false, Input::Call).await });
+        let carrier = shared.carriers[stream.lane as usize].clone();
+        let stream = stream.move_to(&carrier)?;
+        carrier.spawn(async move { shared.carry(stream, false, Input::Call).await });
     }
     Ok(())
 }
@@ -82,7 +83,10 @@ mod tests {
     use socket2::{Domain, Socket, Type};
 
     use threshold::Secret;
-    use tokio::sync::{mpsc, watch};
+    use tokio::{
+        runtime::Handle,
+        sync::{mpsc, watch},
+    };
 
     use super::{
         super::{Links, secure::Credentials},
@@ -101,7 +105,14 @@ mod tests {
         let (address, (inputs, inbox)) = (listener.local_addr().unwrap(), mpsc::channel(1));
         let identity = Arc::new(Secret::generate(&mut rand::thread_rng()));
         let health = watch::channel(checkup::Health::default()).1;
-        (address, (Links::start(listener, Digest::default(), identity, inputs, health).unwrap(), inbox))
+        (
+            address,
+            (
+                Links::start(listener, Digest::default(), identity, inputs, health, Handle::current())
+                    .unwrap(),
+                inbox,
+            ),
+        )
     }
 
     fn connect(from: [u8; 4], to: SocketAddr) -> Socket {
@@ -158,7 +169,9 @@ mod tests {
         let listener = service::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, (inputs, _inbox)) = (listener.local_addr().unwrap(), mpsc::channel(1_000));
         let health = watch::channel(checkup::Health::default()).1;
-        let links = Links::start(listener, Digest::default(), Arc::clone(&ours), inputs, health).unwrap();
+        let links =
+            Links::start(listener, Digest::default(), Arc::clone(&ours), inputs, health, Handle::current())
+                .unwrap();
         links.connect([(theirs.public().into(), "127.0.0.1:1".to_string())].into());
         // Enough for a link and about 220 kB.
         let each_peer = Window { floor: 0.0, ceiling: 256.0 };

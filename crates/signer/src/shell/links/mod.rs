@@ -22,6 +22,7 @@ use socket2::{SockRef, TcpKeepalive};
 use threshold::Secret;
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     time::{Instant, timeout},
 };
@@ -48,6 +49,8 @@ struct Shared {
     health: watch::Receiver<Health>,
     table: Mutex<Table>,
     meter: Meter,
+    /// The runtime that carries each lane's links.
+    carriers: [Handle; 2],
 }
 
 struct Table {
@@ -77,12 +80,14 @@ struct Outbox {
 }
 
 impl Links {
+    /// Urgent links are carried by the runtime that this is called in, and the others by `background`.
     pub fn start(
         listener: TcpListener,
         federation: Digest,
         identity: Arc<Secret>,
         inputs: mpsc::Sender<Input>,
         health: watch::Receiver<Health>,
+        background: Handle,
     ) -> io::Result<Self> {
         let table =
             Mutex::new(Table { peers: BTreeMap::new(), open: BTreeMap::new(), next_link: LinkId::FIRST });
@@ -92,6 +97,7 @@ impl Links {
             health,
             table,
             meter: Meter::default(),
+            carriers: [Handle::current(), background],
         });
         door::open(listener, Arc::clone(&shared))?;
         Ok(Self { shared })
@@ -105,10 +111,10 @@ impl Links {
         for (identity, endpoint) in peers {
             table.peers.entry(identity).or_insert_with(|| {
                 let is_back = Arc::new(Notify::new());
-                let dial = |lane| {
+                let dial = |lane: Lane| {
                     let (wanted, handle) = oneshot::channel();
                     let shared = Arc::clone(&self.shared);
-                    tokio::spawn(shared.keep_dialling(
+                    self.shared.carriers[lane as usize].spawn(shared.keep_dialling(
                         identity,
                         endpoint.clone(),
                         lane,
