@@ -115,6 +115,10 @@ impl Founding {
             self.network == Network::Regtest || params.phase_deadline_ms >= least_ms,
             "on these links `phase_deadline_ms` must be at least {least_ms}, or a busy log could abort a ceremony"
         );
+        ensure!(
+            self.network == Network::Regtest || params.fee_cover_percent >= 100,
+            "`fee_cover_percent` must be at least 100, or any depositor could drain the reserve"
+        );
         Ok(params)
     }
 }

@@ -164,6 +164,7 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
                   withdrawal_fee=5000 min_deposit=100000";
     let real = format!("{assemble} --network bitcoin --members alice.card $(printf -- '--set %s ' {chosen})");
     machine.assert_fails(&real, "at least 4 replicas").await;
+    machine.assert_fails(&format!("{real} --set fee_cover_percent=0"), "could drain the reserve").await;
     let overview = machine
         .run(&format!("{assemble} --network regtest --members alice.card --balances-file balances"))
         .await;
