@@ -73,7 +73,7 @@ So the queue adds up what an account's waiting requests would take from it, and 
 
 **Nobody can save up turns.** Our first fair queue estimated how far an even service would have come, and forgot an author as soon as it had nothing waiting. Two liars could then
 run that estimate up with one small entry after another, while the others' largest entries waited. Those all fell due together, ahead of any honest entry: a dealing waited for 122 blocks,
-where even shares take 13. An exact estimate would not do, since a lying leader advances it by serving its friends out of turn. So there is no estimate now: an entry starts where its author's last
+where even shares take 13. On a devnet of 31 with ten liars and 112 kB/s, no honest entry reached the log for 8 s; now the longest gap is 1 s (one run each). An exact estimate would not do, since a lying leader advances it by serving its friends out of turn. So there is no estimate now: an entry starts where its author's last
 one ended, or at the earliest start of those that wait. The price is that liars can hold that start back for a while, so that an honest member's recent reports count against its dealing. Authors must also be remembered, so doubtful requests now go by arrival.
 
 **Half of a queue is for accounts with nothing waiting.** A place in it is free after all if a lying leader first orders a refusable request with the same id. Sixteen accounts could then keep everyone else out. To look at each entry again before

@@ -150,6 +150,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Review of the new log at `7f34706` | A liar that kept certificates to itself, and showed ever higher heads, kept a restarted replica from voting, and so stopped the log | [Only fresh blocks that `f + 1` have are growth](13-log-clients.md#a-replica-that-returns) |
 | | Lying members could save up their turns, and then keep every honest member's entries waiting for up to 128 KiB of each of theirs | [No estimate, and no author is forgotten](14-log-flow-control.md#the-choice-part-by-part) |
 | | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it is for accounts with nothing waiting. **Left:** they can still add up to 10 s to the wait for acceptance |
+| | A leader that shows each block to a bare quorum can spend one and a half times its share. If requests also fill the other's, the log outgrows its paced feeds, and readers can lag by 2 MiB: 3 s at 100 Mbit/s, and 16 at 20 | **Left.** By arithmetic; no such attack was built |
 | Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. Only `State`'s methods and the `Event` that they emit still form a circle |
 
 ## Reviews and runs
@@ -229,3 +230,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `026f6e5`, `7204c0d` | Thin links, seed 3; the greedy profile with only the gateway, the account or the outsider, and its control. By the author, on four busy vCPUs | All passed, with a worst 5 s p99 of 472, 908 and 520 ms against 503. A debug build with all attacks at once passed too, but was starved, and its longest wait was 99 s |
 | `97add97`, `7204c0d` | Overload by 24,000 requests a second, three runs each | Every request was paid. The worst second [missed its target](23-client-and-overload.md#with-the-window) in all six |
 | `473bdf4` | A hostile review of the money: 3,000 seeds of the hostile ledger, and about 900 random histories of extreme amounts, deposits, rates and handovers, with prices and without | No seed failed, and no history panicked, unbalanced the books or left a withdrawal unpaid. One left the reserve poorer in an unchanged market, and seven did not retire (see the findings). Seeds 1481 and 2789 had shifted, so they were replayed at `5dde52a`: both **failed,** and both pass with the fixes |
+| `7f34706`, `4fc2245` | A second reader's attacks on the new log, with the older attacks brought up to date, once each on small devnets | Two new ones **worked**, and a third in the queue's own test; they are the last findings on the log above. No older one did: a member's flood (16 and 7 signers), a lying gateway, an account that fills a gateway, a vetoing replica beside a restart, an altered snapshot, and statements copied from an earlier start. The greedy profile passed, with a worst 5 s of 3.4 s on a busy host |
