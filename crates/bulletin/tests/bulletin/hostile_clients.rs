@@ -196,7 +196,7 @@ async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() 
     }
     assert!(net.peak_memory_mib(0) < 200, "{} MiB", net.peak_memory_mib(0));
 
-    // It is sent after 16 MiB of bulk at each replica, and must overtake nearly all of it.
+    // It is sent after 8 MiB of bulk at each replica, and must overtake nearly all of it.
     for index in 0..2 {
         let mut stream = connect(&net, index).await;
         let requests = [hello(&net.cluster.namespace), append(1, b"ctrl: urgent"), framed(&[ASK_HEAD; 17])];
