@@ -203,9 +203,9 @@ class Lean(Harassed):
 
     async def lose_a_deposit(self):
         net, miner, loser = self.net, self.miner, Account(self.rng)
-        txid = await self.outsiders.deposit([self.LOST, miner.memo(b"\1" + bytes.fromhex(loser.key))])
         async with miner.lock:
-            fork = miner.tip - 1
+            fork = miner.tip
+            txid = await self.outsiders.deposit_under_lock([self.LOST, miner.memo(b"\1" + bytes.fromhex(loser.key))])
             for _ in range(self.options.depth + SEASONING_BLOCKS - 2):
                 await asyncio.sleep(0.4)
                 await miner.mine("generatetoaddress", 1, NOBODY)

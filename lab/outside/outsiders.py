@@ -53,13 +53,16 @@ class Outsiders:
             await asyncio.sleep(0.7)
 
     async def deposit(self, outputs):
+        async with self.miner.lock:
+            return await self.deposit_under_lock(outputs)
+
+    async def deposit_under_lock(self, outputs):
         """Mines a block of one transaction to the active key, whatever the market. Numbers stand for coins."""
         script = taproot_script(bytes.fromhex(self.clients.epochs[-1]["group_key"])).hex()
         outputs = [{"script": script, "amount": each} if isinstance(each, int) else each for each in outputs]
-        async with self.miner.lock:
-            paid = await self.net.rpc("sim_pay", outputs, False)
-            await self.miner.mine("generateblock", NOBODY, [paid["hex"]])
-            self.net.record("upset", action="ignore", sent=now_ms(), dropped=[])
+        paid = await self.net.rpc("sim_pay", outputs, False)
+        await self.miner.mine("generateblock", NOBODY, [paid["hex"]])
+        self.net.record("upset", action="ignore", sent=now_ms(), dropped=[])
         return paid["txid"]
 
     async def dust(self):
