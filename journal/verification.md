@@ -232,3 +232,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `473bdf4` | A hostile review of the money: 3,000 seeds of the hostile ledger, and about 900 random histories of extreme amounts, deposits, rates and handovers, with prices and without | No seed failed, and no history panicked, unbalanced the books or left a withdrawal unpaid. One left the reserve poorer in an unchanged market, and seven did not retire (see the findings). Seeds 1481 and 2789 had shifted, so they were replayed at `5dde52a`: both **failed,** and both pass with the fixes |
 | `7f34706`, `4fc2245` | A second reader's attacks on the new log, with the older attacks brought up to date, once each on small devnets | Two new ones **worked**, and a third in the queue's own test; they are the last findings on the log above. No older one did: a member's flood (16 and 7 signers), a lying gateway, an account that fills a gateway, a vetoing replica beside a restart, an altered snapshot, and statements copied from an earlier start. The greedy profile passed, with a worst 5 s of 3.4 s on a busy host |
 | `8788289` to `2a9590f` | The same reading of the last changes. Four of the defects were planted again in the mended queue and rejoining, and 500 hostile, patient and priced seeds were run | All four were caught, and all seeds passed. No test was loosened. At full size, thin links now get the longer deadline that founders would derive: 70 s at 20 Mbit/s |
+| `638cfbc` | A second reader read the change to how `lean` loses its deposit | It is as strict: the fork is as deep as before, and no block can now come between it and the deposit |
