@@ -91,3 +91,7 @@ None of the six had a key after 80 s, so that was not the cause, and we dropped 
   alone, had not ended after 110 s: it would have been waiting for that attack to be answered. The two now wait in different queues.
 - **The simulator's first greedy member was too even.** It drew each entry from nine kinds, and a planted bug, by which one custodian could use up everyone's
   room for motions, was not reported in 1,000 seeds. Each seed now has a favourite kind, the account's payouts end with the honest load, and the bug is caught within 30.
+
+## Does it still stand?
+
+Yes. CI runs the profile, and fails if a promise is broken. It does not judge the waits, and those still miss their target of twice the control's.

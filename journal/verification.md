@@ -131,7 +131,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | After a deep reorganisation, with blocks four times as slow, five withdrawals waited up to 129 s for their orphaned coin (hostile seed 1481), and a request was refused (2789) | [The batch changes its coin, and patience outlasts the rewind](10-seasoning.md) |
 | Review of the money at `473bdf4` | A whale who left only crumbs had an honest withdrawal of 0.08 BTC quoted at 0.34 BTC, or refused | [It waits for a merge](08-raising-a-fee.md#a-payment-too-large-for-version-3) |
 | | A member took a move that it had not yet looked for to be in the mempool, so one that nobody could sign got a child (thin-links seed 195) | A move is missing until it has been seen |
-| | With flat fees, a pinned oversized payout delays a retirement. A pin through a lasting rise costs the reserve about 650,000 sat | **Left** |
+| | With flat fees, a pinned oversized payout delays a retirement. A pin through a lasting rise costs the reserve about 650,000 sat | `genesis assemble` refuses flat fees for real coins (`3359e19`). The cost of a pin is **left** |
 | | An owner of 255 parts in 256 of the vault who withdraws in quarters costs the reserve 0.01 BTC in splits, at 10 sat/vB. With 15 parts in 16 the reserve still gains | **Left.** A withdrawal would have to pay for pieces, as a deposit does |
 | | A thin or overdrawn reserve and small coins held up a retirement, in 7 of about 900 random histories | **Left.** A top-up ends it |
 | | A sweep of dust alone, or its child, can make a coin below the least change, which a later handover may leave | **Left.** The other choice is to leave that dust at once |
