@@ -173,12 +173,19 @@ falsified record. There were 38 clauses at first, then 52, and 71 in the profile
 ever lost a dealer, because the faults missed it, so rotations now start while signers are down.
 
 It found two serious bugs that our other tests had missed, [in a split](19-coordinating-payouts.md) and
-[after a lost deposit](10-seasoning.md). It cannot see the following.
+[after a lost deposit](10-seasoning.md).
+
+All its profiles had flat fees, which no real federation has, so another second reader added `priced` (`07ff51b`). It could have believed the rate that a gateway
+shows. It replays the members' reports instead, and the documents were enough to get every price, quote and deposit fee to the satoshi at the first try. It also runs our own
+client among lying gateways, and found that a silent one could make the honest quote stale. Signing as soon as one gateway has quoted would let a quick liar set the bound,
+so the client still waits for all, and asks the early ones again (`5ccb37e`). [Its README](../lab/outside/README.md#what-is-promised-and-what-checks-it) lists each promise with its clauses.
+
+It cannot see the following.
 
 - **Most of P5**: memory, messages between signers, and what a group below the threshold could work out. A secret on disk is found only as
   32 big-endian bytes, and only if it is still there at the end.
 - **A signature that was never submitted.** P1 is checked on what reached the ledger.
-- **Liars**, and so complaints, and a forked bulletin. A normal build cannot lie.
+- **Lying members and replicas**, and so complaints, and a forked bulletin. A normal build cannot lie.
 - **Delay, thin links and power loss.** A killed process loses no written page. The ledger is paused, but never killed or cut off.
   Partitions are relays that hold bytes back, so a node sees a silent peer and not lost packets.
 - **What takes months or a thief**: the bound on the number of coins, keys that expire, forged snapshots, and floods between signers.

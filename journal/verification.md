@@ -152,6 +152,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it is for accounts with nothing waiting. **Left:** they can still add up to 10 s to the wait for acceptance |
 | | A leader that shows each block to a bare quorum can spend one and a half times its share. If requests also fill the other's, the log outgrows its paced feeds, and readers can lag by 2 MiB: 3 s at 100 Mbit/s, and 16 at 20 | **Left.** By arithmetic; no such attack was built |
 | Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. Only `State`'s methods and the `Event` that they emit still form a circle |
+| Second checker, with prices on | One silent gateway kept `account withdraw` waiting for its quote, so it signed a stale bound and was refused after a rise in fees | The other gateways are asked again meanwhile (`5ccb37e`) |
 
 ## Reviews and runs
 
@@ -233,3 +234,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `7f34706`, `4fc2245` | A second reader's attacks on the new log, with the older attacks brought up to date, once each on small devnets | Two new ones **worked**, and a third in the queue's own test; they are the last findings on the log above. No older one did: a member's flood (16 and 7 signers), a lying gateway, an account that fills a gateway, a vetoing replica beside a restart, an altered snapshot, and statements copied from an earlier start. The greedy profile passed, with a worst 5 s of 3.4 s on a busy host |
 | `8788289` to `2a9590f` | The same reading of the last changes. Four of the defects were planted again in the mended queue and rejoining, and 500 hostile, patient and priced seeds were run | All four were caught, and all seeds passed. No test was loosened. At full size, thin links now get the longer deadline that founders would derive: 70 s at 20 Mbit/s |
 | `638cfbc` | A second reader read the change to how `lean` loses its deposit | It is as strict: the fork is as deep as before, and no block can now come between it and the deposit |
+| `7828388` | The second checker, by a second reader who listed the promises anew, at load averages of 30 to 90 on 32 vCPUs | The default profile (57 clauses), `hostile` (73, the pinned payout among them) and `lean` (38) passed with their tampering, and so did the interface (132) |
+| `7828388` | Its new profile `priced`, four runs as it was written | Every price matched the documents. The first run **failed** a new clause by 0.2%, which had left out the documented top-up from a leader's savings. The second **failed** on a mistake in the script, and the third in one falsification. The fourth **failed** on the stale quote above |
+| `d132200` with `5ccb37e` | The second checker at load averages of 50 to 165: the default and `priced` seed 2 on two cores each, `priced` seed 1, `hostile` seed 2, `lean` seed 2, and 43-of-64 | `lean` **failed** two clauses: its own miner slipped in a block, so the deposit was never lost. With that mended (`638cfbc`) the same seed passed. The rest passed |
