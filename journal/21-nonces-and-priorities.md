@@ -130,6 +130,37 @@ We did not try to slow or shrink those downloads. Our HTTP client cannot set a r
 by default, and we have no daemon to test against. They also belong mostly to the benchmark, which has one far ledger and a block every second, where a member
 has a node of its own and a block every ten minutes.
 
+## 128 signers, and 400,000 coins again
+
+With 128 signers the worst seconds are the ceremony's and the sweep's first. A profile of those showed two costs at a payout's own priority.
+
+- After every block, each follower counted the old committee's present members again for each sweep in flight, and added up all their inputs. That was about two fifths of its time at activation,
+  and half with 400,000 coins. It now counts once for each review (`b767f1b`).
+- The thread that pays also read, decrypted and decoded the sweep's nonces, which all 128 coordinators order at once. Background links now belong to the thread that reads the ledger's blocks, at nice 10 (`a4eca5c`).
+
+We timed the second change alone, in turn, on an idle host **without IFMA**. The physical host took 405 s from the last run.
+
+| `--signers 128` | Worst 5 s p99, ms | Sweep, s | Overhead, vB a withdrawal |
+|---|---|---|---|
+| before (`5064ca2`) | 933, 1,011, 866 | 12.0, 10.5, 10.7 | 19.3, 18.4, 28.5 |
+| **after** | 785, 469, 696 | 11.6, 8.9, 21.5 | 35.8, 33.0, 33.0 |
+
+One run of earlier code, on another such host, had 764 ms, so the gain may be smaller than it looks. Links do not decide what is planned, and the overhead follows the bursts that a run draws, but we did not check that here.
+**The target of 400 ms is not met without IFMA, and not measured with it.** The worst second is now the ceremony's first, in which a payout is planned within 160 ms and then waits for its signers. Every follower is then
+checking 128 dealings. We did not plan fewer sweeps in each block of the log, since that would slow a federation with a machine for each node.
+
+A signer with 400,000 coins must fit in 256 MiB. The stockpile was a vector that kept its memory while a sweep emptied it. Each nonce now has its own, and there are at most 131,072 again (`f70ab4f`). These are single runs of
+`--coins 400000 --warm-up 0` on a shared host with IFMA, so their times say nothing.
+
+| Stockpile | Largest signer, MiB |
+|---|---|
+| 524,288 nonces | 280 |
+| 200,000 | 272 |
+| **131,072, freed as they are used** | **241** |
+
+A vault of more than about 170,000 coins now makes some nonces during its sweep. By arithmetic, that adds 2 s to a sweep of 400,000 on one host with IFMA, and 12 s without, if the larger stockpile would have been full.
+Whether that sweep still takes no more than 16.7 s has not been measured on an idle host.
+
 ## Does it still stand?
 
 Yes, but we chose the stockpile and the idle class when a signature cost over 3 ms, and it [now costs 0.5](02-curve-arithmetic.md). We have

@@ -1,4 +1,4 @@
-# The cost of a request: five thousand withdrawals a second on one host
+# The cost of a request: how many withdrawals a second one host can pay
 
 ## The problem
 
@@ -66,7 +66,7 @@ At 50 a second neither rule acts, short of a stall. At 5,000 they cost a request
 ## What lost
 
 - **The allocator `mimalloc`** saved about a tenth in the gateways and the generator, and nothing clear in a signer, whose peak memory went
-  from 118 to 220 MiB (8 signers, one run each). The limit is 256. We did not try to tune it.
+  from 118 to 220 MiB (8 signers, one run each). The limit is 256. We did not try to tune it then, and [took it later](#third-attempt).
 - **Making no nonces ahead while under load** gave a p99 of 226 and 255 ms, against 336 and 240 (at `8bf9848`). That is no clear gain, and a
   federation that is always busy would begin its sweep with no nonces.
 - We did not build a pace that grows smoothly with the last block, since it would also have slowed ceremonies. Nor did we build a pool of
@@ -93,7 +93,73 @@ The host's CPU fell by 39%, and about 110 s of what is left is the stockpile of 
 A federation that falls behind now also recovers. We stopped every node for 3 s in a run at 5,000 a second (`8bf9848`). All requests were
 paid, and those sent from about 4 s after the nodes woke had normal waits.
 
+## Third attempt
+
+The next target was a steady 20,000 a second, on 32 vCPUs with IFMA. **We have not shown it.** Every idle host that we could get lacked IFMA, and the one that has it was shared, at
+load averages of 70 and more. So we have processor times with IFMA, and waits only without it.
+
+At that rate the host has 1,600 µs for each request, for 64 signers, 4 replicas, 2 gateways and the load generator. `bench handover --steady` now reports what each takes, as `cpu_us_per_request`.
+
+We looked first for a design in which not every follower checks every signature, and found none. A signer must check what it signs, and any 43 may be asked. If followers took a replica's word, a
+lying leader's junk would move their balances before anyone had looked. So each still checks, and we made that and the rest cheaper.
+
+- **A limit that was not the processors'.** Reports tell of relayed payouts up to 1.2 s late, so the backlog seems to be over a second's requests when all is well. By arithmetic, a `max_backlog` of 15,000
+  turned requests away from about 9,000 a second. It is now 60,000 (`5b8db97`). The bound of 10 s on a payout's age is unchanged.
+- **Signatures** take 3.4 µs and not 5.9, in [one combination for a whole block](02-curve-arithmetic.md#fourth-step-a-random-combination-eight-buckets-at-a-time) (`2efd936`). This needs IFMA.
+- **The allocator** was a fifth of a follower's time, since each state is copied on one thread and dropped on another. `mimalloc` without huge pages (`36121b9`) costs a signer 20 to 30 MiB, where it had cost 100.
+- **The open batch changed its coin** for nearly every request, which we had not suspected. It now [leaves a sixteenth to spare](07-planner.md#when-a-batch-closes).
+- **The benchmark's recorder** had libsecp256k1 check each entry during the load. It still does, but afterwards (`fbdcf3f`). That saves nothing for a real federation.
+
+These are µs of CPU for each request, from one run each. The first three columns are profiles on the shared host, with IFMA, of federations that had fallen behind, and so had large batches. The last is an idle host.
+
+| | 4 signers, only the first cheaper check | 4 signers, all of the above | 64 signers | 64 signers, **without IFMA**, at 8,000 a second |
+|---|---|---|---|---|
+| a signer | 17.8 | 12.4 | 13.1 | 32 |
+| of which its follower | 13.2 | 9.1 | 8.8 | |
+| a replica | 48 | 38 | 32 | 96 |
+| a gateway | 169 | 138 | 144 | 226 |
+| the load generator | 289 | 174 | 180 | 306 |
+| all nodes and the generator | | | **1,440** | **3,200** |
+
+At `7ebe2eb` a signer took 18.4, a replica 55, a gateway 100 and the generator 214, at 3,000 a second. The first column is no better, so the cheaper check alone showed no gain there. Gateways have become dearer since,
+because [a client now calls both](23-client-and-overload.md).
+
+So with IFMA 20,000 a second would take nine tenths of the host, which leaves too little slack to expect a p99 of 1 s. Without it the host is full at about 10,000. These runs had an idle host without IFMA and
+all of these changes, and kept every promise. Each was run once.
+
+| `custody bench handover` | Wait p50, ms | Wait p99, ms | Sends late by, p99, ms |
+|---|---|---|---|
+| `--steady 30 --rate 8000` | 187 | **598** | 10 |
+| `--steady 15 --rate 14000`, on slightly older code | 5,344 | 7,877 | 7,397 |
+| `--steady 20 --rate 20000`, likewise | 12,842 | 22,254 | 21,460 |
+| `--signers 4 --steady 10 --rate 20000` | 157 | **719** | 318 |
+| `--signers 4 --gateways 1 --steady 8 --rate 28000`, with much time stolen | 3,037 | 5,168 | 4,772 |
+
+Beyond capacity the sends are late because the client keeps its excess requests to itself, and that time is part of the wait. In the fourth row the slow requests were those of the first 3 s, and 1,690 calls got no
+answer and were repeated. Afterwards no wait was over 270 ms.
+
+**One node on its own machine.** The fourth row is the nearest that we measured: with 32 vCPUs between ten nodes and the generator, each kind of node kept up with 20,000 a second. By its processor time at that
+rate, a signer needs half a core, a replica one and a half, and a gateway five. With IFMA that would be about a quarter, three quarters and three. The state machine's one thread would be full at about 150,000, by the profile, but the
+log's default budget of 8 MB a second ends at 31,000. So a federation with a machine for each node is limited by its gateways and its links, and not by its signers.
+
+We did not build these:
+
+- **Checking signatures in batches at the gateway.** It would save about 27 µs of 144, or 4% of the host, for 35 lines and a pause of a millisecond.
+- **Balances in two layers,** so that a block copies fewer nodes of their tree. They take about 2 µs of a follower's 9, mostly in cache misses.
+
+At Ledgerline's load we ran the code in turn with `7ebe2eb`, on the idle host without IFMA. Other work landed between them.
+
+| | `7ebe2eb` | After |
+|---|---|---|
+| the default run: worst 5 s p99, ms | 135, 141 | **164, 148** |
+| its overhead, vB a withdrawal (requests sent) | 19.7 (1,210), 28.1 (1,045) | 31.7 (1,021), 22.9 (1,613) |
+| `--burst 800`: worst 5 s p99, ms | 272, 211, 219 | 257, 181, 233 |
+| its overhead, vB a withdrawal | 6.3, 6.4, 5.2 | 7.8, 6.3, 8.0 |
+| all nodes' CPU in the five runs, s | 353 to 410 | 348 to 384 |
+| largest signer, MiB | 139 to 143 | **161 to 172** |
+
+The default run was longer in both pairs, though within the 124 to 197 ms that `7ebe2eb` has given before. Two pairs do not settle that.
+
 ## Does it still stand?
 
-Yes. A steady 8,000 a second was beyond it. One run at `8bf9848` kept a p99 of about 350 ms for ten seconds, and then shed load, with a p99
-of 3.8 s overall. That is when every follower takes its first snapshot under load, but we have not shown it to be the cause.
+Yes. What a host with IFMA now sustains is still to be measured, by `custody bench handover --steady 30 --rate 20000` on an idle one.

@@ -34,7 +34,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 21 | [Nonces and priorities](21-nonces-and-priorities.md) | A sweep's nonces are made ahead, and its threads yield to a payout at once. |
 | 22 | [The gateway's index](22-gateway-index.md) | The index is a prefix of the log that never syncs, and the API refuses what it does not understand. |
 | 23 | [The client and overload](23-client-and-overload.md) | A client sends each request to all its gateways and keeps a fixed window, and a gateway shares its room fairly among accounts. |
-| 24 | [The cost of a request](24-cost-of-a-request.md) | Requests are checked in batches, and blocks grow under a heavy load. |
+| 24 | [The cost of a request](24-cost-of-a-request.md) | Every node checks every request, in batches, and blocks grow under a heavy load. |
 | 25 | [The stand-in ledger](25-stand-in-ledger.md) | Our ledger refuses what it does not model, so that it hides no bug. |
 | 26 | [Measuring waits](26-measuring-waits.md) | A wait runs from a request's scheduled time to the ledger's timestamp, and a refusal waits for ever. |
 | 27 | [Real machines and regions](27-real-machines.md) | We measure with a machine for each node, and imitate that network on one host. |
