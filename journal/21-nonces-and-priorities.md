@@ -77,8 +77,7 @@ sweeps also grew from six ledger blocks to six more than the depth (`90a1704`).
 thousand core-seconds for it, and the benchmark rotates 5 s after the coins have settled. A federation that has held its coins for a minute
 is ready, and `--warm-up` measures that case. We did not change the default, which would have hidden the miss.
 
-**The larger stockpile has since gone,** because it did not fit a signer's 256 MiB. With a limit of 200,000 (`5064ca2`), the largest signer still took
-272 MiB for 400,000 coins. So the limit is 131,072 again, and a nonce's memory is freed once it is used (`f70ab4f`).
+The larger stockpile [has since gone](#128-signers-and-400000-coins-again), because it did not fit a signer's memory.
 
 ## Smoothing a ceremony
 
@@ -164,5 +163,4 @@ Whether that sweep still takes no more than 16.7 s has not been measured on an i
 ## Does it still stand?
 
 Yes, but we chose the stockpile and the idle class when a signature cost over 3 ms, and it [now costs 0.5](02-curve-arithmetic.md). We have
-not yet measured whether they still earn their lines, on one host or with a machine for each node. The stockpile covers a vault of about
-170,000 coins at 43-of-64, and a larger one has the rest of its nonces made during the sweep.
+not yet measured whether they still earn their lines, on one host or with a machine for each node.
