@@ -238,4 +238,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `7828388` | Its new profile `priced`, four runs as it was written | Every price matched the documents. The first run **failed** a new clause by 0.2%, which had left out the documented top-up from a leader's savings. The second **failed** on a mistake in the script, and the third in one falsification. The fourth **failed** on the stale quote above |
 | `d132200` with `5ccb37e` | The second checker at load averages of 50 to 165: the default and `priced` seed 2 on two cores each, `priced` seed 1, `hostile` seed 2, `lean` seed 2, and 43-of-64 | `lean` **failed** two clauses: its own miner slipped in a block, so the deposit was never lost. With that mended (`638cfbc`) the same seed passed. The rest passed |
 | `fe0fad2` | The second checker again, after the last fixes, at load averages of 25 to 75: all four profiles with their tampering, the interface, and 43-of-64 | All passed at the first try. The longest wait from acceptance to the ledger was 12 s, under `hostile` |
-| `ca1c316` | `lab/chaos greedy 1 1`, which then had four signers | **Failed:** the first ceremony aborted, and named the greedy member alone. The test was wrong. With four signers `min_ready` is four, so a member that posts a false share proof may abort its own rotation, as SECURITY.md says. It now has seven, with the same seed, attacks and limits |
+| `ca1c316` | `lab/chaos greedy 1 1`, which then had four signers | **Failed:** the first ceremony aborted, and named the greedy member alone. The test was wrong. With four signers `min_ready` is four, so a member whose proof is false, or stuck behind its own junk, may abort its own rotation, as SECURITY.md says. We first gave it seven signers, but a second reader saw that signing could then spare an honest one. It keeps four, and that rotation now needs exactly the honest members' proofs |
