@@ -33,6 +33,11 @@ pub struct Quote {
 }
 
 impl Params {
+    /// Whether users pay for all that they add.
+    pub(crate) fn are_prices_on(&self) -> bool {
+        self.fee_cover_percent >= 100
+    }
+
     /// What a user is charged for this ledger fee.
     pub(crate) fn cover(&self, ledger_fee: Amount) -> Amount {
         ledger_fee * self.fee_cover_percent / 100

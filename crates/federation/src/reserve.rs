@@ -2,6 +2,7 @@
 //!
 //! What we have promised is paid whatever the reserve holds. New withdrawals come next. Anyone can send us any number of
 //! small coins, cheaply while fees are low, so those get only what a handover of the large ones would leave.
+//! With prices on that holds until an epoch's final pass, and its retirement then waits for no reserve.
 
 use bitcoin::{Amount, SignedAmount};
 
@@ -25,7 +26,7 @@ pub(crate) enum Priority {
     Owed,
     /// Handing over large coins. It may overdraw the reserve too, since a handover must end, but not in a spike.
     Handover,
-    /// Writing off coins that are not worth their fee, so that their epoch can retire. It must not overdraw the reserve.
+    /// Writing off coins that are not worth their fee, so that their epoch can retire. It needs a reserve that can bear it.
     WriteOff,
     /// A new withdrawal, which must leave the reserve at its floor.
     Withdrawal,

@@ -47,6 +47,8 @@ pub(crate) struct Planner {
     last_activity: Option<Uptime>,
     /// The value of all coins that withdrawals can use, now or once settled, at the last review.
     vault_value: Amount,
+    /// The most that this has been.
+    peak_value: Amount,
     /// Whether coins or keys have changed, so that there may be more than payouts to plan.
     review_due: bool,
 }
@@ -63,6 +65,7 @@ impl Planner {
             last_unfunded: None,
             last_activity: None,
             vault_value: Amount::ZERO,
+            peak_value: Amount::ZERO,
             review_due: false,
         }
     }
@@ -116,6 +119,7 @@ impl State {
             return;
         }
         self.planner.vault_value = self.free_value() + self.arriving_value();
+        self.planner.peak_value = self.planner.peak_value.max(self.planner.vault_value);
         self.plan_sweeps();
         self.plan_moves();
         self.plan_upkeep();

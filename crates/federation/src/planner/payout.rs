@@ -179,7 +179,7 @@ impl State {
     /// The recipient of an oversized payout could keep any child out, so that pays the maximum and needs none, provided
     /// that its account is charged for it.
     fn is_prepaid(&self, vbytes: u64) -> bool {
-        vbytes > MAX_PAYOUT_VBYTES && self.params.fee_cover_percent >= 100
+        vbytes > MAX_PAYOUT_VBYTES && self.params.are_prices_on()
     }
 
     fn max_payout_vbytes(&self) -> u64 {

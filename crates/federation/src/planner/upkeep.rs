@@ -14,6 +14,8 @@ use crate::{
 
 /// After this long with no deposit or withdrawal, and no less than a settlement, splits may borrow the whole vault.
 const IDLE_MS: u64 = 30_000;
+/// Splits overlook a fall of the vault's value by up to this factor.
+const MOST_SHRINKAGE: u64 = 4;
 /// Half of the vault is gathered into pieces if it lies in no more than one coin in this many.
 const FEW_COINS: u64 = 20;
 /// While fees are low, the pool is merged down to this share of `max_coins`. The rest is room for when they are not.
@@ -45,10 +47,18 @@ impl State {
         let idle_ms = IDLE_MS.max(self.planner.settle_ms);
         let is_idle = self.planner.last_activity.is_none_or(|last| self.uptime.since(last) > idle_ms);
         let spare = if is_idle { Amount::MAX } else { liquidity.for_upkeep() };
-        let mut giants = pool.largest_first().take_while(|coin| coin.amount >= self.piece() * 2);
+        let mut giants = pool.largest_first().take_while(|coin| coin.amount >= self.least_giant());
         let coin = giants.find(|coin| coin.amount <= spare)?;
         self.draft_pieces(Purpose::Split, self.active_epoch(), vec![coin])
             .filter(|draft| draft.change.len() > 1)
+    }
+
+    /// Two pieces. With prices on, deposits have paid for their pieces and withdrawals pay for none, so the pieces of
+    /// a vault that has shrunk are measured as at its peak, within a bound that keeps it liquid.
+    fn least_giant(&self) -> Amount {
+        let at_peak = self.planner.peak_value / self.params.pool_coins;
+        let most = if self.params.are_prices_on() { self.piece() * MOST_SHRINKAGE } else { self.piece() };
+        at_peak.clamp(self.piece(), most) * 2
     }
 
     fn draft_merge(&self, pool: &Pool, liquidity: &Liquidity) -> Option<Draft> {
@@ -68,7 +78,7 @@ impl State {
         let count_to_reach = |amount: Amount, most: u64| {
             pool.count_to_reach(amount.checked_sub(liquidity.borrowed).unwrap_or_default(), most as usize)
         };
-        let is_asked = self.params.fee_cover_percent >= 100 && self.lacks_liquidity();
+        let is_asked = self.params.are_prices_on() && self.lacks_liquidity();
         let count = if is_asked && count_to_reach(self.ordinary_amount(), ORDINARY_INPUTS).is_none() {
             pool.count() as usize
         } else {

@@ -146,6 +146,34 @@ fn whatever_an_account_does_in_an_unchanged_market_the_reserve_gains() {
     }
 }
 
+/// Each step leaves the other coins larger beside the vault, and every one of them used to be split again.
+#[test]
+fn an_owner_of_nearly_the_whole_vault_who_leaves_in_steps_costs_the_reserve_nothing() {
+    let params = Params { fee_cover_percent: 125, min_deposit: sats(40_000), ..Params::default() };
+    let mut start = World::funded(params, &[BTC / 50; 500]);
+    start.market = FeeRate(10);
+    come_to_rest(&mut start);
+    for kept_percent in [75, 45, 25, 12] {
+        let mut world = start.clone();
+        world.pay(&world.address(0), &[2_550 * BTC], Some(Memo::Account(world.account())));
+        come_to_rest(&mut world);
+        let mut vault = 2_560 * BTC;
+        while vault > 10 * BTC {
+            let left = (vault / 100 * kept_percent).max(10 * BTC);
+            // In parts, since an oversized payout would pay the highest rate.
+            for _ in 0..4 {
+                withdraw(&mut world, (vault - left) / 4);
+                world.wait(1_000);
+                (0..2).for_each(|_| world.settle());
+            }
+            come_to_rest(&mut world);
+            vault = left;
+        }
+        let gain = reserve(&world) - reserve(&start);
+        assert!(!gain.is_negative(), "steps that keep {kept_percent}% gain {gain}");
+    }
+}
+
 #[test]
 fn deposits_pay_for_their_sweep() {
     let after_a_handover = |deposits: &[u64]| {

@@ -66,6 +66,8 @@ pub struct World {
     pub unsigned: BTreeSet<Epoch>,
     /// Whether a retired epoch's operators switch off, for good.
     pub operators_leave: bool,
+    /// Whether the test is about dust that the reserve cannot bear.
+    pub dust_may_overdraw: bool,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
     next_paid: Sequence,
@@ -118,6 +120,7 @@ impl World {
             market: FeeRate(1),
             unsigned: BTreeSet::new(),
             operators_leave: false,
+            dust_may_overdraw: false,
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
             next_paid: Sequence(0),
@@ -168,7 +171,7 @@ impl World {
             event => matches!(event, Event::CoinLeft { .. }),
         };
         let last_cost = events.iter().rfind(|e| matches!(e, Event::Planned { .. } | Event::CoinLeft { .. }));
-        let is_overdrawn = || self.state.books().reserve.is_negative();
+        let is_overdrawn = || self.state.books().reserve.is_negative() && !self.dust_may_overdraw;
         assert!(!(last_cost.is_some_and(is_for_dust) && is_overdrawn()), "dust has overdrawn the reserve");
         for event in &events {
             if let Event::Planned { transaction } = event {
