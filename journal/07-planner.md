@@ -202,6 +202,20 @@ coin again, [on every node](24-cost-of-a-request.md#third-attempt). We first lef
 - At first every batch waited out its interval, and four tests failed that withdraw once and expect a payout. They were right, since on a
   quiet federation that is 85 ms for nothing. A request that ends a quiet second now goes at once (`3ba95c9`).
 
+## Splits in a vault that shrinks
+
+A piece is a share of the vault, so each time that the vault halved, every coin became a giant and was split. A deposit pays for its pieces, and a withdrawal for none. A hostile review
+used that: pay in 255 times the vault, and take it out in steps. With prices on, a coin is now split only if it is worth two pieces of the vault at its peak, or eight of today's.
+A vault that has not shrunk is planned as before. This is what the reserve gains in one round, at 10 sat/vB and 500 pieces, in the test `an_owner_of_nearly_the_whole_vault_…`:
+
+| Each step leaves | 75% | 45% | 25% |
+|---|---|---|---|
+| Before | −0.0081 BTC | −0.0073 | 0.0109 |
+| Now | 0.0079 | 0.0062 | 0.0062 |
+
+Of nine sizes of step, from 90% to 12%, the worst gained 0.0050 BTC. We weighed two other cures and built neither. Charging withdrawals for pieces would raise every honest large withdrawal's price.
+Measuring by the peak alone would let a whale leave the vault in a few coins for good.
+
 ## Does it still stand?
 
 Yes, with these limits.
