@@ -129,6 +129,10 @@ fn a_short_life() -> World {
     let unbounded = Request { max_fee: None, ..world.request(10_000) };
     world.ask(&unbounded);
     world.settle();
+    // The vault shrinks by more than half, and its pieces are not split for that.
+    assert!(matches!(world.withdraw(6 * BTC), federation::Event::Accepted { .. }));
+    world.wait(1_000);
+    world.advance(4);
 
     world.reorganise(3);
     world.advance(5);
