@@ -29,17 +29,18 @@ Each later fix asked the reserve a question of its own, until there were seven, 
 so with a small reserve one jump in fees kept the old epoch from ever retiring. Since `b45ad23` every fee has one of [six priorities](../docs/protocol.md#planning), and
 `State::affordable` alone says what each may spend. Small coins wait only so that withdrawals can go on: once those have stopped, they are swept with the rest.
 
-**What it costs.** With flat fees, enough small coins can make a retirement wait until fees fall or the reserve is topped up. The large coins are handed
+**What it costs.** Enough small coins can make a retirement wait until fees fall or the reserve is topped up. The large coins are handed
 over meanwhile, and withdrawals go on. We prefer that to spending depositors' money, since operators can end it at any time.
 
-## With prices on, a retirement does not wait
+## A retirement that waits for the reserve
 
 A hostile review showed that a depositor could use that wait to stall a handover, and that with an overdrawn reserve one coin of 330 sat was enough, since nothing was written off.
-So with prices on, once the grace window has settled and there is no spike, every coin is swept or left, whatever the reserve holds. Until then small coins still wait, which gives fees time to fall
-and operators time to top up. The two tests `with_prices_on_…` in `dust.rs` never retired before.
 
-This has a price. A deposit prepays its input at the rate of its day, so after a lasting rise the sweep can empty a thin reserve, and new withdrawals then wait for a top-up.
-Coins just above the bound for small ones could always do that. We keep the wait with flat fees, where dust would empty the reserve and pay nothing.
+| Option, with prices on | Verdict |
+|---|---|
+| In the final pass, sweep or leave every coin whatever the reserve holds (`0add285`) | We assumed that every deposit had prepaid its input, but one without a memo pays only when it is released. The first 100 seeds of `cargo simulate --profile priced` passed. Of the next 1,500, which had all passed before, 497 and 1243 failed: 200 or 400 such coins overdrew the reserve in a steady market, and in 1243 honest withdrawals were refused. That is worse than a late retirement |
+| **Built:** a reserve that is overdrawn already writes off what is not worth its fee | Waiting saved nothing there. A thin reserve still holds up a retirement |
+| Take the input's fee off a deposit without a memo when it settles | Not built. It would make the first option safe in a steady market, but changes what a held deposit is owed |
 
 The review also found that a sweep of dust alone can make a coin below the least change, which a later handover may leave. We did not mend that. A sweep has one signer, so it
 cannot borrow a large coin of the new key. Refusing to make the coin would turn a possible loss into a certain one: a lone deposit of 50,000 sat would be left at 1 sat/vB.

@@ -133,8 +133,8 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A member took a move that it had not yet looked for to be in the mempool, so one that nobody could sign got a child (thin-links seed 195) | A move is missing until it has been seen |
 | | With flat fees, a pinned oversized payout delays a retirement. A pin through a lasting rise costs the reserve about 650,000 sat | `genesis assemble` refuses flat fees for real coins (`3359e19`). The cost of a pin is **left** |
 | | An owner of 255 parts in 256 of the vault who withdraws in quarters costs the reserve 0.01 BTC in splits, at 10 sat/vB. With 15 parts in 16 the reserve still gains | [Splits come later in a vault that has shrunk](07-planner.md#splits-in-a-vault-that-shrinks), and the reserve gains |
-| | A thin or overdrawn reserve and small coins held up a retirement, in 7 of about 900 random histories | [With prices on it does not wait](11-dust.md#with-prices-on-a-retirement-does-not-wait). **Left** with flat fees, where a top-up ends it |
-| | A sweep of dust alone, or its child, can make a coin below the least change, which a later handover may leave | **Left.** The other choice is [to leave that dust at once](11-dust.md#with-prices-on-a-retirement-does-not-wait), which loses more |
+| | A thin or overdrawn reserve and small coins held up a retirement, in 7 of about 900 random histories | With prices on, an overdrawn reserve no longer does. **Left** for a thin one, where a top-up ends it: [never waiting failed priced seeds 497 and 1243](11-dust.md#a-retirement-that-waits-for-the-reserve) |
+| | A sweep of dust alone, or its child, can make a coin below the least change, which a later handover may leave | **Left.** The other choice is [to leave that dust at once](11-dust.md#a-retirement-that-waits-for-the-reserve), which loses more |
 | Review of `7ebe2eb`: keys and ceremonies | A verdict on other dealings confirmed a bad share, and reports from an earlier start made every node exit | [Every statement has a basis](29-what-a-statement-is-bound-to.md) (`2de7685`) |
 | | A signer trusted an altered snapshot on its own disk for ever | [It signs its own](17-trusting-a-snapshot.md#what-failed-a-nodes-own-disk) (`f1e6118`) |
 | | An abort named only the honest member that was down; junk could fill the state machine's thread; a new passphrase changed a key file's owner | `f1e6118` ([blame](03-key-generation.md#blame)) |

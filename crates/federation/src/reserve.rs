@@ -2,7 +2,6 @@
 //!
 //! What we have promised is paid whatever the reserve holds. New withdrawals come next. Anyone can send us any number of
 //! small coins, cheaply while fees are low, so those get only what a handover of the large ones would leave.
-//! With prices on that holds until an epoch's final pass, and its retirement then waits for no reserve.
 
 use bitcoin::{Amount, SignedAmount};
 
@@ -26,7 +25,7 @@ pub(crate) enum Priority {
     Owed,
     /// Handing over large coins. It may overdraw the reserve too, since a handover must end, but not in a spike.
     Handover,
-    /// Writing off coins that are not worth their fee, so that their epoch can retire. It needs a reserve that can bear it.
+    /// Writing off coins that are not worth their fee, so that their epoch can retire. It must not be what overdraws the reserve.
     WriteOff,
     /// A new withdrawal, which must leave the reserve at its floor.
     Withdrawal,
@@ -62,6 +61,8 @@ impl State {
         match priority {
             Priority::Owed => wanted,
             Priority::Handover if !self.is_fee_spike() => wanted,
+            // Waiting cannot save a reserve that is overdrawn already, and would let one coin stall the handover.
+            Priority::WriteOff if self.params.are_prices_on() && self.reserve.is_negative() => wanted,
             Priority::WriteOff => wanted.min(self.reserve),
             Priority::Handover | Priority::Withdrawal => after(0),
             // Small coins wait so that withdrawals can go on. Once those have stopped, waiting only stalls the handover.

@@ -3,8 +3,6 @@
 //! The sweep has no state of its own. At every review, whatever an old key holds beyond its float is swept, so
 //! late change, deposits in the grace window and rotations on top of one another need no special case.
 
-use bitcoin::Amount;
-
 use super::MAX_RESHAPED_PER_BLOCK;
 use crate::{
     Epoch, Event, Planned, Purpose, State,
@@ -48,7 +46,7 @@ impl State {
             let mut inputs: Vec<Coin> = worthwhile.take(self.max_inputs()).collect();
             let small = inputs.iter().filter(|coin| self.params.is_small(coin)).count();
             let fee = self.sweep_fee_rate().of(Size::of(small, 1).vbytes());
-            if small > 0 && !self.may_clear(epoch, Priority::SmallCoins, fee) {
+            if small > 0 && !self.can_pay(Priority::SmallCoins, fee) {
                 inputs.truncate(inputs.len() - small);
                 if inputs.is_empty() {
                     return;
@@ -78,25 +76,14 @@ impl State {
             .sum()
     }
 
-    /// Whether it is too late to hope for lower fees: the grace window has settled, and there is no spike.
-    fn is_last_chance(&self, epoch: Epoch) -> bool {
-        self.epoch_state(self.activated(epoch)) != EpochState::Grace && !self.is_fee_spike()
-    }
-
-    /// Whether the reserve may bear this cost of emptying an old key. With prices on, each deposit has prepaid its
-    /// input, so a retirement never waits for the reserve. With flat fees that would let dust empty it for nothing.
-    fn may_clear(&self, epoch: Epoch, priority: Priority, cost: Amount) -> bool {
-        (self.params.are_prices_on() && self.is_last_chance(epoch)) || self.can_pay(priority, cost)
-    }
-
-    /// Writes off coins that are not worth their fee, unless fees may yet fall.
+    /// Writes off coins that are not worth their fee, but only in the final pass and in no spike: fees may yet fall.
     fn leave_the_rest(&mut self, epoch: Epoch) {
-        if !self.is_last_chance(epoch) {
+        if self.epoch_state(self.activated(epoch)) == EpochState::Grace || self.is_fee_spike() {
             return;
         }
         let coins: Vec<Coin> =
             self.vault.pool(epoch).into_iter().flat_map(|pool| pool.largest_first()).collect();
-        if !self.may_clear(epoch, Priority::WriteOff, value_of(&coins)) {
+        if !self.can_pay(Priority::WriteOff, value_of(&coins)) {
             return;
         }
         self.vault.take(epoch, &coins);

@@ -122,33 +122,21 @@ fn no_epoch_waits_for_the_move_of_dust_without_a_memo() {
     assert!(world.is_retired(0));
 }
 
-/// With prices on, hands over 100 large coins and these small ones, after a lasting rise and with no top-up.
-fn hand_over_with_prices(reserve: u64, small: &[u64], memo: Option<Memo>) -> World {
+/// The sweep of the large coins overdraws the reserve, and nobody tops it up.
+#[test]
+fn with_prices_on_an_overdrawn_reserve_and_one_dust_coin_hold_up_no_retirement() {
     let params =
         Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 100, ..Params::default() };
-    let mut world = World::unfounded(params, 100 * BTC - reserve);
+    let mut world = World::unfounded(params, 100 * BTC);
     world.dust_may_overdraw = true;
     world.finish_ceremony();
     world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
-    world.pay(&world.address(0), small, memo);
+    world.pay(&world.address(0), &[330], Some(Memo::Reserve));
     world.settle();
     world.market = LASTING_RATE;
     world.advance(20);
     world.rotate(4..8);
     world.advance(40);
-    world
-}
-
-#[test]
-fn with_prices_on_no_retirement_waits_for_a_reserve_that_is_too_thin_for_its_small_coins() {
-    let world = hand_over_with_prices(200_000, &[40_000; 2_000], MALLORY);
-    assert!(world.is_retired(0) && !world.state.books().coins.contains_key(&federation::Epoch(0)));
-    assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
-}
-
-#[test]
-fn with_prices_on_an_overdrawn_reserve_and_one_dust_coin_hold_up_no_retirement() {
-    let world = hand_over_with_prices(0, &[330], Some(Memo::Reserve));
     assert!(world.state.reserve().is_negative() && world.is_retired(0));
     assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 1);
 }
