@@ -38,7 +38,7 @@ A hostile review showed that a depositor could use that wait to stall a handover
 
 | Option, with prices on | Verdict |
 |---|---|
-| In the final pass, sweep or leave every coin whatever the reserve holds (`bc35cbe`) | We assumed that every deposit had prepaid its input, but one without a memo pays only when it is released. The first 100 seeds of `cargo simulate --profile priced` passed. Of the next 1,500, which had all passed before, 497 and 1243 failed: 200 or 400 such coins overdrew the reserve in a steady market, and in 1243 honest withdrawals were refused. That is worse than a late retirement |
+| In the final pass, sweep or leave every coin whatever the reserve holds (`cd3267e`) | We assumed that every deposit had prepaid its input, but one without a memo pays only when it is released. The first 100 seeds of `cargo simulate --profile priced` passed. Of the next 1,500, which had all passed before, 497 and 1243 failed: 200 or 400 such coins overdrew the reserve in a steady market, and in 1243 honest withdrawals were refused. That is worse than a late retirement |
 | **Built:** a reserve that is overdrawn already writes off what is not worth its fee | Waiting saved nothing there. A thin reserve still holds up a retirement |
 | Take the input's fee off a deposit without a memo when it settles | Not built. It would make the first option safe in a steady market, but changes what a held deposit is owed |
 
