@@ -37,6 +37,10 @@ features of all that it builds at once, so the production binary is built alone,
 - `cargo deny` checks its dependencies' licences and sources, and bans a system OpenSSL.
 - The tests that follow the operating guide run their nodes and commands with it. Only their ledger comes from the lab.
 
+**The binary is built from 406 other crates, where the one binary had 430** (`cargo tree -p cli --edges normal`, counting each version once). Leaving the lab out saved only four. Most of
+the rest went with the URL parser's Unicode tables, since host names are ASCII, and with a second version of `toml`. `age` brings 50 and `fjall` 16, and we kept both rather than write our own file encryption or storage.
+`commonware` brings a benchmarking library and OpenTelemetry, which none of its features turns off.
+
 ## Does it still stand?
 
 Yes, with these limits.
