@@ -240,3 +240,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `fe0fad2` | The second checker again, after the last fixes, at load averages of 25 to 75: all four profiles with their tampering, the interface, and 43-of-64 | All passed at the first try. The longest wait from acceptance to the ledger was 12 s, under `hostile` |
 | `ca1c316` | `lab/chaos greedy 1 1`, which then had four signers | **Failed:** the first ceremony aborted, and named the greedy member alone. The test was wrong. With four signers `min_ready` is four, so a member whose proof is false, or stuck behind its own junk, may abort its own rotation, as SECURITY.md says. We first gave it seven signers, but a second reader saw that signing could then spare an honest one. It keeps four, and that rotation now needs exactly the honest members' proofs |
 | `4ac3118` | The same after one more change to the rules, at load averages of 160 to 260, without 43-of-64 | The default profile, `lean`, `priced` and the interface passed. `hostile` was **cut short** before it was judged, and was not run again. Its log had **stood still for 147 s** from the moment of the split, and then everything settled. No replica answered even itself or our own calls, which all pass the checker's relays. So the likely cause is the relays' search of `/proc` on the crowded host, but **that is not shown** |
+| `e2ab960` | `lab/outside/run --tamper --profile hostile` once more, on an idle host, to see whether that stall was the system's | All 73 clauses and their tamperings passed. That fits the relays as the cause, but does not prove it |
