@@ -69,12 +69,31 @@ why. With few readers the budget came to 2.1 MB a second, and junk made nearly e
 a block to its peers and readers. Some of its own views failed, the timeouts doubled, and the stalling leader got twice as long to stall in.
 A test of each defence by itself would not have shown this.
 
-## Since then, on a busy host only
+## With the smaller budget
 
 The budget is now at most a sixteenth of the link, however few the readers (`001eb9c`), and [the entry on flow control](14-log-flow-control.md) has what that gained.
 **The target of twice the control is still missed.** A leader whose proposal starts and never arrives costs a whole view timeout of 900 ms in every round, and that alone is more than the target allows.
 
-These runs are of `7f34706`, on 32 vCPUs that were shared with builds and other tests, at a load average of 100 to 290. They say little about speed.
+These are `custody chaos --profile greedy --seed N` at `fe0fad2`, with its two handovers, on 32 idle vCPUs of AMD EPYC without AVX-512 IFMA. **All 14 runs passed:** no ceremony
+aborted, and every honest request was accepted and paid. The first two rows had the host to themselves. The others had 8 vCPUs each, beside one another and `bench vault`.
+
+| Greedy | Seeds | Worst 5 s p99, ms | Median, ms | Longest key generation, s |
+|---|---|---|---|---|
+| **all five** | 1, 2, 3 | **5,222, 2,840, 3,061** | 1,804, 1,717, 1,886 | 7.6, 7.5, 7.9 |
+| nobody | 1, 2, 3 | **12,050**, 446, 441 | 371, 343, 343 | 1.2, 1.1, 1.2 |
+| nobody, again | 1, 1, 2, 3 | 456, 448, 466, 451 | 343, 346, 344, 348 | 1.2 in each |
+| the replica | 2, 3 | 2,398, 1,303 | 629, 590 | 2.3, 2.8 |
+| all but the replica | 2, 3 | 775, 957 | 510, 539 | 1.5, 1.7 |
+
+So all five cost 6 to 12 times the usual control. The replica alone costs 3 to 5 times, and the other four together about twice, so the harms still multiply.
+
+**One control had a wait of 12 s, and we do not know why.** Nobody was greedy, and nearly all of it passed before a leader proposed the request. Other tenants took only 1 s of processor time in that run,
+and we did not keep its logs. It did not recur in four more controls, during which a probe saw no pause of the clock or the disk above 0.4 s. It may have been the host's disk, or a rare stall of the log.
+We do not count seed 1 as meeting the target.
+
+### On a busy host
+
+These earlier runs are of `7f34706`, on 32 vCPUs that were shared with builds and other tests, at a load average of 100 to 290. They say little about speed.
 
 | How it ran | Result |
 |---|---|
@@ -83,7 +102,7 @@ These runs are of `7f34706`, on 32 vCPUs that were shared with builds and other 
 | seeds 1 to 3 and their three controls, all at once and on any vCPU | the controls passed, with 1,166 to 1,924 ms. **All three greedy runs failed:** their first ceremony aborted |
 
 We suspected the feeds' new slices, since a feed that is woken late never makes the time up. So we ran three seeds with that mended beside three without, in the same way.
-None of the six had a key after 80 s, so that was not the cause, and we dropped the change. A starved host is the likely one, but we have not shown it.
+None of the six had a key after 80 s, so that was not the cause, and we dropped the change. A starved host is the likely one. The same three seeds of later code passed on an idle host, which fits that but does not prove it.
 
 ## What we got wrong
 

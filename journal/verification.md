@@ -225,7 +225,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `5eb6746` | The gateway's tests, twice | The first run **failed** on a busy host, and its output was lost. The second passed, as did four more of the two tests that prices had changed |
 | `316ca67` | 300 simulator seeds with prices, eight planted bugs in them, and the second checker's interface | All passed, and all eight were caught |
 | `c1d4eef` | The second checker, judging young credit, on a badly overloaded host | `lean` passed. `hostile` **failed** one clause of 73: a pinned payout took over three blocks, since the profile had not set `fee_patience_blocks` to 3 |
-| `7f34706` | The greedy profile, seeds 1 to 3 beside their controls, at a load average of 180 | The controls passed. All three greedy runs **failed** with an aborted ceremony, [probably for lack of processors](30-greedy-parties.md#since-then-on-a-busy-host-only). Seed 1 passed by itself on two vCPUs |
+| `7f34706` | The greedy profile, seeds 1 to 3 beside their controls, at a load average of 180 | The controls passed. All three greedy runs **failed** with an aborted ceremony, [probably for lack of processors](30-greedy-parties.md#on-a-busy-host). Seed 1 passed by itself on two vCPUs |
 | `7ebe2eb` to `e2cf289` | A second reader went through every changed test, checker, client and CI step, and planted 10 defects: in the log's budget, its fair queue, rejoining, the takeover of sweeps and merging | Each was caught, but one only by a new test and not by the old one that is named for it. No seed's script and no CI step was lost. The findings are above |
 | `ad716ad` | The signer's 98 tests with `max_fee_rate` back at 500, where they now have 30 | Seven **failed** on their counts, since the tiny vault's payouts then take five coins. With 30 they take one, as they always did, so it stays |
 | `026f6e5`, `7204c0d` | Thin links, seed 3; the greedy profile with only the gateway, the account or the outsider, and its control. By the author, on four busy vCPUs | All passed, with a worst 5 s p99 of 472, 908 and 520 ms against 503. A debug build with all attacks at once passed too, but was starved, and its longest wait was 99 s |
@@ -241,3 +241,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `ca1c316` | `lab/chaos greedy 1 1`, which then had four signers | **Failed:** the first ceremony aborted, and named the greedy member alone. The test was wrong. With four signers `min_ready` is four, so a member whose proof is false, or stuck behind its own junk, may abort its own rotation, as SECURITY.md says. We first gave it seven signers, but a second reader saw that signing could then spare an honest one. It keeps four, and that rotation now needs exactly the honest members' proofs |
 | `4ac3118` | The same after one more change to the rules, at load averages of 160 to 260, without 43-of-64 | The default profile, `lean`, `priced` and the interface passed. `hostile` was **cut short** before it was judged, and was not run again. Its log had **stood still for 147 s** from the moment of the split, and then everything settled. No replica answered even itself or our own calls, which all pass the checker's relays. So the likely cause is the relays' search of `/proc` on the crowded host, but **that is not shown** |
 | `e2ab960` | `lab/outside/run --tamper --profile hostile` once more, on an idle host, to see whether that stall was the system's | All 73 clauses and their tamperings passed. That fits the relays as the cause, but does not prove it |
+| `fe0fad2` | The greedy profile on an idle host: seeds 1 to 3, four runs of its parts, and seven controls | All passed. The worst 5 s p99 **missed** its target, at 2.8 to 5.2 s against 0.45. One control had [a wait of 12 s that is **not explained**](30-greedy-parties.md#with-the-smaller-budget) |
+| `7ebe2eb`, `fe0fad2` | The default handover on one host, three pairs | All were correct, and nothing was refused. The waits' ranges overlap, and [overhead **rose** in every pair](../docs/performance.md#on-one-host-without-ifma) |
+| `fe0fad2` | `bench vault --reserve-btc 10`, five seeds: `year`, `quarter`, `hostile-clients`, `outbid` and the nine of `fee-market` | All were correct, and no honest request was refused or late. The table is as it was at `2605581`. It was not run again after the rules changed in `4ac3118` |
