@@ -69,7 +69,7 @@ refused. Part of the gain is due to the choice of gateway and of the payouts' le
 Bold figures miss their targets. With a leader paused, the slowest request of each second waits about 680 ms once its views are being
 skipped; the miss is the first second. We did not split that between its timeout and the move of its readers.
 
-[Later runs, at `a2cc236`](../docs/performance.md#a-machine-for-each-node), show that one run says little about thin links: at 20 Mbit/s the
+[Later runs, at `a2cc236`](27-real-machines.md#on-the-byte-budget), show that one run says little about thin links: at 20 Mbit/s the
 worst 5 s ranged from 2,115 to 5,460 ms.
 
 On the byte budget, a paused eastern leader still gave 962 ms (`cf7df24`). A leader timeout of 200 ms gave 902, which is no clear gain in one run each, so we kept 350. With it the slowest request

@@ -100,6 +100,37 @@ load, of which only the first has 40,000 coins. The ledger and the gateways neve
 In the run in regions, most tunnels of one replica and some of one signer were down throughout. That was not planned, and it is why those
 power cuts missed the sweeps.
 
+## On the byte budget
+
+We measured again at `fe0fad2`, after the log had been given [a budget and paced feeds](14-log-flow-control.md#pacing-on-real-machines), and the client had begun to
+[call every gateway at once](23-client-and-overload.md). The benchmark now had a machine of its own. [docs/performance.md](../docs/performance.md#a-machine-for-each-node) has every run.
+The two series ran on different machines and not in turn, so small differences mean little.
+
+| | Target | `a2cc236` | `fe0fad2` |
+|---|---|---|---|
+| delays only: the worst 5 s p99, ms | 480 | 465, 475, 454 | 474, **495**, **496** |
+| its sweep, s | no longer | 3.8, 3.8, 3.8 | **4.3, 4.4, 4.2** |
+| the sweep with 21 flooders, s | three times that | 21.1, 23.2, 22.0 | 8.8, 7.3, 7.5 |
+| near replicas: the worst 5 s p99, ms | 330 | not run | 248, 248, 251 |
+| 100 Mbit/s and 40,000 deposits | 700 | 1,145 | 626, 667, 662 |
+| 20 Mbit/s | 2,000 | 5,460, 2,115, 4,908 | **2,169**; a second run timed out in funding, with a signer absent |
+| the eastern replica paused; killed | 750 | 1,009; not run | **979; 1,024** |
+| the payout leads paused; killed | 750 | not run | **923**; 474 |
+| the eastern gateway paused; killed | 750 | not run | 489; 509 |
+
+The record of each request's wait says when it was planned, which places each miss.
+
+- **Delays only.** The slowest waits are 450 to 485 ms even before the rotation, and about 330 of them pass before planning. So the miss is the log's own round trips, and the handover adds
+  only about 20 ms. [Nearer replicas](../docs/operating.md) are the cure that we have. We do not know why the sweep is half a second longer.
+- **A failed leader of the log.** The log stood still for 0.6 s, and the slowest requests were planned after 0.8 s. Killing the leader costs as much as pausing it, so a closed connection
+  saves no timeout. Afterwards every quorum spans the longest links, which by itself uses nearly all of the target.
+- **A paused payout lead.** The slowest request was planned after 268 ms, and waited 720 more for a stand-by to take over and pay. Waits were normal within two seconds. A killed lead cost nothing that we could see.
+- **20 Mbit/s.** The log's longest gap was 0.2 s, where it used to be over 2 s. The peak is in the sweep, and comes after planning. We suspect
+  [the ledger's blocks](21-nonces-and-priorities.md#pacing-the-sweep-on-thin-links), which are nearly half of what a signer receives.
+
+Near replicas had a cost that we had not looked for. With `batch_interval_ms` at 25 each block is still a batch, but blocks come more than twice as often, and the overhead
+was 41 to 75 vB a withdrawal against 20 to 25. The default of 85 ms should win most of that back for up to 60 ms of waiting. We have not run it.
+
 ## What failed: replicas that turned each other away
 
 The first runs in regions met the targets. Then some did not, from their first second and before any fault had begun. Of eleven runs at

@@ -210,7 +210,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `ce82b2c`, `c23fc24` | The second checker's `hostile` seed 64 at 43-of-64, twice | **Both were cut short,** to free the machine. In the first the log stood still for 58 s, probably through the checker's own relays. In the second, ten clauses could not hold on the cut record, and the rest did |
 | `75b6bd0` | The same, to its end | All 71 clauses held. The longest wait was 40.7 s |
 | `a2cc236` | Full seeds 42, 403 and 407, on 4 vCPUs with IFMA and on 8 without | All six passed. The longest wait was 72 s |
-| `a2cc236` | 21 handovers on 74 machines in four regions, under faults | No promise was broken, and nothing was refused. Eight [missed their target](../docs/performance.md#a-machine-for-each-node) for the wait |
+| `a2cc236` | 21 handovers on 74 machines in four regions, under faults | No promise was broken, and nothing was refused. Eight missed their target for the wait |
 | `c23fc24` | All tests on two vCPUs | All 640 passed, in 11.5 minutes |
 | `a2cc236`, `f0a6483` | `.ci/run` | Passed, in 1,422 and 1,426 s |
 | `b45ad23` to `5dde52a` | The simulator's hostile ledger, after each change to the children | 1 of 300 seeds **failed**, then 1 of 2,000 (1143: an eviction was shown late, and not again after the relayer was rewritten), 2 of 1,500, and 2 of 3,000. At the default patience none of 1,000 did |
@@ -244,3 +244,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `fe0fad2` | The greedy profile on an idle host: seeds 1 to 3, four runs of its parts, and seven controls | All passed. The worst 5 s p99 **missed** its target, at 2.8 to 5.2 s against 0.45. One control had [a wait of 12 s that is **not explained**](30-greedy-parties.md#with-the-smaller-budget) |
 | `7ebe2eb`, `fe0fad2` | The default handover on one host, three pairs | All were correct, and nothing was refused. The waits' ranges overlap, and [overhead **rose** in every pair](../docs/performance.md#on-one-host-without-ifma) |
 | `fe0fad2` | `bench vault --reserve-btc 10`, five seeds: `year`, `quarter`, `hostile-clients`, `outbid` and the nine of `fee-market` | All were correct, and no honest request was refused or late. The table is as it was at `2605581`. It was not run again after the rules changed in `4ac3118` |
+| `fe0fad2` | 19 handovers with a machine for each node in four regions: delays, floods, thin links, and a paused or killed replica, gateway or payout lead | No promise was broken, and nothing was refused. Six [**missed** their target for the wait](27-real-machines.md#on-the-byte-budget). One signer's machine was lost before the last, and we do not know why. A twentieth run, at 20 Mbit/s without that signer, **timed out** after 150 s of founding and funding, and was not repeated |
