@@ -151,7 +151,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Lying members could save up their turns, and then keep every honest member's entries waiting for up to 128 KiB of each of theirs | [No estimate, and no author is forgotten](14-log-flow-control.md#the-choice-part-by-part) |
 | | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it is for accounts with nothing waiting. **Left:** they can still add up to 10 s to the wait for acceptance |
 | | A leader that shows each block to a bare quorum can spend one and a half times its share. If requests also fill the other's, the log outgrows its paced feeds, and readers can lag by 2 MiB: 3 s at 100 Mbit/s, and 16 at 20 | **Left.** By arithmetic; no such attack was built |
-| Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. Only `State`'s methods and the `Event` that they emit still form a circle |
+| Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. The last circle, through `Event`, went when the types that events carry moved below it |
 | Second checker, with prices on | One silent gateway kept `account withdraw` waiting for its quote, so it signed a stale bound and was refused after a rise in fees | The other gateways are asked again meanwhile (`5ccb37e`) |
 
 ## Reviews and runs

@@ -3,7 +3,6 @@
 use bitcoin::{Amount, OutPoint, Txid};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{
     Epoch, Event, Height, Key, KeyId, Planned, State,
@@ -11,46 +10,10 @@ use crate::{
     coin::Coin,
     settlement::{Memo, Output},
 };
+pub use crate::{coin::Deposit, reasons::HoldReason};
 
 /// Blocks before a coinbase output can be spent.
 const COINBASE_MATURITY: u64 = 100;
-
-/// A payment to one of our addresses, in a settled block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[schema(as = SettledDeposit)]
-pub struct Deposit {
-    /// Its name, for good.
-    #[schema(value_type = String)]
-    pub outpoint: OutPoint,
-    /// Its value.
-    #[schema(value_type = u64)]
-    pub amount: Amount,
-    /// What the reserve took of that when it was credited to an account. It is 0 until then.
-    #[schema(value_type = u64)]
-    pub fee: Amount,
-    /// The account in its memo.
-    pub account: Option<Key>,
-    /// The epoch of the address that it paid.
-    pub epoch: Epoch,
-    /// The height of its block.
-    pub height: Height,
-}
-
-/// Why a deposit was not credited.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum HoldReason {
-    /// It paid an old address after the grace window.
-    Late,
-    /// It paid a key that had not been activated when its block settled.
-    Early,
-    /// Its transaction has no memo, or several that all come before it.
-    NoMemo,
-    /// It is below `min_deposit`.
-    Dust,
-    /// A miner paid it in a coinbase.
-    Coinbase,
-}
 
 /// A held deposit: a debt to whoever paid it, until the custodians release it to an account.
 #[derive(Clone, Debug, Serialize, Deserialize)]

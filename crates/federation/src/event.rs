@@ -8,11 +8,9 @@ use utoipa::ToSchema;
 
 use crate::{
     CeremonyId, Checkpoint, Digest, Epoch, Height, Key, PlanNumber, Planned, Purpose, Request, Sequence,
-    ceremony::{AbortReason, Exclusion},
-    coin::Coin,
-    deposits::{Deposit, HoldReason},
+    coin::{Coin, Deposit},
+    reasons::{AbortReason, Deferral, Exclusion, HoldReason, Refusal},
     transaction::Payment,
-    withdrawals::{Deferral, Refusal},
 };
 
 /// One thing that happened. Members are given by name. Entries that are junk or repeats cause none.

@@ -36,6 +36,7 @@ pub mod params;
 pub mod planner;
 pub mod prices;
 pub mod published;
+mod reasons;
 pub mod request;
 mod reserve;
 pub mod rules;
@@ -49,7 +50,6 @@ pub mod vault;
 pub mod withdrawals;
 
 pub use bitcoin::{Amount, SignedAmount};
-pub use checkpoints::Checkpoint;
 pub use committee::{Card, Committee};
 pub use entry::{Basis, Body, Entry, Statement};
 pub use event::Event;
@@ -61,7 +61,8 @@ pub use state::State;
 pub use threshold::{MemberIndex, MemberSet};
 pub use transaction::{Planned, Purpose};
 pub use units::{
-    CeremonyId, Digest, Epoch, FeeRate, Height, Key, KeyId, PlanNumber, Position, Sequence, Timestamp, Uptime,
+    CeremonyId, Checkpoint, Digest, Epoch, FeeRate, Height, Key, KeyId, PlanNumber, Position, Sequence,
+    Timestamp, Uptime,
 };
 
 /// The canonical bytes of anything that is hashed, signed or logged.

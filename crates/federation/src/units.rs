@@ -173,3 +173,38 @@ pub(crate) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T
     values.sort_unstable();
     values.get(values.len().checked_sub(1)? / 2).copied()
 }
+
+/// Names one snapshot. As text it is `position-bytes-digest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Checkpoint {
+    /// The last block that it reflects.
+    pub position: Position,
+    /// Its length, which bounds what a liar can make a node download.
+    pub bytes: u64,
+    /// Its SHA-256 hash.
+    pub digest: Digest,
+}
+
+/// Text that does not name a checkpoint.
+#[derive(Debug, thiserror::Error)]
+#[error("a checkpoint is written position-bytes-digest")]
+pub struct BadCheckpoint;
+
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.position, self.bytes, self.digest)
+    }
+}
+
+impl FromStr for Checkpoint {
+    type Err = BadCheckpoint;
+    fn from_str(text: &str) -> Result<Self, BadCheckpoint> {
+        let parse = || {
+            let (position, rest) = text.split_once('-')?;
+            let (bytes, digest) = rest.split_once('-')?;
+            let position = Position(position.parse().ok()?);
+            Some(Self { position, bytes: bytes.parse().ok()?, digest: digest.parse().ok()? })
+        };
+        parse().ok_or(BadCheckpoint)
+    }
+}

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, Script};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
+pub use crate::reasons::{Deferral, Refusal};
 use crate::{
     Event, PlanNumber, Planned, Request, Sequence, State,
     books::signed,
@@ -24,46 +24,6 @@ pub const MAX_CLOCK_LEAD_MS: u64 = 2_000;
 const EXPIRY_MARGIN_MS: u64 = 30_000;
 /// Bounds the state while the ledger takes payouts but mines none.
 const MAX_UNSETTLED: u64 = 500_000;
-
-/// Why a request will never be paid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum Refusal {
-    #[error("the address is one of the federation's, or not of the five standard types")]
-    BadDestination,
-    #[error("the amount is below the dust limit of its address type")]
-    Dust,
-    #[error("the account does not hold the amount and its price")]
-    InsufficientBalance,
-    #[error("one transaction cannot fund the amount from the settled coins that are free")]
-    InsufficientLiquidity,
-    #[error("the reserve, which pays ledger fees, is too low for this payout")]
-    ReserveLow,
-    #[error("the price is more than the request's `max_fee`, or than `withdrawal_fee` if it has none")]
-    FeeTooLow,
-    #[error("the account's balance is not all available yet, since its latest deposits are still young")]
-    NotAvailable,
-}
-
-/// Why a request is left undecided.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum Deferral {
-    #[error("the federation has no active key yet")]
-    Founding,
-    #[error("the federation is halted by a deep reorganisation")]
-    Halted,
-    #[error("deposits that a deep reorganisation took away have left the federation short")]
-    Short,
-    #[error("payouts have fallen behind")]
-    Overloaded,
-    #[error("the time in the id is in the future")]
-    FutureId,
-    #[error("the coins that could fund the amount have not settled or seasoned yet")]
-    CoinsInFlight,
-}
 
 enum Rejection {
     /// With the price, if that is the reason.

@@ -19,9 +19,9 @@ use threshold::{
     Secret,
     keygen::{Context, Dealing, DeriveError, Escrow, GroupKey, Share},
 };
-use utoipa::ToSchema;
 
 pub use self::findings::Findings;
+pub use crate::reasons::{AbortReason, Exclusion};
 use crate::{
     CeremonyId, Committee, Digest, Epoch, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
     settlement::Observation, units::BlockName,
@@ -87,39 +87,6 @@ pub enum Phase {
     Activated { key: Arc<GroupKey> },
     /// It ended without a key. The members that `failed` were enough to cause that, whatever the others did.
     Aborted { reason: AbortReason, failed: Vec<MemberIndex> },
-}
-
-/// Why a dealer is not counted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Exclusion {
-    /// It had not dealt by the deadline, or by the time that the key was made without it.
-    Silent,
-    /// Its first dealing was malformed, or lacked a valid proof.
-    InvalidDealing,
-    /// A member proved that its share was wrong.
-    BadShare,
-    /// It had to post an escrow, and did not in time.
-    NoEscrow,
-    /// Its first escrow was malformed, left a member out, or was found invalid by more members than may lie.
-    InvalidEscrow,
-}
-
-/// Why a ceremony ended without a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum AbortReason {
-    /// The custodians voted for it. No member is blamed.
-    Vote,
-    /// Fewer than a threshold of dealers could be counted.
-    TooFewDealers,
-    /// Too few members checked their shares, checked the escrows or proved their share in time.
-    TooFewReady,
-    /// Enough members proved their share, and yet the committee did not sign with the key in time. Signing is not on
-    /// the log, so the log cannot tell who refused, and no member is blamed.
-    Unsigned,
-    /// The dealings sum to no usable key.
-    NoKey,
 }
 
 /// What a statement's basis names a dealing or an escrow by.

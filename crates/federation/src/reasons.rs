@@ -1,0 +1,93 @@
+//! The reasons that [events](crate::Event) give when a request, a deposit, a dealer or a ceremony does not succeed.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Why a request will never be paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("the address is one of the federation's, or not of the five standard types")]
+    BadDestination,
+    #[error("the amount is below the dust limit of its address type")]
+    Dust,
+    #[error("the account does not hold the amount and its price")]
+    InsufficientBalance,
+    #[error("one transaction cannot fund the amount from the settled coins that are free")]
+    InsufficientLiquidity,
+    #[error("the reserve, which pays ledger fees, is too low for this payout")]
+    ReserveLow,
+    #[error("the price is more than the request's `max_fee`, or than `withdrawal_fee` if it has none")]
+    FeeTooLow,
+    #[error("the account's balance is not all available yet, since its latest deposits are still young")]
+    NotAvailable,
+}
+
+/// Why a request is left undecided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Deferral {
+    #[error("the federation has no active key yet")]
+    Founding,
+    #[error("the federation is halted by a deep reorganisation")]
+    Halted,
+    #[error("deposits that a deep reorganisation took away have left the federation short")]
+    Short,
+    #[error("payouts have fallen behind")]
+    Overloaded,
+    #[error("the time in the id is in the future")]
+    FutureId,
+    #[error("the coins that could fund the amount have not settled or seasoned yet")]
+    CoinsInFlight,
+}
+
+/// Why a deposit was not credited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldReason {
+    /// It paid an old address after the grace window.
+    Late,
+    /// It paid a key that had not been activated when its block settled.
+    Early,
+    /// Its transaction has no memo, or several that all come before it.
+    NoMemo,
+    /// It is below `min_deposit`.
+    Dust,
+    /// A miner paid it in a coinbase.
+    Coinbase,
+}
+
+/// Why a dealer is not counted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Exclusion {
+    /// It had not dealt by the deadline, or by the time that the key was made without it.
+    Silent,
+    /// Its first dealing was malformed, or lacked a valid proof.
+    InvalidDealing,
+    /// A member proved that its share was wrong.
+    BadShare,
+    /// It had to post an escrow, and did not in time.
+    NoEscrow,
+    /// Its first escrow was malformed, left a member out, or was found invalid by more members than may lie.
+    InvalidEscrow,
+}
+
+/// Why a ceremony ended without a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AbortReason {
+    /// The custodians voted for it. No member is blamed.
+    Vote,
+    /// Fewer than a threshold of dealers could be counted.
+    TooFewDealers,
+    /// Too few members checked their shares, checked the escrows or proved their share in time.
+    TooFewReady,
+    /// Enough members proved their share, and yet the committee did not sign with the key in time. Signing is not on
+    /// the log, so the log cannot tell who refused, and no member is blamed.
+    Unsigned,
+    /// The dealings sum to no usable key.
+    NoKey,
+}
