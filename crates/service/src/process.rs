@@ -6,15 +6,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Call first in a node. Forbids core dumps, which would put secrets on disk, and makes a panic on any thread
-/// end the process: a node with a broken invariant must not limp on. Also takes all the file descriptors
-/// that the system allows, since the usual 1,024 are too few for a large committee.
+/// end the process: a node with a broken invariant must not limp on.
 pub fn harden() {
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })
         .expect("a process may always lower its limits");
     // A system that pipes core dumps to a collector ignores that limit. This leaves all memory out of them.
     let _only_on_linux = std::fs::write("/proc/self/coredump_filter", "0");
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _best_effort = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    take_all_descriptors();
 
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -22,6 +20,12 @@ pub fn harden() {
         // Not an abort, whose dump would still hold the registers.
         std::process::exit(101);
     }));
+}
+
+/// Takes all the file descriptors that the system allows, since the usual 1,024 are too few for a large committee.
+pub fn take_all_descriptors() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _best_effort = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// Gives the calling thread, and the threads that it starts from now on, the lowest priority.

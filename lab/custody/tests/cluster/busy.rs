@@ -14,7 +14,6 @@ use futures::future::try_join_all;
 use gateway::api::{Problem, SignedRequest};
 use harness::{Devnet, Options, PATIENCE, Role, eventually, patiently};
 use reqwest::{Client, RequestBuilder, Response};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{
     CUSTODY,
@@ -153,8 +152,6 @@ async fn an_account_whose_requests_are_never_decided_leaves_room_for_the_others(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_stream_too_many_is_turned_away_until_another_closes() -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
     let (http, url) =
         (Client::builder().no_proxy().build()?, format!("{}/v1/events", devnet.node("g1")?.url()));

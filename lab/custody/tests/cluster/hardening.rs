@@ -24,8 +24,6 @@ const DESCRIPTORS: u64 = 1_024;
 async fn idle_connections_to_the_metrics_ports_stop_no_replica() -> Result<()> {
     let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
     let recorder = Recorder::start(&devnet).await?;
-    let most = rustix::process::getrlimit(Resource::Nofile).maximum;
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
 
     let mut idlers = Vec::new();
     let replicas: Vec<_> = devnet.with_role(Role::Bulletin).take(2).collect();

@@ -3,7 +3,8 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io,
+    io, iter,
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -36,7 +37,8 @@ impl Scanner {
     /// Every readable mapping of a paused process: stacks, and heap that has been freed, too.
     pub fn memory(&self, pid: Pid) -> io::Result<Found> {
         let folder = Path::new("/proc").join(pid.as_raw_nonzero().to_string());
-        let (memory, mut found) = (File::open(folder.join("mem"))?, Found::new());
+        let (memory, pagemap) = (File::open(folder.join("mem"))?, File::open(folder.join("pagemap"))?);
+        let mut found = Found::new();
         for line in fs::read_to_string(folder.join("maps"))?.lines() {
             let (range, rest) = line.split_once(' ').unwrap();
             // The kernel's own page of clock data cannot be read this way.
@@ -45,9 +47,14 @@ impl Scanner {
             }
             let (start, end) = range.split_once('-').unwrap();
             let [start, end] = [start, end].map(|hex| u64::from_str_radix(hex, 16).unwrap());
-            let mut bytes = vec![0; (end - start) as usize];
-            memory.read_exact_at(&mut bytes, start)?;
-            found.extend(self.bytes(&bytes));
+            let is_anonymous = rest.starts_with("rw-p 00000000 00:00 0 ");
+            for part in
+                if is_anonymous { touched(&pagemap, start..end)? } else { iter::once(start..end).collect() }
+            {
+                let mut bytes = vec![0; (part.end - part.start) as usize];
+                memory.read_exact_at(&mut bytes, part.start)?;
+                found.extend(self.bytes(&bytes));
+            }
         }
         Ok(found)
     }
@@ -63,6 +70,24 @@ impl Scanner {
         }
         Ok(found)
     }
+}
+
+/// The parts of an anonymous mapping that are in memory or in swap. The rest reads as zeros. The allocator reserves
+/// a gigabyte, and reading all that kept the nodes paused until their clients' calls had used up our descriptors.
+fn touched(pagemap: &File, mapping: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    const PRESENT_OR_SWAPPED: u64 = 0b11 << 62;
+    let page = rustix::param::page_size() as u64;
+    let mut entries = vec![[0; 8]; ((mapping.end - mapping.start) / page) as usize];
+    pagemap.read_exact_at(entries.as_flattened_mut(), mapping.start / page * 8)?;
+    let pages = entries.into_iter().map(u64::from_ne_bytes).zip(mapping.step_by(page as usize));
+    let mut parts: Vec<Range<u64>> = Vec::new();
+    for (_, start) in pages.filter(|(entry, _)| entry & PRESENT_OR_SWAPPED != 0) {
+        match parts.last_mut() {
+            Some(last) if last.end == start => last.end += page,
+            _ => parts.push(start..start + page),
+        }
+    }
+    Ok(parts)
 }
 
 #[test]

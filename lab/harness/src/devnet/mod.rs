@@ -94,6 +94,8 @@ impl Devnet {
     /// Writes a temporary devnet, and starts nothing. Its nodes and folder go when it is dropped, and also if
     /// this process is killed.
     pub fn scratch(binary: impl AsRef<Path>, options: &Options) -> Result<Self> {
+        // Tests run side by side in one process, each with its own clients.
+        service::take_all_descriptors();
         let keep = std::env::var_os(KEEP).is_some();
         let folder = tempfile::Builder::new().prefix("custody-devnet-").disable_cleanup(keep).tempdir()?;
         let watchdog = Watchdog::start(binary.as_ref(), folder.path())?;
