@@ -96,7 +96,7 @@ impl State {
 
     fn attestation_at(&self, position: Position) -> Option<Attestation> {
         let fingerprint = *self.attestations.fingerprint_at(position)?.0.first_chunk()?;
-        Some(Attestation { rules: self.rules, fingerprint })
+        Some(Attestation { rules: self.volume_at(position).rules, fingerprint })
     }
 
     /// Whether the member with this identity last attested another state than this one.

@@ -19,6 +19,12 @@ pub(crate) struct Checkpoints {
     signed: Option<Checkpoint>,
 }
 
+impl Checkpoints {
+    pub(crate) fn make_due(&mut self) {
+        self.work = 0;
+    }
+}
+
 impl State {
     /// Whether every node takes a snapshot of this very state.
     pub fn is_snapshot_due(&self) -> bool {

@@ -55,15 +55,11 @@ impl Card {
 
     /// Checks that a name and an endpoint are plain enough to print anywhere.
     pub fn check_form(name: &str, endpoint: &str) -> Result<(), BadCommittee> {
-        let plain = |text: &str, max_len, signs: &[u8]| {
-            (1..=max_len).contains(&text.len())
-                && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || signs.contains(&byte))
-        };
-        if !plain(name, 32, b"-_.") {
+        if !is_plain(name, 32, b"-_.") {
             return Err(BadCommittee::Name(name.chars().take(40).collect()));
         }
         let has_port = endpoint.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        if !plain(endpoint, 255, b"-_.:[]") || !has_port {
+        if !is_plain(endpoint, 255, b"-_.:[]") || !has_port {
             return Err(BadCommittee::Endpoint(name.into()));
         }
         Ok(())
@@ -78,6 +74,12 @@ impl Card {
         }
         Ok(())
     }
+}
+
+/// Whether a text has 1 to `max_len` letters, digits and these signs.
+pub(crate) fn is_plain(text: &str, max_len: usize, signs: &[u8]) -> bool {
+    (1..=max_len).contains(&text.len())
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || signs.contains(&byte))
 }
 
 /// The members of one ceremony, and of the epoch that comes of it.

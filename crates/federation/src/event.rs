@@ -1,6 +1,6 @@
 //! What the state machine tells the world.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{Amount, BlockHash, OutPoint, Txid};
 use serde::{Serialize, Serializer};
@@ -25,6 +25,8 @@ pub enum Event {
     MotionCarried { motion: Digest },
     /// A motion cannot be put, or no longer applies now that it has its approvals.
     MotionFailed { motion: Digest, reason: String },
+    /// An amendment has made this block the last of its volume. These parameters have changed, from the next block on.
+    VolumeOpened { volume: u64, params: BTreeMap<String, u64> },
 
     /// A ceremony is open for dealings.
     CeremonyStarted { ceremony: CeremonyId, epoch: Epoch },

@@ -8,8 +8,10 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CeremonyId, Committee, Digest, Epoch, Event, Height, Key, MemberIndex, State, Timestamp,
-    ceremony::AbortReason, committee::BadCommittee,
+    Amendment, CeremonyId, Committee, Digest, Epoch, Event, Height, Key, MemberIndex, State, Timestamp,
+    ceremony::AbortReason,
+    committee::BadCommittee,
+    volume::{self, BadAmendment},
 };
 
 /// A motion may stay open for 30 days.
@@ -44,11 +46,22 @@ pub enum Action {
     Pass { txid: Txid },
     /// Stops waiting for a deposit that a deep reorganisation took away, and for all of ours that descends from it.
     Abandon { txid: Txid },
+    /// Ends the volume, and opens the next with other replicas, parameters or rules. It may also start a ceremony.
+    Amend(Arc<Amendment>),
 }
 
 impl Action {
-    fn is_about_rotation(&self) -> bool {
-        matches!(self, Self::Rotate { .. } | Self::Abort)
+    /// The committee that it starts a ceremony for.
+    pub fn committee(&self) -> Option<&Arc<Committee>> {
+        match self {
+            Self::Rotate { committee, .. } => Some(committee),
+            Self::Amend(amendment) => amendment.committee.as_ref(),
+            _ => None,
+        }
+    }
+
+    fn is_about_succession(&self) -> bool {
+        matches!(self, Self::Rotate { .. } | Self::Abort | Self::Amend(_))
     }
 }
 
@@ -90,6 +103,8 @@ pub enum Objection {
     NoCeremony,
     #[error(transparent)]
     Committee(#[from] BadCommittee),
+    #[error(transparent)]
+    Amendment(#[from] BadAmendment),
     #[error("the keys of {0} are older than `max_key_age_days`, and must be renewed")]
     ExpiredKeys(String),
     #[error("the federation is not halted")]
@@ -133,7 +148,10 @@ impl State {
     /// Says why a motion could not be carried now.
     pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
         self.check_applies(motion)?;
-        let Action::Rotate { committee, .. } = &motion.action else { return Ok(()) };
+        if let Action::Amend(amendment) = &motion.action {
+            volume::check_keys(&amendment.replicas)?;
+        }
+        let Some(committee) = motion.action.committee() else { return Ok(()) };
         let expired: Vec<_> = self.expired_members(committee).map(|card| &*card.name).collect();
         if !expired.is_empty() {
             return Err(Objection::ExpiredKeys(expired.join(", ")));
@@ -144,7 +162,7 @@ impl State {
         Ok(new_cards.try_for_each(|card| card.check())?)
     }
 
-    /// All but the cards' signatures and the keys' ages. Those wait for the last approval, or one custodian, and anyone
+    /// All but the cards' signatures, the keys' ages and the replicas' keys. Those wait for the last approval, or one custodian, and anyone
     /// who copies its entry, could keep every node checking them.
     fn check_applies(&self, motion: &Motion) -> Result<(), Objection> {
         let require = |holds: bool, objection| if holds { Ok(()) } else { Err(objection) };
@@ -159,6 +177,12 @@ impl State {
                     self.active().is_some_and(|active| active.epoch == *parent),
                     Objection::Parent(*parent),
                 )?;
+                require(self.running_ceremony().is_none(), Objection::CeremonyRunning)
+            }
+            // A running ceremony's cut-offs are counted in parameters, and must never come forward.
+            Action::Amend(amendment) => {
+                self.check_amendment(amendment)?;
+                amendment.committee.iter().try_for_each(|committee| committee.check_form())?;
                 require(self.running_ceremony().is_none(), Objection::CeremonyRunning)
             }
             Action::Abort => require(self.running_ceremony().is_some(), Objection::NoCeremony),
@@ -187,8 +211,8 @@ impl State {
             return;
         }
         if !self.motions.open.contains_key(&id) {
-            // Counted apart, so that no motion about money can change a rotation: see [`crate::succession`].
-            let alike = |other: &Action| other.is_about_rotation() == motion.action.is_about_rotation();
+            // Counted apart, so that no motion about money can change a rotation or a volume: see [`crate::succession`].
+            let alike = |other: &Action| other.is_about_succession() == motion.action.is_about_succession();
             let open = self.motions.open.values();
             let open = open.filter(|open| open.proposer == proposer && alike(&open.motion.action)).count();
             let verdict = if open < MAX_OPEN_PER_CUSTODIAN {
@@ -234,6 +258,10 @@ impl State {
             Action::Release { deposit, account } => self.release(&deposit, account),
             Action::Pass { txid } => self.pass(txid),
             Action::Abandon { txid } => self.abandon(txid),
+            Action::Amend(amendment) => {
+                amendment.committee.iter().for_each(|committee| self.start_ceremony(Arc::clone(committee)));
+                self.carried_amendment = Some(amendment);
+            }
         }
     }
 

@@ -15,6 +15,7 @@
 //! duties after every block, and serialise one in the background for a snapshot.
 
 pub mod accounts;
+pub mod amendments;
 pub mod attestation;
 pub mod basis;
 pub mod books;
@@ -47,6 +48,7 @@ pub mod succession;
 pub mod transaction;
 pub mod units;
 pub mod vault;
+pub mod volume;
 pub mod withdrawals;
 
 pub use bitcoin::{Amount, SignedAmount};
@@ -64,6 +66,7 @@ pub use units::{
     CeremonyId, Checkpoint, Digest, Epoch, FeeRate, Height, Key, KeyId, PlanNumber, Position, Sequence,
     Timestamp, Uptime,
 };
+pub use volume::{Amendment, Volume};
 
 /// The canonical bytes of anything that is hashed, signed or logged.
 pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -1,4 +1,6 @@
-//! The numbers that the genesis file fixes for a federation's whole life.
+//! The numbers that the genesis file sets. An amendment can change all but the [`FIXED`] ones.
+
+use std::collections::BTreeMap;
 
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,19 @@ const FEE_COVER_PERCENT: u64 = 125;
 /// With more, the reserve would live off its users.
 pub(crate) const MAX_FEE_COVER_PERCENT: u64 = 150;
 
-/// Every node must use the same values, so they are part of the federation's id.
+/// What no amendment can change, since it has been used to judge what is still in the state. A longer
+/// `request_lifetime_s`, for one, would revive requests that have been paid and forgotten.
+pub const FIXED: [&str; 7] = [
+    "start_height",
+    "confirmation_depth",
+    "reorg_memory_blocks",
+    "seasoning_blocks",
+    "block_interval_ms",
+    "block_vbytes",
+    "request_lifetime_s",
+];
+
+/// Every node must use the same values, so the first ones are part of the federation's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Params {
@@ -114,7 +128,7 @@ impl Default for Params {
 }
 
 /// A parameter outside the range in which the promises hold and no sum can overflow.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("`{name}` must be between {min} and {max}, not {value}")]
 pub struct OutOfRange {
     name: &'static str,
@@ -124,13 +138,15 @@ pub struct OutOfRange {
 }
 
 /// A `NAME=VALUE` that is no parameter's.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadSetting {
     #[error("there is no parameter `{0}`")]
     Name(String),
     #[error("`{0}` must be a whole number, not {1:?}")]
     Value(String, String),
+    #[error("`{0}` is fixed for the life of the federation")]
+    Fixed(&'static str),
 }
 
 impl Params {
@@ -166,10 +182,19 @@ impl Params {
         self.confirmation_depth.saturating_add(2).saturating_mul(self.block_interval_ms)
     }
 
+    /// These parameters with an amendment's changes. Their ranges are not checked.
+    pub fn amended(&self, changes: &BTreeMap<String, u64>) -> Result<Self, BadSetting> {
+        if let Some(fixed) = FIXED.into_iter().find(|name| changes.contains_key(*name)) {
+            return Err(BadSetting::Fixed(fixed));
+        }
+        self.with(&Vec::from_iter(changes.iter().map(|(name, value)| (name.clone(), value.to_string()))))
+    }
+
     fn with(&self, settings: &[(String, String)]) -> Result<Self, BadSetting> {
         let mut table = toml::Table::try_from(self).expect("the parameters are plain numbers");
         for (name, text) in settings {
-            let known = table.get_mut(name).ok_or_else(|| BadSetting::Name(name.clone()))?;
+            let known =
+                table.get_mut(name).ok_or_else(|| BadSetting::Name(name.chars().take(40).collect()))?;
             let number = text.parse::<i64>().ok().filter(|number| *number >= 0);
             *known = number.ok_or_else(|| BadSetting::Value(name.clone(), text.clone()))?.into();
         }
@@ -218,7 +243,7 @@ impl Params {
         now > time + self.request_lifetime_s * 1_000
     }
 
-    /// Brings a fee rate inside the genesis bounds.
+    /// Brings a fee rate inside the bounds.
     pub fn clamp(&self, rate: FeeRate) -> FeeRate {
         rate.clamp(self.min_fee_rate, self.max_fee_rate)
     }

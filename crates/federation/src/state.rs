@@ -7,11 +7,11 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Statement, Timestamp,
-    Uptime, accounts::Accounts, attestation::Attestations, basis::RecentBlocks, books::signed,
-    ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs, entry::Kind,
-    epochs::Epochs, governance::Motions, planner::Planner, seasoning::YoungCoins, settlement::Settlement,
-    vault::Vault, withdrawals::Withdrawals,
+    Amendment, Basis, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Statement,
+    Timestamp, Uptime, Volume, accounts::Accounts, attestation::Attestations, basis::RecentBlocks,
+    books::signed, ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs,
+    entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, seasoning::YoungCoins,
+    settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -20,11 +20,13 @@ const MAX_UPTIME_STEP_MS: u64 = 1_000;
 /// Everything that the federation agrees on, at one position of the log.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
-    /// First, so that any build can tell whose snapshot this is.
+    /// The rules of the last block. First, so that any build can tell whose snapshot this is.
     pub(crate) rules: Rules,
     pub(crate) id: Digest,
     pub(crate) network: Network,
     pub(crate) params: Arc<Params>,
+    /// Every volume so far, by number. There is always one.
+    pub(crate) volumes: Vector<Arc<Volume>>,
     pub(crate) position: Position,
     pub(crate) now: Timestamp,
     pub(crate) uptime: Uptime,
@@ -48,6 +50,9 @@ pub struct State {
     pub(crate) highs: Highs,
     /// The rate in prices, and when payouts last paid it.
     pub(crate) priced_at: Option<(FeeRate, Uptime)>,
+    /// What this block has carried, and so ends with.
+    #[serde(skip)]
+    pub(crate) carried_amendment: Option<Arc<Amendment>>,
     /// Empty between blocks.
     #[serde(skip)]
     events: Vec<Event>,
@@ -67,6 +72,7 @@ impl State {
             id: genesis.id,
             network: charter.network,
             params: Arc::new(charter.params.clone()),
+            volumes: Vector::unit(Arc::new(Volume::first(genesis))),
             position: Position(0),
             now: Timestamp(0),
             uptime: Uptime(0),
@@ -86,6 +92,7 @@ impl State {
             planner: Planner::new(&charter.params),
             checkpoints: Checkpoints::default(),
             attestations: Attestations::new(genesis.id),
+            carried_amendment: None,
             events: Vec::new(),
         };
         state.start_ceremony(Arc::new(charter.committee.clone()));
@@ -94,12 +101,14 @@ impl State {
     }
 
     /// Applies the next block of the log, which has this hash. Its junk entries are the ones that [`Entry::open`] turned down.
+    /// The caller has checked that this build knows the rules of [its volume](Self::volume).
     pub fn apply<'a>(
         &mut self,
         hash: &[u8; 32],
         time: Timestamp,
         entries: impl IntoIterator<Item = &'a Entry>,
     ) -> Vec<Event> {
+        self.rules = self.volume().rules;
         self.advance_clocks(time);
         self.remember_block(hash);
         self.name_first_ceremony();
@@ -117,8 +126,9 @@ impl State {
         self.settle();
         self.follow_the_market();
         self.plan();
-        self.measure_backlog();
         self.count_toward_snapshot(count);
+        self.end_volume_if_amended(hash);
+        self.measure_backlog();
         let events = std::mem::take(&mut self.events);
         self.extend_fingerprint(&events);
         events
@@ -167,7 +177,7 @@ impl State {
         &self.id
     }
 
-    /// The version of the rules that the log runs under.
+    /// The version of the rules that the last block was applied under.
     pub fn rules(&self) -> Rules {
         self.rules
     }
@@ -177,7 +187,7 @@ impl State {
         self.network
     }
 
-    /// The genesis parameters.
+    /// The parameters, as amended.
     pub fn params(&self) -> &Params {
         &self.params
     }
@@ -271,6 +281,7 @@ impl State {
         let fits = (state.rules, state.id) == (self.rules, self.id)
             && state.accounts.share_opening_of(&self.accounts);
         let is_whole = !state.ceremonies.is_empty()
+            && !state.volumes.is_empty()
             && state.ceremonies().all(|ceremony| ceremony.is_whole())
             && state.attestations.is_whole(state.position);
         if fits && is_whole { Ok(state) } else { Err(BadSnapshot) }

@@ -1,12 +1,14 @@
 //! Who was in charge at each position of the log, worked out without the money.
 //!
-//! Rotations depend on no request and no ledger block. So the state machine, fed only motions, ceremonies and
-//! checkpoints, activates the same committees at the same positions as when it is fed everything. A wiped node
+//! Rotations and amendments depend on no request and no ledger block. So the state machine, fed only motions, ceremonies and
+//! checkpoints, activates the same committees and opens the same volumes at the same positions as when it is fed everything. A wiped node
 //! learns in this way which checkpoints were signed by a committee that was active *at the time*, for the price
 //! of a few hundred signature checks a rotation.
 
+use std::sync::Arc;
+
 use crate::{
-    Entry, Genesis, Key, Position, State, Timestamp, accounts::Accounts, checkpoints::Checkpoint,
+    Entry, Genesis, Key, Position, State, Timestamp, Volume, accounts::Accounts, checkpoints::Checkpoint,
     entry::concerns_succession,
 };
 
@@ -24,6 +26,11 @@ impl Succession {
         let relevant = entries.iter().map(AsRef::as_ref).filter(|bytes| concerns_succession(bytes));
         let opened: Vec<_> = relevant.filter_map(|bytes| Entry::open(bytes, self.0.id()).ok()).collect();
         self.0.apply(hash, time, &opened);
+    }
+
+    /// See [`State::volumes`].
+    pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Arc<Volume>> {
+        self.0.volumes()
     }
 
     /// Where this key was activated, if it was.

@@ -283,7 +283,7 @@ impl State {
         self.planner.batch.is_some() || self.planner.last_close.is_some_and(is_recent)
     }
 
-    pub(super) fn close_batch(&mut self) {
+    pub(crate) fn close_batch(&mut self) {
         let Some(batch) = self.planner.batch.take() else { return };
         self.planner.last_close = Some(self.uptime);
         let change = self.change_of(&batch);

@@ -5,13 +5,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    panic::catch_unwind,
+    panic::{RefUnwindSafe, catch_unwind},
     sync::atomic::{AtomicU64, Ordering},
     thread,
 };
 
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
-use federation::{Event, FeeRate, Height, Params, governance::Action, settlement::Memo, transaction::DUST};
+use federation::{
+    Amendment, Event, FeeRate, Height, Params, governance::Action, params::FIXED, settlement::Memo,
+    transaction::DUST,
+};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha20Rng;
 
@@ -27,13 +30,22 @@ fn random_histories_keep_every_promise_with_seasoning() {
     run_seeds(|seed| 1 + seed % 12);
 }
 
+#[test]
+fn random_histories_keep_every_promise_with_amendments() {
+    run_each_seed(|seed| Chaos { amends: true, ..Chaos::new(seed, seed % 3) }.run());
+}
+
 fn run_seeds(seasoning_blocks: fn(u64) -> u64) {
+    run_each_seed(|seed| Chaos::new(seed, seasoning_blocks(seed)).run());
+}
+
+fn run_each_seed(run: impl Fn(u64) + Sync + RefUnwindSafe) {
     let seeds = std::env::var("CHAOS_SEEDS").unwrap_or("0..48".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse::<u64>().unwrap());
     let work = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        let fails = |seed: &u64| catch_unwind(|| Chaos::new(*seed, seasoning_blocks(*seed)).run()).is_err();
+        let fails = |seed: &u64| catch_unwind(|| run(*seed)).is_err();
         seeds.take_while(|seed| *seed < end).filter(fails).collect::<Vec<_>>()
     };
     let failed: Vec<u64> = thread::scope(|scope| {
@@ -89,6 +101,7 @@ struct Chaos {
     premature: BTreeSet<Txid>,
     /// Withdrawals and deposits are up to this large.
     scale: u64,
+    amends: bool,
 }
 
 impl Chaos {
@@ -103,12 +116,15 @@ impl Chaos {
         world.rng = rng;
         world.twin = Some(world.state.clone());
         world.operators_leave = world.rng.r#gen();
-        Self { world, strays: Vec::new(), premature: BTreeSet::new(), scale }
+        Self { world, strays: Vec::new(), premature: BTreeSet::new(), scale, amends: false }
     }
 
     fn run(mut self) {
         for _ in 0..150 {
             self.happen();
+            if self.amends && self.world.rng.gen_ratio(1, 8) {
+                self.amend();
+            }
         }
         self.heal();
         self.check_withdrawals();
@@ -182,6 +198,16 @@ impl Chaos {
         }
         let (first, size) = (world.rng.gen_range(0..8), world.rng.gen_range(1..=4));
         world.vote(world.rotation(first..first + size));
+    }
+
+    /// Draws every parameter that can change afresh, in a block with withdrawals.
+    fn amend(&mut self) {
+        self.withdraw();
+        let world = &mut self.world;
+        let drawn = toml::Table::try_from(random_params(&mut world.rng)).unwrap();
+        let free = drawn.into_iter().filter(|(name, _)| !FIXED.contains(&name.as_str()));
+        let params = free.map(|(name, value)| (name, value.try_into().unwrap())).collect();
+        world.vote(Action::Amend(Amendment { params, ..world.state.amendment() }.into()));
     }
 
     fn vote(&mut self) {

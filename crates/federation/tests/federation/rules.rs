@@ -134,6 +134,11 @@ fn a_short_life() -> World {
     world.wait(1_000);
     world.advance(4);
 
+    let params = [("withdrawal_fee".into(), 1_500)].into();
+    world.withdraw(10_000);
+    world.vote(Action::Amend(federation::Amendment { params, ..world.state.amendment() }.into()));
+    world.withdraw(10_000);
+
     world.reorganise(3);
     world.advance(5);
     world.vote(Action::Resume { height: Height(world.state.settled_height().0 - 2) });

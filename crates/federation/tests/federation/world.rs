@@ -34,6 +34,10 @@ pub fn recipient() -> ScriptBuf {
     ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array([7; 20]))
 }
 
+pub fn replica_key(seed: u8) -> [u8; 32] {
+    ed25519_dalek::SigningKey::from_bytes(&[seed; 32]).verifying_key().to_bytes()
+}
+
 /// The hash of the log's block with this time. Two worlds have other logs if their clocks differ.
 pub fn hash_at(time: Timestamp) -> [u8; 32] {
     federation::Digest::of("test/block", &time).0
@@ -90,7 +94,7 @@ impl World {
         let accounts = Accounts::opening(&balances, &file[..]).unwrap();
         let replica = Replica {
             name: "b1".into(),
-            key: [1; 32],
+            key: replica_key(1),
             peer_address: "p:1".into(),
             client_address: "c:1".into(),
         };

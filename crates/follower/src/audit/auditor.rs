@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bulletin::Block;
 use federation::{
-    CeremonyId, Checkpoint, Entry, Epoch, Event, FeeRate, Key, Position, State, Timestamp,
+    CeremonyId, Checkpoint, Entry, Epoch, Event, FeeRate, Key, Params, Position, State, Timestamp,
     transaction::Payment,
 };
 use serde::Serialize;
@@ -73,14 +73,14 @@ impl Auditor {
         }
         self.counts.entries += entries.len() as u64;
         self.counts.junk_entries += (block.entries.len() - entries.len()) as u64;
-        let rate = self.state.price_rate();
+        let (params, rate) = (self.state.params().clone(), self.state.price_rate());
         let events =
             Arc::make_mut(&mut self.state).apply(&block.hash, Timestamp(block.timestamp_ms), entries);
         if self.state.is_snapshot_due() {
             let (checkpoint, _) = Snapshot { state: Arc::clone(&self.state), hash: block.hash }.encode();
             self.snapshots.insert(checkpoint.position, checkpoint);
         }
-        self.check(&events, rate).map_err(|reason| Failure::at(position, reason))
+        self.check(&events, &params, rate).map_err(|reason| Failure::at(position, reason))
     }
 
     /// Adds up every account and coin afresh, which is too slow to do at each block. A dispute that has passed does no
@@ -102,15 +102,15 @@ impl Auditor {
         )
     }
 
-    /// `rate` is the one in prices before the block. An activation can change it, and so can the block's reports.
-    fn check(&mut self, events: &[Event], rate: FeeRate) -> Check {
+    /// `params` and the `rate` in prices are those before the block. An activation can change the rate, and so can the block's reports.
+    fn check(&mut self, events: &[Event], params: &Params, rate: FeeRate) -> Check {
         let mut rate = rate.min(self.state.payout_fee_rate());
         require(!self.state.is_outvoted(), || self.dispute())?;
         for event in events {
-            self.charges.take(event, self.state.params(), rate)?;
+            self.charges.take(event, params, rate)?;
             match event {
                 Event::Activated { epoch, group_key, .. } => {
-                    rate = self.state.params().min_fee_rate;
+                    rate = params.min_fee_rate;
                     self.check_key(*epoch, group_key)?;
                 }
                 Event::ProvingOpened { ceremony, .. } => self.check_escrows(*ceremony)?,

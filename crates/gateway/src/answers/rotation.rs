@@ -183,5 +183,6 @@ fn summary(action: &Action, today: &Committee) -> String {
         }
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
+        Action::Amend(amendment) => format!("End volume {}, and amend the federation", amendment.volume),
     }
 }

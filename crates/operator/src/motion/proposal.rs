@@ -90,6 +90,7 @@ pub(super) fn describe(motion: &Motion) -> String {
             let (threshold, size) = (committee.threshold, committee.members.len());
             format!("Hand all coins from epoch {parent} to a new committee of {threshold}-of-{size}")
         }
+        Action::Amend(amendment) => format!("End volume {}, and amend the federation", amendment.volume),
         Action::Abort => format!("Abort ceremony {}", motion.ceremony),
         Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
         Action::Release { deposit, account } => {

@@ -74,7 +74,7 @@ impl Review {
 
 fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
     Some(match action {
-        Action::Rotate { .. } | Action::Abort => Vec::new(),
+        Action::Rotate { .. } | Action::Abort | Action::Amend(_) => Vec::new(),
         Action::Resume { height } => vec![
             match state.settled_hash(*height) {
                 Some(hash) => format!("Block {height} must be {hash} on your own ledger node."),

@@ -1,0 +1,76 @@
+//! How a vote ends one [volume](crate::volume) of the log, and opens the next.
+//!
+//! The block that carries an amendment is its volume's last. All of it is applied under the old parameters, and whatever
+//! the old replicas order after it is void. The next volume's namespace hashes that block, so the volumes form one hash
+//! chain, and two branches of a fork never lead into the same volume.
+//!
+//! No check here looks at money, so [`crate::succession`] finds the same volumes.
+
+use std::sync::Arc;
+
+use crate::{
+    Digest, Event, Position, State, Volume,
+    volume::{self, Amendment, BadAmendment, MIN_REPLICAS},
+};
+
+impl State {
+    /// The volume that the next block belongs to.
+    pub fn volume(&self) -> &Arc<Volume> {
+        self.volumes.last().expect("there is always one")
+    }
+
+    /// Every volume so far, by number.
+    pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Arc<Volume>> {
+        self.volumes.iter()
+    }
+
+    /// The volume that holds the block at this position.
+    pub(crate) fn volume_at(&self, position: Position) -> &Volume {
+        self.volumes().rfind(|volume| volume.base < position).unwrap_or(&self.volumes[0])
+    }
+
+    /// The amendment that only ends the volume, for a proposer to edit.
+    pub fn amendment(&self) -> Amendment {
+        let Volume { number, rules, replicas, .. } = Volume::clone(self.volume());
+        Amendment { volume: number, rules, replicas, params: [].into(), committee: None }
+    }
+
+    /// All but the replicas' keys and the committee.
+    pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<(), BadAmendment> {
+        let current = self.volume();
+        if amendment.volume != current.number || self.carried_amendment.is_some() {
+            return Err(BadAmendment::Stale(amendment.volume));
+        }
+        if amendment.rules.0 < current.rules.0 {
+            return Err(BadAmendment::OlderRules(current.rules, amendment.rules));
+        }
+        self.params.amended(&amendment.params)?.check()?;
+        // Only a federation that was founded for tests has fewer.
+        volume::check_replicas(&amendment.replicas, MIN_REPLICAS.min(current.replicas.len()))
+    }
+
+    /// Runs at the end of each block of the log, which has this hash.
+    pub(crate) fn end_volume_if_amended(&mut self, hash: &[u8; 32]) {
+        let Some(amendment) = self.carried_amendment.take() else { return };
+        // Its coins were chosen for the old fee rates.
+        self.close_batch();
+        self.params = Arc::new(self.params.amended(&amendment.params).expect("the motion was checked"));
+        self.settlement.observe(self.tip(), self.params.clamp(self.market_fee_rate()));
+        self.planner.request_review();
+        // Another release may have to take over from here.
+        self.checkpoints.make_due();
+
+        let (number, base, parent) = (amendment.volume + 1, self.position, Digest(*hash));
+        let named = [&self.id.0[..], &base.0.to_be_bytes(), hash, &crate::encode(&amendment)];
+        self.volumes.push_back(Arc::new(Volume {
+            number,
+            base,
+            parent,
+            namespace: Digest(threshold::tagged_hash("custody/volume/v1", &named)),
+            rules: amendment.rules,
+            replicas: amendment.replicas.clone(),
+            log_bytes_per_s: self.params.log_bytes_per_s,
+        }));
+        self.emit(Event::VolumeOpened { volume: number, params: amendment.params.clone() });
+    }
+}

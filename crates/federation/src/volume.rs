@@ -1,0 +1,135 @@
+//! The log is a series of **volumes**, each an ordinary bulletin with replicas of its own. An [`Amendment`] says how the
+//! next differs from the current one, and [`crate::amendments`] carries it out.
+//!
+//! The encodings here never change, since one release writes what the next reads.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Committee, Digest, Genesis, Position, Rules,
+    genesis::Replica,
+    params::{BadSetting, OutOfRange},
+};
+
+/// The fewest replicas of which one may fail.
+pub const MIN_REPLICAS: usize = 4;
+/// The most that a bulletin's certificate has room for.
+const MAX_REPLICAS: usize = 31;
+
+/// One volume of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Volume {
+    /// Counts from 0, which the genesis file describes.
+    pub number: u64,
+    /// The last position of the volume before. A block's position is this plus its height.
+    pub base: Position,
+    /// The hash of the block at `base`, or zeros in volume 0.
+    pub parent: Digest,
+    /// What its replicas sign under. It commits to the whole log before it.
+    pub namespace: Digest,
+    /// The rules that its blocks are applied under.
+    pub rules: Rules,
+    /// Its replicas, in the order in which they lead.
+    pub replicas: Vec<Replica>,
+    /// Its budget, which is the parameter of that name.
+    pub log_bytes_per_s: u64,
+}
+
+/// What a vote changes. One that changes nothing still ends the volume, which can then be archived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Amendment {
+    /// The number of the volume that it ends.
+    pub volume: u64,
+    /// The rules of the next.
+    pub rules: Rules,
+    /// All the replicas of the next.
+    pub replicas: Vec<Replica>,
+    /// The parameters that change, by name.
+    pub params: BTreeMap<String, u64>,
+    /// The committee to rotate to, if the same vote starts a ceremony.
+    pub committee: Option<Arc<Committee>>,
+}
+
+/// Why an amendment cannot be carried.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadAmendment {
+    #[error("the motion is stale: volume {0}, which it would end, is not the current one")]
+    Stale(u64),
+    #[error("the rules cannot go back from version {0} to version {1}")]
+    OlderRules(Rules, Rules),
+    #[error(transparent)]
+    Setting(#[from] BadSetting),
+    #[error(transparent)]
+    Range(#[from] OutOfRange),
+    #[error("there must be {least} to {MAX_REPLICAS} replicas, not {count}")]
+    Size { least: usize, count: usize },
+    #[error("the replica's name {0:?} must be 1 to 32 letters, digits, dots, dashes or underscores")]
+    Name(String),
+    #[error("the addresses of replica {0} must be host:port")]
+    Address(String),
+    #[error("the key of replica {0} is not a sound Ed25519 key")]
+    Key(String),
+    #[error("replica {0} repeats a name, a key or an address")]
+    Repeated(String),
+}
+
+impl Volume {
+    /// Volume 0.
+    pub fn first(Genesis { id, charter }: &Genesis) -> Self {
+        Self {
+            number: 0,
+            base: Position(0),
+            parent: Digest([0; 32]),
+            namespace: *id,
+            rules: charter.rules,
+            replicas: charter.replicas.clone(),
+            log_bytes_per_s: charter.params.log_bytes_per_s,
+        }
+    }
+}
+
+/// Whatever passes here must start, since only the new volume could carry a vote to mend it.
+pub(crate) fn check_replicas(replicas: &[Replica], least: usize) -> Result<(), BadAmendment> {
+    if !(least..=MAX_REPLICAS).contains(&replicas.len()) {
+        return Err(BadAmendment::Size { least, count: replicas.len() });
+    }
+    let mut seen = BTreeSet::new();
+    for Replica { name, key, peer_address, client_address } in replicas {
+        if !crate::committee::is_plain(name, 32, b"-_.") {
+            return Err(BadAmendment::Name(name.chars().take(40).collect()));
+        }
+        if !is_address(peer_address) || !is_address(client_address) {
+            return Err(BadAmendment::Address(name.clone()));
+        }
+        let traits = [name.as_bytes(), key, peer_address.as_bytes(), client_address.as_bytes()];
+        if !traits.into_iter().all(|it| seen.insert(it)) {
+            return Err(BadAmendment::Repeated(name.clone()));
+        }
+    }
+    Ok(())
+}
+
+/// This is the dear part of the check. Anyone can sign for a weak key.
+pub(crate) fn check_keys(replicas: &[Replica]) -> Result<(), BadAmendment> {
+    let is_sound = |key| ed25519_dalek::VerifyingKey::from_bytes(key).is_ok_and(|key| !key.is_weak());
+    let unsound = replicas.iter().find(|replica| !is_sound(&replica.key));
+    unsound.map_or(Ok(()), |replica| Err(BadAmendment::Key(replica.name.clone())))
+}
+
+/// A port that can be called, at an IP address or at a host name of RFC 1123.
+fn is_address(text: &str) -> bool {
+    let is_label = |label: &str| {
+        crate::committee::is_plain(label, 63, b"-") && !label.starts_with('-') && !label.ends_with('-')
+    };
+    let Some((host, port)) = text.rsplit_once(':') else { return false };
+    port.parse::<u16>().is_ok_and(|port| port > 0)
+        && (text.parse::<SocketAddr>().is_ok() || host.len() <= 253 && host.split('.').all(is_label))
+}

@@ -1,0 +1,182 @@
+//! Votes that end a volume of the log.
+
+use federation::{
+    Amendment, Event, Genesis, Params, RULES, Rules, Statement, genesis::Replica, governance::Action,
+    succession::Succession,
+};
+
+use crate::world::{BTC, World, hash_at, replica_key, sats};
+
+fn replicas(seeds: impl IntoIterator<Item = u8>) -> Vec<Replica> {
+    let card = |seed| Replica {
+        name: format!("b{seed}"),
+        key: replica_key(seed),
+        peer_address: format!("b{seed}.example.org:1"),
+        client_address: format!("[::{seed}]:2"),
+    };
+    seeds.into_iter().map(card).collect()
+}
+
+impl World {
+    fn amendment(&self, edit: impl FnOnce(&mut Amendment)) -> Action {
+        let mut amendment = self.state.amendment();
+        edit(&mut amendment);
+        Action::Amend(amendment.into())
+    }
+
+    fn amend(&mut self, edit: impl FnOnce(&mut Amendment)) {
+        self.vote(self.amendment(edit));
+    }
+}
+
+fn set(name: &str, value: u64) -> impl FnOnce(&mut Amendment) {
+    move |amendment| _ = amendment.params.insert(name.into(), value)
+}
+
+#[test]
+fn one_vote_changes_replicas_prices_and_committee() {
+    let mut world = World::small();
+    let committee = world.rotation(1..6).committee().cloned();
+    let request = world.request(10_000);
+    world.post(&request);
+    world.amend(|it| {
+        (it.replicas, it.committee) = (replicas(2..6), committee);
+        it.params = [("withdrawal_fee".into(), 2_500), ("log_bytes_per_s".into(), 50_000)].into();
+    });
+    let (state, volume) = (&world.state, world.state.volume());
+    assert_eq!((volume.number, volume.base, volume.parent.0), (1, state.position(), hash_at(world.now)));
+    assert_eq!((&volume.replicas, volume.log_bytes_per_s), (&replicas(2..6), 50_000));
+    assert!(state.is_snapshot_due() && state.restore(&state.snapshot()).is_ok());
+    let old_price = |event: &Event| matches!(event, Event::Accepted { fee, .. } if *fee == sats(1_000));
+    assert_eq!(world.count(old_price), 1, "the last block is applied under the old parameters");
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { fee, .. } if fee == sats(2_500)));
+    assert!(world.ask(&request).is_none(), "a request is decided once, whatever the volume");
+    world.finish_ceremony();
+    assert_eq!(world.state.active().unwrap().committee.members.len(), 5);
+}
+
+#[test]
+fn a_bad_amendment_is_refused_in_plain_words_and_changes_nothing() {
+    let mut world = World::small();
+    world.amend(|it| it.replicas = replicas(1..5));
+    let address = |text: &'static str| move |it: &mut Amendment| it.replicas[1].peer_address = text.into();
+    let cases = [
+        (world.amendment(set("withdrawl_fee", 1)), "no parameter `withdrawl_fee`"),
+        (world.amendment(set("request_lifetime_s", 9_000)), "`request_lifetime_s` is fixed"),
+        (world.amendment(set("log_bytes_per_s", 1)), "`log_bytes_per_s` must be between"),
+        (world.amendment(set("max_fee_rate", 9_000)), "`min_deposit` must be between"),
+        (world.amendment(set("withdrawal_fee", u64::MAX)), "`withdrawal_fee` must be"),
+        (world.amendment(|it| it.replicas = replicas(1..4)), "4 to 31 replicas, not 3"),
+        (world.amendment(|it| it.replicas = replicas(1..33)), "4 to 31 replicas, not 32"),
+        (world.amendment(|it| it.replicas[1].key = it.replicas[0].key), "b2 repeats"),
+        (world.amendment(|it| it.replicas[1].key = [2; 32]), "key of replica b2"),
+        (world.amendment(|it| it.replicas[1].key = [0; 32]), "key of replica b2"),
+        (world.amendment(|it| it.replicas[1].name = "b\n".into()), "must be 1 to 32 letters"),
+        (world.amendment(address("b1.example.org:1")), "b2 repeats"),
+        (world.amendment(address("under_score:1")), "addresses of replica b2"),
+        (world.amendment(address("portless")), "addresses of replica b2"),
+        (world.amendment(address("host:0")), "addresses of replica b2"),
+        (world.amendment(|it| it.rules = Rules(RULES.0 - 1)), "cannot go back"),
+        (world.amendment(|it| it.volume = 0), "stale"),
+    ];
+    for (action, words) in cases {
+        let objection = world.state.check_motion(&world.motion(action.clone())).unwrap_err().to_string();
+        assert!(objection.contains(words), "{objection:?} lacks {words:?}");
+        world.vote(action);
+        assert!(matches!(world.events.last(), Some(Event::MotionFailed { .. })));
+        assert_eq!((world.state.volume().number, world.state.params()), (1, &Params::default()));
+    }
+    world.vote(world.rotation(0..5));
+    world.amend(|_| ());
+    assert_eq!(world.state.volume().number, 1, "a ceremony is running");
+}
+
+#[test]
+fn of_two_amendments_in_one_block_only_the_first_is_carried() {
+    let mut world = World::small();
+    let first = world.motion(world.amendment(set("withdrawal_fee", 1)));
+    (0..3).for_each(|member| world.custodian_says(member, Statement::Propose(first.clone())));
+    world.amend(set("withdrawal_fee", 2));
+    assert_eq!((world.state.volume().number, world.state.params().withdrawal_fee), (1, sats(1)));
+    assert_eq!(world.count(|event| matches!(event, Event::MotionCarried { .. })), 1);
+}
+
+#[test]
+fn raising_the_least_fee_rate_closes_the_open_batch_first() {
+    let mut world = World::funded(Params { batch_interval_ms: 5_000, ..Params::default() }, &[BTC; 40]);
+    (0..3).for_each(|_| _ = world.withdraw(10_000));
+    assert!(world.state.batch_deadline().is_some());
+    world.amend(set("min_fee_rate", 400));
+    assert!(world.state.batch_deadline().is_none());
+    world.wait(6_000);
+    world.settle();
+    assert_eq!(world.state.books().unsettled.count, 0);
+}
+
+#[test]
+fn a_report_from_before_new_rules_is_no_dissent_after_them() {
+    let mut world = World::small();
+    let before = world.honest_report();
+    world.amend(|it| it.rules = Rules(RULES.0 + 1));
+    assert_eq!((world.state.rules(), world.state.volume().rules), (RULES, Rules(RULES.0 + 1)));
+    for report in [before, world.honest_report()] {
+        (0..4).for_each(|member| world.say(member, Statement::Report(report.clone())));
+        world.step();
+        assert_eq!(world.state.dissenters().count(), 0);
+    }
+}
+
+#[test]
+fn a_fork_in_the_last_block_leads_into_two_volumes() {
+    let mut one = World::small();
+    let mut other = one.clone();
+    other.now = one.now + 1;
+    let motion = one.motion(one.amendment(|_| ()));
+    for world in [&mut one, &mut other] {
+        (0..3).for_each(|member| world.custodian_says(member, Statement::Propose(motion.clone())));
+        world.step();
+    }
+    assert_ne!(one.state.volume().namespace, other.state.volume().namespace);
+}
+
+/// Motions about money fill their proposer's quota only in a state that has the money.
+#[test]
+fn the_succession_finds_the_same_volumes_without_the_money() {
+    let mut world = World::small();
+    let deposit = world.pay(&world.address(0), &[50_000], None);
+    world.settle();
+    for account in (0..16).map(|byte| federation::Key([byte; 32])) {
+        world.custodian_says(0, Statement::Propose(world.motion(Action::Release { deposit, account })));
+    }
+    world.step();
+    assert_eq!(world.state.open_motions().count(), 16);
+    world.amend(|it| it.replicas = replicas(2..6));
+    world.amend(set("withdrawal_fee", 7));
+
+    let mut succession = Succession::new(&Genesis::parse(&world.genesis).unwrap());
+    world.log.iter().for_each(|(time, entries)| succession.apply(&hash_at(*time), *time, entries));
+    assert!(succession.volumes().eq(world.state.volumes()) && world.state.volume().number == 2);
+}
+
+#[test]
+fn an_amendment_and_the_namespace_are_encoded_as_documented() {
+    let mut world = World::small();
+    let replica = Replica {
+        name: "b".into(),
+        key: replica_key(1),
+        peer_address: "p:1".into(),
+        client_address: "c:2".into(),
+    };
+    let action = world.amendment(|it| {
+        (it.rules, it.replicas, it.params) = (Rules(300), vec![replica], [("max_coins".into(), 128)].into());
+    });
+    let key = hex::encode(hex::encode(replica_key(1)));
+    let fields = format!("00 ac02 01 0162 40{key} 03703a31 03633a32 01 096d61785f636f696e73 8001 00");
+    let fields = hex::decode(fields.replace(' ', "")).unwrap();
+    assert_eq!(postcard::to_stdvec(&action).unwrap(), [&[6][..], &fields].concat());
+
+    world.vote(action);
+    let (id, position) = (world.state.id(), world.state.position().0.to_be_bytes());
+    let named = [&id.0[..], &position, &hash_at(world.now), &fields];
+    assert_eq!(world.state.volume().namespace.0, threshold::tagged_hash("custody/volume/v1", &named));
+}
