@@ -41,8 +41,8 @@ fn print(Report { ok, federation_id, rules, differing, position, epochs, counts,
         println!("  epoch {:<3} {state:<8} {quorum:<10} {}", epoch.epoch, epoch.address);
     }
     println!(
-        "  {} deposits, {} withdrawals, {} transactions, {} signed checkpoints",
-        counts.deposits, counts.withdrawals, counts.transactions, counts.checkpoints
+        "  {} deposits, {} withdrawals, {} transfers, {} transactions, {} signed checkpoints",
+        counts.deposits, counts.withdrawals, counts.transfers, counts.transactions, counts.checkpoints
     );
     println!(
         "  coins {} = balances {} + unsettled {} + held {} + reserve {} (satoshis)",

@@ -115,10 +115,7 @@ impl State {
     /// Settlement calls this once for each output that is not our own.
     pub(crate) fn classify(&mut self, output: &Output, height: Height) {
         let Some(&watched) = self.watched_key(output.key) else { return };
-        let account = match output.memo {
-            Some(Memo::Account(account)) => Some(account),
-            Some(Memo::Reserve) | None => None,
-        };
+        let account = output.memo.and_then(Memo::account);
         let Output { outpoint, amount, key, .. } = *output;
         let deposit = Deposit { outpoint, amount, fee: Amount::ZERO, account, epoch: watched.epoch, height };
         let coin = Coin { amount, outpoint };

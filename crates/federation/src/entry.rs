@@ -40,7 +40,7 @@ pub enum Kind {
 /// What an entry says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Body {
-    /// An account asks to withdraw.
+    /// An account asks to withdraw or to transfer.
     Request(Request),
     /// A member or a custodian speaks.
     Statement(Statement),

@@ -83,9 +83,17 @@ pub enum Event {
     /// The custodians rewound settlement to this height.
     Resumed { height: Height },
 
-    /// A request is accepted, for good, and its account has paid `fee` on top of the amount.
+    /// A withdrawal is accepted, for good, and its account has paid `fee` on top of the amount.
     Accepted {
         request: Request,
+        sequence: Sequence,
+        #[schema(value_type = u64)]
+        fee: Amount,
+    },
+    /// A transfer is accepted, and `to` has its amount. Transfers have sequence numbers of their own.
+    Transferred {
+        request: Request,
+        to: Key,
         sequence: Sequence,
         #[schema(value_type = u64)]
         fee: Amount,

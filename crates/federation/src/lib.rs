@@ -46,6 +46,7 @@ pub mod settlement;
 pub mod state;
 pub mod succession;
 pub mod transaction;
+pub mod transfers;
 pub mod units;
 pub mod vault;
 pub mod volume;

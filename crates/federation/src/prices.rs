@@ -9,6 +9,7 @@ use bitcoin::{Amount, Script};
 use crate::{
     FeeRate, Key, Params, Request, RequestId, State,
     planner::Funding,
+    settlement::Memo,
     transaction::{MAX_PAYOUT_VBYTES, Size},
 };
 
@@ -82,6 +83,12 @@ impl State {
         self.params.withdrawal_price(rate, &request.script, starts, more_inputs)
     }
 
+    /// A transfer costs what a withdrawal would that joins a payout, or that starts one if it opens an account.
+    pub(crate) fn transfer_price(&self, rate: FeeRate, to: &Key) -> Amount {
+        let opens = self.accounts.balance(to).is_none();
+        self.params.withdrawal_price(rate, &Memo::Account(*to).script(), opens, 0)
+    }
+
     /// The planner keeps the vault within `max_coins`, so its largest coins reach `amount` with no more than this many.
     fn most_inputs_charged(&self, amount: Amount) -> u64 {
         (amount.to_sat() / self.amount_per_input().to_sat()).min(MAX_PAYOUT_VBYTES / Size::INPUT_VBYTES)
@@ -104,6 +111,11 @@ impl State {
     /// The price of paying `amount`, which is at most [`Amount::MAX_MONEY`], to `script`.
     pub fn quote(&self, amount: Amount, script: &Script) -> Quote {
         let (rate, most) = (self.payout_fee_rate(), self.most_inputs_charged(amount));
+        let risen = self.params.clamp(rate + rate.0 + QUOTE_MARGIN);
+        if let Some(to) = Memo::parse(script).and_then(Memo::account) {
+            let [fee, max_fee] = [self.price_rate(), risen].map(|rate| self.transfer_price(rate, &to));
+            return Quote { fee, max_fee };
+        }
         let dearest_at = |rate| self.params.withdrawal_price(rate, script, true, most);
         let id = RequestId::new(self.now, [0; 10]);
         let request = Request { account: Key::default(), id, amount, max_fee: None, script: script.into() };
@@ -111,9 +123,8 @@ impl State {
         let funding = funding.filter(|funding| !self.awaits_a_merge(&request, funding));
         let fee =
             funding.map_or(dearest_at(self.price_rate()), |funding| self.price_if(true, &request, &funding));
-        let risen = dearest_at(self.params.clamp(rate + rate.0 + QUOTE_MARGIN));
         // An oversized payout pays the highest rate already, but may come to need more inputs.
-        Quote { fee, max_fee: risen.max(fee + (fee - self.params.withdrawal_fee) / 4) }
+        Quote { fee, max_fee: dearest_at(risen).max(fee + (fee - self.params.withdrawal_fee) / 4) }
     }
 
     /// What is taken off a deposit: for its input, and for its share of the pieces that its value will be made into.

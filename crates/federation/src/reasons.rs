@@ -8,9 +8,9 @@ use utoipa::ToSchema;
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
-    #[error("the address is one of the federation's, or not of the five standard types")]
+    #[error("the recipient is the federation, the sender, or neither a standard address nor a public key")]
     BadDestination,
-    #[error("the amount is below the dust limit of its address type")]
+    #[error("the amount is below the dust limit of its address type, or too small to open an account")]
     Dust,
     #[error("the account does not hold the amount and its price")]
     InsufficientBalance,

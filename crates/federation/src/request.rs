@@ -1,4 +1,4 @@
-//! A depositor's request to withdraw.
+//! A depositor's request: to withdraw, or to [transfer](crate::transfers) to another account.
 
 use std::{fmt, str::FromStr};
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use uuid::Uuid;
 
-use crate::{Digest, Key, Params, Timestamp};
+use crate::{Digest, Key, Params, Timestamp, settlement::Memo};
 
 /// No address has a longer script.
 const MAX_SCRIPT_LEN: usize = 42;
@@ -84,12 +84,17 @@ pub struct Request {
     /// The most that the account will pay on top. Without it, that is `withdrawal_fee`.
     #[schema(value_type = Option<u64>)]
     pub max_fee: Option<Amount>,
-    /// The recipient's output script.
+    /// The recipient's output script. For a transfer, it is the memo that a deposit to the payee would have.
     #[schema(value_type = String)]
     pub script: ScriptBuf,
 }
 
 impl Request {
+    /// The account that is paid, if this is a transfer.
+    pub fn payee(&self) -> Option<Key> {
+        Memo::parse(&self.script)?.account()
+    }
+
     /// What the account signs. It covers the whole request, so it also tells two uses of one id apart.
     pub fn message(&self, federation: &Digest) -> Digest {
         let tag =

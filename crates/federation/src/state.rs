@@ -7,8 +7,8 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Basis, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Statement,
-    Timestamp, Uptime, Volume, accounts::Accounts, attestation::Attestations, basis::RecentBlocks,
+    Amendment, Basis, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Sequence,
+    Statement, Timestamp, Uptime, Volume, accounts::Accounts, attestation::Attestations, basis::RecentBlocks,
     books::signed, ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs,
     entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, seasoning::YoungCoins,
     settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
@@ -40,6 +40,7 @@ pub struct State {
     pub(crate) held: HeldDeposits,
     pub(crate) young: YoungCoins,
     pub(crate) withdrawals: Withdrawals,
+    pub(crate) next_transfer: Sequence,
     pub(crate) vault: Vault,
     pub(crate) planner: Planner,
     pub(crate) checkpoints: Checkpoints,
@@ -88,6 +89,7 @@ impl State {
             held: HeldDeposits::default(),
             young: YoungCoins::default(),
             withdrawals: Withdrawals::default(),
+            next_transfer: Sequence(0),
             vault: Vault::default(),
             planner: Planner::new(&charter.params),
             checkpoints: Checkpoints::default(),

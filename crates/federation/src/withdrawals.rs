@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::reasons::{Deferral, Refusal};
 use crate::{
-    Event, PlanNumber, Planned, Request, Sequence, State,
+    Event, Key, PlanNumber, Planned, Request, Sequence, State,
     books::signed,
     decided::Decided,
     planner::{Funding, Unfunded},
@@ -25,7 +25,15 @@ const EXPIRY_MARGIN_MS: u64 = 30_000;
 /// Bounds the state while the ledger takes payouts but mines none.
 const MAX_UNSETTLED: u64 = 500_000;
 
-enum Rejection {
+/// Where an accepted request's amount goes.
+enum Way {
+    /// Out of the vault, from these coins.
+    Payout(Funding),
+    /// To this account.
+    Transfer(Key),
+}
+
+pub(crate) enum Rejection {
     /// With the price, if that is the reason.
     Refused(Refusal, Option<Amount>),
     Deferred(Deferral),
@@ -101,7 +109,7 @@ impl State {
             self.note_unfunded();
         }
         match verdict {
-            Ok((funding, fee)) => self.accept(request, funding, fee),
+            Ok((way, fee)) => self.accept(request, way, fee),
             Err(Rejection::Deferred(reason)) => self.emit(Event::Deferred { request, reason }),
             Err(Rejection::Refused(reason, price)) => {
                 self.withdrawals.decided.insert(&request);
@@ -110,14 +118,22 @@ impl State {
         }
     }
 
-    /// The coins that would pay a request, and its price.
-    fn examine(&self, request: &Request) -> Result<(Funding, Amount), Rejection> {
+    /// How a request would be paid, and its price.
+    fn examine(&self, request: &Request) -> Result<(Way, Amount), Rejection> {
         if request.id.time() > self.now + MAX_CLOCK_LEAD_MS {
             return Err(Rejection::Deferred(Deferral::FutureId));
         }
         if let Some(reason) = self.deferral() {
             return Err(Rejection::Deferred(reason));
         }
+        match request.payee() {
+            Some(to) => Ok((Way::Transfer(to), self.examine_transfer(request, &to)?)),
+            None => self.examine_withdrawal(request).map(|(funding, fee)| (Way::Payout(funding), fee)),
+        }
+    }
+
+    /// The coins that would pay a withdrawal, and its price.
+    fn examine_withdrawal(&self, request: &Request) -> Result<(Funding, Amount), Rejection> {
         if !self.is_payable(&request.script) {
             return Err(Refusal::BadDestination.into());
         }
@@ -151,7 +167,11 @@ impl State {
         Ok((funding, fee))
     }
 
-    fn check_funds(&self, Request { account, amount, .. }: &Request, fee: Amount) -> Result<(), Refusal> {
+    pub(crate) fn check_funds(
+        &self,
+        Request { account, amount, .. }: &Request,
+        fee: Amount,
+    ) -> Result<(), Refusal> {
         let cost = amount.checked_add(fee).unwrap_or(Amount::MAX);
         if cost <= self.available(account) {
             Ok(())
@@ -180,15 +200,22 @@ impl State {
         }
     }
 
-    fn accept(&mut self, request: Request, funding: Funding, fee: Amount) {
+    fn accept(&mut self, request: Request, way: Way, fee: Amount) {
+        self.withdrawals.decided.insert(&request);
+        self.accounts.debit(request.account, request.amount + fee);
+        self.reserve += signed(fee);
+        match way {
+            Way::Payout(funding) => self.withdraw(request, funding, fee),
+            Way::Transfer(to) => self.transfer(request, to, fee),
+        }
+    }
+
+    fn withdraw(&mut self, request: Request, funding: Funding, fee: Amount) {
         let withdrawals = &mut self.withdrawals;
         let sequence = withdrawals.next_sequence;
         withdrawals.next_sequence = sequence + 1;
-        withdrawals.decided.insert(&request);
         withdrawals.unsettled += request.amount;
         withdrawals.unsettled_count += 1;
-        self.accounts.debit(request.account, request.amount + fee);
-        self.reserve += signed(fee);
         self.join_batch(&request, sequence, funding);
         self.emit(Event::Accepted { request, sequence, fee });
     }

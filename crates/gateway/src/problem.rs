@@ -24,6 +24,8 @@ pub(crate) enum Fault {
     TooLarge,
     #[error("the address is not one of the {0} network")]
     BadAddress(Network),
+    #[error("a transfer pays an account, a withdrawal pays an address, and each has its own path")]
+    WrongRecipient,
     #[error("the request is not signed by its account for this federation")]
     BadSignature,
     #[error("nothing has ever been credited to this account")]
@@ -53,7 +55,7 @@ impl Fault {
         let (status, code) = match &self {
             Self::Malformed(_) => (400, "malformed".into()),
             Self::TooLarge => (400, "too_large".into()),
-            Self::BadAddress(_) => (400, "bad_address".into()),
+            Self::BadAddress(_) | Self::WrongRecipient => (400, "bad_address".into()),
             Self::BadSignature => (400, "bad_signature".into()),
             Self::UnknownAccount => (400, "unknown_account".into()),
             Self::NotFound(_) => (404, "not_found".into()),

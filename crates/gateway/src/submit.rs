@@ -1,4 +1,4 @@
-//! The answer to a withdrawal request. 200, 409 and 422 are for good, so they come from the log alone: from the
+//! The answer to a request. 200, 409 and 422 are for good, so they come from the log alone: from the
 //! request's one decision, or from its expiry without one. Whatever this gateway cannot tell is 503.
 
 use std::{sync::Arc, time::Duration};
@@ -11,7 +11,7 @@ use federation::{
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
-    api::{Accepted, Problem, SignedRequest, WithdrawalStatus},
+    api::{Accepted, AccountName, Problem, Recipient, SignedRequest, WithdrawalStatus},
     index::{Decision, Outcome},
     problem::Fault,
     shared::Gateway,
@@ -182,5 +182,8 @@ fn knows(view: &View, request: &Request) -> bool {
 }
 
 pub(crate) fn script_of(address: &str, network: Network) -> Option<ScriptBuf> {
+    if let Ok(payee) = address.parse::<AccountName>() {
+        return Some(payee.script());
+    }
     Some(address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script_pubkey())
 }

@@ -20,6 +20,14 @@ pub enum Memo {
 }
 
 impl Memo {
+    /// The account that it names.
+    pub fn account(self) -> Option<Key> {
+        match self {
+            Memo::Reserve => None,
+            Memo::Account(account) => Some(account),
+        }
+    }
+
     /// The `OP_RETURN` script that carries the memo.
     pub fn script(&self) -> ScriptBuf {
         let push = match self {

@@ -128,6 +128,11 @@ fn a_short_life() -> World {
     world.withdraw(1_000 * BTC);
     let unbounded = Request { max_fee: None, ..world.request(10_000) };
     world.ask(&unbounded);
+    let (_, payee) = world.stranger();
+    for amount in [39_999, 40_000, 1] {
+        let transfer = world.transfer(payee, amount);
+        world.ask(&transfer);
+    }
     world.settle();
     // The vault shrinks by more than half, and its pieces are not split for that.
     assert!(matches!(world.withdraw(6 * BTC), federation::Event::Accepted { .. }));

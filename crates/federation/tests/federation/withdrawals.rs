@@ -11,12 +11,12 @@ use federation::{
 
 use crate::world::{BTC, World, sats};
 
-fn refusal(event: Option<Event>) -> Refusal {
+pub fn refusal(event: Option<Event>) -> Refusal {
     let Some(Event::Refused { reason, .. }) = event else { panic!("not refused: {event:?}") };
     reason
 }
 
-fn deferral(event: Option<Event>) -> Deferral {
+pub fn deferral(event: Option<Event>) -> Deferral {
     let Some(Event::Deferred { reason, .. }) = event else { panic!("not deferred: {event:?}") };
     reason
 }

@@ -304,10 +304,35 @@ impl World {
 
     /// The event that a request causes, if any.
     pub fn ask(&mut self, request: &Request) -> Option<Event> {
-        self.post(request);
-        let decision =
-            |e: &Event| matches!(e, Event::Accepted { .. } | Event::Refused { .. } | Event::Deferred { .. });
-        self.step().into_iter().find(decision)
+        self.ask_as(&Arc::clone(&self.depositor), request)
+    }
+
+    /// The same, for a request from the account with this secret.
+    pub fn ask_as(&mut self, secret: &Secret, request: &Request) -> Option<Event> {
+        let request = Request { account: secret.public().into(), ..request.clone() };
+        self.outbox.push(request.seal(&secret.sign(&request.message(self.state.id()).0)));
+        self.step().into_iter().find(|event| {
+            matches!(
+                event,
+                Event::Accepted { .. }
+                    | Event::Transferred { .. }
+                    | Event::Refused { .. }
+                    | Event::Deferred { .. }
+            )
+        })
+    }
+
+    pub fn transfer(&mut self, to: Key, amount: u64) -> Request {
+        let script = Memo::Account(to).script();
+        let max_fee = Some(self.state.quote(sats(amount), &script).max_fee);
+        Request { script, max_fee, ..self.request(amount) }
+    }
+
+    /// An account that has had nothing yet.
+    pub fn stranger(&mut self) -> (Secret, Key) {
+        let secret = Secret::generate(&mut self.rng);
+        let account = secret.public().into();
+        (secret, account)
     }
 
     pub fn withdraw(&mut self, amount: u64) -> Event {

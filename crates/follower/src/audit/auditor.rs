@@ -28,6 +28,8 @@ pub struct Counts {
     pub deposits: u64,
     /// Withdrawals accepted.
     pub withdrawals: u64,
+    /// Transfers accepted.
+    pub transfers: u64,
     /// Transactions planned.
     pub transactions: u64,
     /// Snapshots that the committee signed.
@@ -120,6 +122,7 @@ impl Auditor {
                     self.spending.accept(Payment { sequence: *sequence, amount, script })?;
                     self.counts.withdrawals += 1;
                 }
+                Event::Transferred { .. } => self.counts.transfers += 1,
                 Event::Planned { transaction } => {
                     self.spending.plan(transaction)?;
                     self.counts.transactions += 1;

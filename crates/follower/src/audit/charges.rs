@@ -19,13 +19,13 @@ impl Charges {
     pub fn take(&mut self, event: &Event, params: &Params, rate: FeeRate) -> Check {
         let least = |vbytes| rate.of(vbytes) * params.fee_cover_percent / 100;
         match event {
-            Event::Accepted { request, sequence, fee } => {
+            Event::Accepted { request, fee, .. } | Event::Transferred { request, fee, .. } => {
                 let least = params.withdrawal_fee + least(OUTPUT_VBYTES + request.script.len() as u64);
                 let most = request.max_fee.unwrap_or(params.withdrawal_fee);
-                self.balances =
-                    self.balances.checked_sub(request.amount + *fee).ok_or("balances are overdrawn")?;
+                let leaves = if request.payee().is_some() { *fee } else { request.amount + *fee };
+                self.balances = self.balances.checked_sub(leaves).ok_or("balances are overdrawn")?;
                 require((least..=most).contains(fee), || {
-                    format!("withdrawal {sequence} is wrongly charged {fee}")
+                    format!("request {} is wrongly charged {fee}", request.id)
                 })
             }
             Event::DepositCredited { deposit } | Event::DepositReleased { deposit, .. } => {

@@ -1,9 +1,9 @@
-//! Withdrawals, deposits, coins and transactions.
+//! Withdrawals, transfers, deposits, coins and transactions.
 
 use std::collections::BTreeSet;
 
 use bitcoin::{Address, Amount, Txid};
-use federation::{FeeRate, Purpose, State, vault::Flight};
+use federation::{FeeRate, Purpose, Sequence, State, vault::Flight, withdrawals::Refusal};
 
 use crate::{
     api::*,
@@ -11,11 +11,36 @@ use crate::{
     view::View,
 };
 
-pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
-    let (status, sequence, fee, reason) = match outcome {
+fn fields_of(outcome: Outcome) -> (WithdrawalStatus, Option<Sequence>, Amount, Option<Refusal>) {
+    match outcome {
         Outcome::Accepted(sequence, fee) => (WithdrawalStatus::Accepted, Some(sequence), fee, None),
         Outcome::Refused(reason, _) => (WithdrawalStatus::Refused, None, Amount::ZERO, Some(reason)),
-    };
+    }
+}
+
+/// `None` if the decision is a withdrawal's.
+pub(crate) fn transfer(
+    view: &View,
+    Decision { request, outcome, position, time }: Decision,
+) -> Option<Transfer> {
+    let (status, sequence, fee, reason) = fields_of(outcome);
+    Some(Transfer {
+        position: view.state.position(),
+        account: request.account,
+        id: request.id,
+        to: request.payee()?,
+        amount: request.amount,
+        fee,
+        status,
+        sequence,
+        reason,
+        decided_at: position,
+        decided_time: time,
+    })
+}
+
+pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
+    let (status, sequence, fee, reason) = fields_of(outcome);
     let payout = sequence.and_then(|sequence| view.index.payout(sequence));
     Withdrawal {
         position: view.state.position(),

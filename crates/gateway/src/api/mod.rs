@@ -7,6 +7,7 @@ mod funds;
 mod health;
 mod problem;
 mod rotation;
+mod transfers;
 mod withdrawals;
 
 pub use account::*;
@@ -18,6 +19,7 @@ pub use health::*;
 pub use problem::*;
 pub use rotation::*;
 use serde::{Deserialize, Serialize};
+pub use transfers::*;
 use utoipa::ToSchema;
 pub use withdrawals::*;
 

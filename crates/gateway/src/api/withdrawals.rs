@@ -1,14 +1,35 @@
-//! Asking for a withdrawal, and following it.
+//! Asking for a withdrawal or a transfer, and following a withdrawal.
 
-use bitcoin::{Address, Amount, Txid, secp256k1::schnorr::Signature};
+use std::fmt::Display;
+
+use bitcoin::{Address, Amount, ScriptBuf, Txid, secp256k1::schnorr::Signature};
 use federation::{
-    Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp, withdrawals::Refusal,
+    Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp, settlement::Memo,
+    withdrawals::Refusal,
 };
 use serde::{Deserialize, Serialize};
 use threshold::Secret;
 use utoipa::{IntoParams, ToSchema};
 
 use super::AccountName;
+
+/// Whom a request pays.
+pub trait Recipient: Display {
+    /// What is signed for it.
+    fn script(&self) -> ScriptBuf;
+}
+
+impl Recipient for Address {
+    fn script(&self) -> ScriptBuf {
+        self.script_pubkey()
+    }
+}
+
+impl Recipient for AccountName {
+    fn script(&self) -> ScriptBuf {
+        Memo::Account(self.0).script()
+    }
+}
 
 /// A signed request. Keep it until it is decided: sending the same one again is always safe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -19,7 +40,7 @@ pub struct SignedRequest {
     pub account: Key,
     /// A UUIDv7. The request expires `request_lifetime_s` after the time in it.
     pub id: RequestId,
-    /// The recipient.
+    /// The recipient: an address for a withdrawal, and an account for a transfer.
     pub address: String,
     /// Exactly what the recipient gets. The account also pays the price.
     #[schema(value_type = u64)]
@@ -30,17 +51,23 @@ pub struct SignedRequest {
     pub max_fee: Option<Amount>,
     /// BIP 340, on the hash tagged `ledgerline/withdrawal/v1` of
     /// `federation_id ‖ account ‖ id ‖ amount (8 bytes, big-endian) ‖ scriptPubKey`. With a `max_fee` the tag is
-    /// `ledgerline/withdrawal/v2`, and `max_fee (8 bytes, big-endian)` follows the amount.
+    /// `ledgerline/withdrawal/v2`, and `max_fee (8 bytes, big-endian)` follows the amount. For a transfer, the script is
+    /// `6a 23 4c 4c 01 ‖ the payee's account`.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: Signature,
 }
 
 impl SignedRequest {
+    /// Whether it pays an account.
+    pub fn is_transfer(&self) -> bool {
+        self.address.parse::<AccountName>().is_ok()
+    }
+
     /// Signs a request with a fresh id, which carries the present time.
     pub fn new(
         federation: &Digest,
         account: &Secret,
-        to: &Address,
+        to: &(impl Recipient + ?Sized),
         amount: Amount,
         max_fee: Option<Amount>,
     ) -> Self {
@@ -53,29 +80,29 @@ impl SignedRequest {
         federation: &Digest,
         secret: &Secret,
         id: RequestId,
-        address: &Address,
+        address: &(impl Recipient + ?Sized),
         amount: Amount,
         max_fee: Option<Amount>,
     ) -> Self {
         let account = Key::from(secret.public());
-        let request = Request { account, id, amount, max_fee, script: address.script_pubkey() };
+        let request = Request { account, id, amount, max_fee, script: address.script() };
         let signature = secret.sign(&request.message(federation).0);
         Self { account, id, address: address.to_string(), amount, max_fee, signature }
     }
 }
 
-/// Which withdrawal to quote.
+/// Which withdrawal or transfer to quote.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct QuoteQuery {
     /// What the recipient would get.
     #[param(value_type = u64, maximum = 2_100_000_000_000_000_u64)]
     pub amount: Amount,
-    /// The recipient.
+    /// The recipient: an address for a withdrawal, and an account for a transfer.
     pub address: String,
 }
 
-/// The price of a withdrawal. It binds nobody: the price is fixed when the request is accepted.
+/// The price of a request. It binds nobody: the price is fixed when the request is accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Quote {
     /// The log position that this answer reflects.
@@ -93,7 +120,7 @@ pub struct Quote {
 pub struct Accepted {
     /// Always `accepted`, however far the payment has come since.
     pub status: WithdrawalStatus,
-    /// Its place in the order of payment.
+    /// Its place in the order of payment. Transfers are numbered apart from withdrawals.
     pub sequence: Sequence,
     /// What the account has paid on top of the amount. It is final.
     #[schema(value_type = u64)]

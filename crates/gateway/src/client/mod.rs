@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use bitcoin::{Address, Amount};
+use bitcoin::Amount;
 use federation::{Key, Position, RequestId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{RequestBuilder, Response, redirect::Policy};
@@ -132,7 +132,7 @@ impl Client {
         self.shared.gateways.iter().map(|gateway| self.of([&gateway.url]))
     }
 
-    /// [Delivers](Self::deliver) a request to every gateway.
+    /// [Delivers](Self::deliver) a request, which may also be a transfer, to every gateway.
     pub async fn withdraw(&self, request: &SignedRequest, patience: Duration) -> Result<Accepted, Error> {
         let (client, request) = (self.clone(), request.clone());
         self.deliver(patience, move |gateway| client.withdraw_at(gateway, &request)).await
@@ -144,7 +144,8 @@ impl Client {
         gateway: usize,
         request: &SignedRequest,
     ) -> impl Future<Output = Result<Accepted, Error>> + use<> {
-        ask(self.http.post(format!("{}/v1/withdrawals", self.url(gateway))).json(request), MAX_ANSWER_BYTES)
+        let path = if request.is_transfer() { "transfers" } else { "withdrawals" };
+        ask(self.http.post(format!("{}/v1/{path}", self.url(gateway))).json(request), MAX_ANSWER_BYTES)
     }
 
     /// The federation at a glance.
@@ -167,8 +168,8 @@ impl Client {
         self.get(format!("accounts/{account}"), &()).await
     }
 
-    /// The price of a withdrawal, and a `max_fee` to sign.
-    pub async fn quote(&self, to: &Address, amount: Amount) -> Result<Quote, Error> {
+    /// The price of a withdrawal or a transfer, and a `max_fee` to sign.
+    pub async fn quote(&self, to: &(impl Recipient + ?Sized), amount: Amount) -> Result<Quote, Error> {
         self.get("quote", &QuoteQuery { amount, address: to.to_string() }).await
     }
 
@@ -180,6 +181,16 @@ impl Client {
     /// A page of withdrawals.
     pub async fn withdrawals(&self, query: &WithdrawalQuery) -> Result<Page<Withdrawal>, Error> {
         self.get("withdrawals", query).await
+    }
+
+    /// A transfer, if it has been decided.
+    pub async fn transfer(&self, account: &Key, id: RequestId) -> Result<Option<Transfer>, Error> {
+        found(self.get(format!("transfers/{account}/{id}"), &()).await)
+    }
+
+    /// A page of transfers.
+    pub async fn transfers(&self, query: &TransferQuery) -> Result<Page<Transfer>, Error> {
+        self.get("transfers", query).await
     }
 
     /// A page of deposits.

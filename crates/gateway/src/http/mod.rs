@@ -8,6 +8,7 @@ mod extract;
 mod layers;
 mod reads;
 mod schema;
+mod transfers;
 mod withdrawals;
 
 use std::sync::Arc;
@@ -30,6 +31,8 @@ pub(crate) fn router(gateway: &Shared, probes: &Probes) -> Router {
         .routes(routes!(withdrawals::submit, withdrawals::list))
         .routes(routes!(withdrawals::one))
         .routes(routes!(withdrawals::quote))
+        .routes(routes!(transfers::submit, transfers::list))
+        .routes(routes!(transfers::one))
         .routes(routes!(reads::status))
         .routes(routes!(reads::epochs))
         .routes(routes!(reads::ceremonies))

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{answers::funds, api::*, gauges, problem::Fault, submit::script_of, view::View};
 
-const DEFAULT_PAGE: u32 = 100;
+pub(super) const DEFAULT_PAGE: u32 = 100;
 
 /// Asks for a withdrawal, and waits for the log to decide it.
 #[utoipa::path(post, path = "/v1/withdrawals", operation_id = "withdraw", request_body = SignedRequest, responses(
@@ -25,13 +25,20 @@ pub(super) async fn submit(
     State(gateway): State<Shared>,
     Body(request): Body<SignedRequest>,
 ) -> Result<Json<Accepted>, Problem> {
+    if request.is_transfer() {
+        return Err(gateway.problem(Fault::WrongRecipient));
+    }
+    decide(&gateway, &request).await
+}
+
+pub(super) async fn decide(gateway: &Shared, request: &SignedRequest) -> Result<Json<Accepted>, Problem> {
     let arrived = Instant::now();
-    let answer = gateway.submit(&request).await;
+    let answer = gateway.submit(request).await;
     gauges::count_answer(&answer, arrived.elapsed());
     answer.map(Json)
 }
 
-/// What a withdrawal would cost now, and a `max_fee` to sign.
+/// What a withdrawal or a transfer would cost now, and a `max_fee` to sign.
 #[utoipa::path(get, path = "/v1/quote", params(QuoteQuery), responses((status = 200, body = Quote)))]
 pub(super) async fn quote(
     Query(QuoteQuery { amount, address }): Query<QuoteQuery>,
@@ -62,8 +69,11 @@ pub(super) async fn one(
     Segments((AccountName(account), id)): Segments<(AccountName, RequestId)>,
     Current(view): Current,
 ) -> Result<Json<Withdrawal>, Problem> {
-    let found =
-        view.read(move |view| Some(funds::withdrawal(view, view.index.decision(&account, id)?))).await;
+    let found = view.read(move |view| {
+        let decision = view.index.decision(&account, id).filter(|it| it.request.payee().is_none())?;
+        Some(funds::withdrawal(view, decision))
+    });
+    let found = found.await;
     let missing = if gateway.is_caught_up() { Fault::NotFound("withdrawal") } else { Fault::CatchingUp };
     found.map(Json).ok_or_else(|| missing.at(view.state.position()))
 }

@@ -30,24 +30,31 @@ impl Snapshot {
     }
 
     pub fn decision(&self, account: &Key, id: RequestId) -> Option<Decision> {
-        self.get(&decision_key(account, id)).map(|bytes| decode(&bytes))
+        let mut tables = [Table::Decisions, Table::TransferDecisions].into_iter();
+        tables.find_map(|table| self.get(&decision_key(table, account, id))).map(|bytes| decode(&bytes))
     }
 
-    /// An account's decisions in the order of their ids, beyond `after`.
+    /// The decisions on an account's withdrawals, in the order of their ids, beyond `after`.
     pub fn decisions_of(
         &self,
         account: &Key,
         after: Option<RequestId>,
         backwards: bool,
     ) -> impl Iterator<Item = Decision> {
-        let after = after.map(|id| decision_key(account, id));
+        let after = after.map(|id| decision_key(Table::Decisions, account, id));
         self.scan(Table::Decisions.key(&[&account.0]), after, backwards).map(|(_, bytes)| decode(&bytes))
     }
 
-    /// Accepted requests in sequence order, beyond `after`.
+    /// Accepted withdrawals in sequence order, beyond `after`.
     pub fn accepted(&self, after: Option<Sequence>, backwards: bool) -> impl Iterator<Item = Decision> {
         let after = after.map(|sequence| Table::Sequences.numbered(sequence.0));
         self.scan(Table::Sequences.key(&[]), after, backwards).map(|(_, key)| decode(&self.follow(&key)))
+    }
+
+    /// Accepted transfers in sequence order, beyond `after`: all, or those from or to one account.
+    pub fn transfers(&self, account: Option<Key>, after: Option<Sequence>) -> impl Iterator<Item = Decision> {
+        let keys = self.scan(transfer_key(account, None), Some(transfer_key(account, after)), false);
+        keys.map(|(_, key)| decode(&self.follow(&key)))
     }
 
     /// The payout of this withdrawal, once it is planned.

@@ -18,7 +18,7 @@ use crate::api::WithdrawalStatus;
 pub(super) enum Table {
     /// The one [`Head`].
     Head,
-    /// account ‖ id → [`Decision`]
+    /// account ‖ id → a withdrawal's [`Decision`]
     Decisions,
     /// sequence → the key of its decision
     Sequences,
@@ -38,6 +38,12 @@ pub(super) enum Table {
     AccountDeposits,
     /// txid ‖ a deposit's number → nothing
     TransactionDeposits,
+    /// account ‖ id → a transfer's [`Decision`]
+    TransferDecisions,
+    /// A transfer's sequence → the key of its decision
+    Transfers,
+    /// The payer or the payee ‖ a transfer's sequence → the key of its decision
+    AccountTransfers,
 }
 
 impl Table {
@@ -74,8 +80,15 @@ impl DepositList {
     }
 }
 
-pub(super) fn decision_key(account: &Key, id: RequestId) -> Vec<u8> {
-    Table::Decisions.key(&[&account.0, id.as_bytes()])
+pub(super) fn decision_key(table: Table, account: &Key, id: RequestId) -> Vec<u8> {
+    table.key(&[&account.0, id.as_bytes()])
+}
+
+/// The list of all transfers, or of one account's, at this sequence. Without one, it is the list's prefix.
+pub(super) fn transfer_key(account: Option<Key>, sequence: Option<Sequence>) -> Vec<u8> {
+    let list =
+        account.map_or(Table::Transfers.key(&[]), |account| Table::AccountTransfers.key(&[&account.0]));
+    list.into_iter().chain(sequence.into_iter().flat_map(|sequence| sequence.0.to_be_bytes())).collect()
 }
 
 pub(super) fn held_number_key(outpoint: &OutPoint) -> Vec<u8> {
@@ -125,7 +138,10 @@ impl Decision {
     /// The decision that this event announces, if it does.
     pub fn of(event: &Event, position: Position, time: Timestamp) -> Option<Self> {
         let (request, outcome) = match event {
-            Event::Accepted { request, sequence, fee } => (request, Outcome::Accepted(*sequence, *fee)),
+            Event::Accepted { request, sequence, fee }
+            | Event::Transferred { request, sequence, fee, .. } => {
+                (request, Outcome::Accepted(*sequence, *fee))
+            }
             Event::Refused { request, reason, price } => (request, Outcome::Refused(*reason, *price)),
             _ => return None,
         };

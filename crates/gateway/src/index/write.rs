@@ -58,9 +58,15 @@ impl<'a> Batch<'a> {
 
     /// The state machine decides an id once: it remembers the id until it has expired. So this overwrites nothing.
     fn decide(&mut self, decision: &Decision) {
-        let key = decision_key(&decision.request.account, decision.request.id);
+        let (payer, payee) = (decision.request.account, decision.request.payee());
+        let table = if payee.is_some() { Table::TransferDecisions } else { Table::Decisions };
+        let key = decision_key(table, &payer, decision.request.id);
         if let Outcome::Accepted(sequence, _) = decision.outcome {
-            self.changes.insert(Table::Sequences.numbered(sequence.0), Some(key.clone()));
+            let lists = match payee {
+                Some(_) => [None, Some(payer), payee].map(|list| transfer_key(list, Some(sequence))).into(),
+                None => vec![Table::Sequences.numbered(sequence.0)],
+            };
+            self.changes.extend(lists.into_iter().map(|place| (place, Some(key.clone()))));
         }
         self.put(key, decision);
     }

@@ -7,7 +7,7 @@ use bitcoin::{Address, Network, WPubkeyHash, hashes::Hash};
 use federation::{Amount, RequestId, Timestamp};
 use gateway::{
     Client,
-    api::{Accepted, Problem, SignedRequest},
+    api::{Accepted, Problem, Recipient, SignedRequest},
 };
 use harness::{Devnet, Options, PATIENCE, Recorder};
 
@@ -36,7 +36,7 @@ impl Bank {
         self.sign(depositor, id_at(service::now_ms()), &somebody(), sats)
     }
 
-    pub fn sign(&self, depositor: u64, id: RequestId, to: &Address, sats: u64) -> SignedRequest {
+    pub fn sign(&self, depositor: u64, id: RequestId, to: &impl Recipient, sats: u64) -> SignedRequest {
         let secret = self.devnet.depositors().expect("the devnet has depositors").secret(depositor);
         SignedRequest::with_id(
             &self.devnet.federation().genesis.id,

@@ -7,3 +7,4 @@ mod outage;
 mod overload;
 mod prices;
 mod reads;
+mod transfers;

@@ -13,16 +13,17 @@ type Accepted<'a> = Vec<(&'a Request, u64)>;
 
 pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
     let mut found = Vec::new();
-    let accepted = check_acceptance(history, &mut found);
-    check_answers(history, &accepted, &mut found);
+    let (accepted, transfers) = check_acceptance(history, &mut found);
+    check_answers(history, &accepted, &transfers, &mut found);
     check_balances(history, &mut found);
     check_payments(history, ledger, &accepted, &mut found);
     found
 }
 
-/// Each was signed by its account, is accepted once, and has the next number.
-fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> Accepted<'a> {
-    let (mut accepted, mut decided, mut signed) = (Vec::new(), HashSet::new(), HashMap::<_, Vec<_>>::new());
+/// Each was signed by its account, is accepted once, and has the next number. Gives the withdrawals and the transfers.
+fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> (Accepted<'a>, Accepted<'a>) {
+    let (mut withdrawals, mut transfers) = (Vec::new(), Vec::new());
+    let (mut decided, mut signed) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
     for block in &history.log {
         for entry in &block.entries {
             if let Body::Request(request) = entry.body() {
@@ -30,28 +31,38 @@ fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> Accept
             }
         }
         for event in &block.events {
-            let (Event::Accepted { request, .. } | Event::Refused { request, .. }) = event else { continue };
+            let (Event::Accepted { request, .. }
+            | Event::Transferred { request, .. }
+            | Event::Refused { request, .. }) = event
+            else {
+                continue;
+            };
             if !decided.insert((request.account, request.id)) {
                 found.push(format!("request {} is decided twice", request.id));
             }
-            let Event::Accepted { sequence, .. } = event else { continue };
+            let (kind, sequence, accepted) = match event {
+                Event::Accepted { sequence, .. } => ("withdrawal", sequence, &mut withdrawals),
+                Event::Transferred { sequence, .. } => ("transfer", sequence, &mut transfers),
+                _ => continue,
+            };
             if !signed.get(&request.id).is_some_and(|all| all.contains(&request)) {
-                found.push(format!("withdrawal {sequence} was not signed by its account"));
+                found.push(format!("{kind} {sequence} was not signed by its account"));
             }
             if sequence.0 != accepted.len() as u64 {
-                found.push(format!("withdrawal {sequence} is accepted where {} is next", accepted.len()));
+                found.push(format!("{kind} {sequence} is accepted where {} is next", accepted.len()));
             }
             accepted.push((request, block.time_us));
         }
     }
-    accepted
+    (withdrawals, transfers)
 }
 
-fn check_answers(history: &History, accepted: &Accepted, found: &mut Vec<String>) {
-    let by_id: HashMap<_, _> =
-        accepted.iter().map(|(request, _)| ((request.account, request.id), *request)).collect();
+fn check_answers(history: &History, withdrawals: &Accepted, transfers: &Accepted, found: &mut Vec<String>) {
+    let all = withdrawals.iter().chain(transfers);
+    let by_id: HashMap<_, _> = all.map(|(request, _)| ((request.account, request.id), *request)).collect();
     for exchange in &history.exchanges {
         let request = &exchange.request;
+        let accepted = if request.script.is_op_return() { transfers } else { withdrawals };
         for answer in &exchange.answers {
             let is_true = match answer {
                 Answer::Accepted(sequence) => {
@@ -85,6 +96,12 @@ fn check_balances(history: &History, found: &mut Vec<String>) {
             }
             Event::DepositReleased { deposit, account } => (*account, credit_for(deposit), Amount::ZERO),
             Event::Accepted { request, fee, .. } => (request.account, Amount::ZERO, request.amount + *fee),
+            Event::Transferred { request, to, fee, .. } => {
+                let changes = changes.entry(*to).or_default();
+                let before = changes.last().map_or_else(|| opening(to), |(_, balance)| *balance);
+                changes.push((block.position, before + request.amount));
+                (request.account, Amount::ZERO, request.amount + *fee)
+            }
             _ => continue,
         };
         let changes = changes.entry(account).or_default();

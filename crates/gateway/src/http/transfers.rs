@@ -1,0 +1,74 @@
+//! `/v1/transfers`.
+
+use axum::{Json, extract::State};
+use federation::{RequestId, Sequence};
+
+use super::{
+    Shared,
+    extract::{Body, Current, Query, Segments, cursor, page_size},
+    withdrawals::{DEFAULT_PAGE, decide},
+};
+use crate::{answers::funds, api::*, problem::Fault, view::View};
+
+/// Asks for a transfer to another account, and waits for the log to decide it.
+#[utoipa::path(post, path = "/v1/transfers", operation_id = "transfer", request_body = SignedRequest, responses(
+    (status = 200, body = Accepted, description = "The payee has the amount. Every gateway says the same, for ever."),
+    (status = 400, description = "Malformed, badly signed, or from an unknown account. It was not passed on."),
+    (status = 409, description = "This account has used this id for other contents."),
+    (status = 422, description = "Refused, for good: this signed request will never be paid."),
+    (status = 503, description = "Undecided. Send the same request again, here or elsewhere."),
+))]
+pub(super) async fn submit(
+    State(gateway): State<Shared>,
+    Body(request): Body<SignedRequest>,
+) -> Result<Json<Accepted>, Problem> {
+    if !request.is_transfer() {
+        return Err(gateway.problem(Fault::WrongRecipient));
+    }
+    decide(&gateway, &request).await
+}
+
+/// What became of a transfer.
+#[utoipa::path(
+    get,
+    path = "/v1/transfers/{account}/{id}",
+    operation_id = "decided_transfer",
+    params(("account" = AccountName, Path), ("id" = RequestId, Path)),
+    responses(
+        (status = 200, body = Transfer),
+        (status = 404, description = "Not decided by this position. Only sending the request tells whether it still can be."),
+    )
+)]
+pub(super) async fn one(
+    State(gateway): State<Shared>,
+    Segments((AccountName(account), id)): Segments<(AccountName, RequestId)>,
+    Current(view): Current,
+) -> Result<Json<Transfer>, Problem> {
+    let found = view.read(move |view| funds::transfer(view, view.index.decision(&account, id)?)).await;
+    let missing = if gateway.is_caught_up() { Fault::NotFound("transfer") } else { Fault::CatchingUp };
+    found.map(Json).ok_or_else(|| missing.at(view.state.position()))
+}
+
+/// Lists accepted transfers.
+#[utoipa::path(
+    get,
+    path = "/v1/transfers",
+    operation_id = "transfers",
+    params(TransferQuery),
+    responses((status = 200, body = Page<Transfer>))
+)]
+pub(super) async fn list(
+    Query(query): Query<TransferQuery>,
+    Current(view): Current,
+) -> Result<Json<Page<Transfer>>, Problem> {
+    view.read(|view| page(view, query)).await.map(Json)
+}
+
+fn page(view: &View, query: TransferQuery) -> Result<Page<Transfer>, Problem> {
+    let after = cursor(view, query.after.as_deref())?.map(Sequence);
+    let decisions = view.index.transfers(query.account.map(|name| name.0), after);
+    let transfers = decisions.filter_map(|decision| funds::transfer(view, decision));
+    let items: Vec<_> = transfers.take(page_size(query.limit, DEFAULT_PAGE)).collect();
+    let last = items.last().and_then(|last| last.sequence).map(|sequence| sequence.to_string());
+    Ok(Page { position: view.state.position(), items, next: last.or(query.after).unwrap_or_default() })
+}
