@@ -143,7 +143,7 @@ def statement(reader):
             attests, _tip, fee_rate, _relayed, _watched_keys = (reader.leb128() for _ in range(5))
             blocks = [summary(reader) for _ in range(reader.leb128())]
             _lost = reader.leb128() and counted(reader)
-            attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(8)}
+            attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(4)}
             return {"kind": "report", "blocks": blocks, "fee_rate": fee_rate, **attestation}
         case 7:
             return {"kind": "chunk"}

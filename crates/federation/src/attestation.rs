@@ -28,7 +28,7 @@ pub struct Attestation {
     pub rules: Rules,
     /// The start of the hash of all that it has decided under them. That is enough to show a fault, and a liar can
     /// copy any length.
-    pub fingerprint: [u8; 8],
+    pub fingerprint: [u8; 4],
 }
 
 #[derive(Clone, Serialize, Deserialize)]

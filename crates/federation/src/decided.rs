@@ -12,10 +12,12 @@ use crate::{Request, Timestamp};
 
 const HASH_BITS: u32 = 80;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Decided(OrdSet<u128>);
+pub(crate) type Mark = u128;
 
-fn mark(request: &Request) -> u128 {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Decided(OrdSet<Mark>);
+
+pub(crate) fn mark(request: &Request) -> Mark {
     let hash = Sha256::new().chain_update(request.id.as_bytes()).chain_update(request.account.0).finalize();
     let hash = u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
     u128::from(request.id.time().0) << HASH_BITS | hash >> (u128::BITS - HASH_BITS)
@@ -34,10 +36,12 @@ impl Decided {
         self.0.len() as u64
     }
 
-    /// Marks sort by their time, so the expired ones come first.
-    pub(crate) fn forget(&mut self, expired: impl Fn(Timestamp) -> bool) {
-        while self.0.get_min().is_some_and(|mark| expired(Timestamp((mark >> HASH_BITS) as u64))) {
-            self.0.remove_min();
+    /// Takes out the marks from before this time. Marks sort by their time, so those come first.
+    pub(crate) fn forget(&mut self, before: Timestamp) -> Vec<Mark> {
+        let mut forgotten = Vec::new();
+        while self.0.get_min().is_some_and(|mark| Timestamp((mark >> HASH_BITS) as u64) < before) {
+            forgotten.extend(self.0.remove_min());
         }
+        forgotten
     }
 }

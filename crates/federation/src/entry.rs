@@ -28,6 +28,21 @@ const REQUEST_WITH_MAX_FEE: u8 = 2;
 #[serde(transparent)]
 pub struct Basis(#[serde(with = "hex")] pub Vec<u8>);
 
+/// What a statement's entry has beside the statement. With it, anyone can check later who said that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub(crate) author: Key,
+    signature: Signature,
+    basis: Basis,
+}
+
+impl Seal {
+    pub(crate) fn covers(&self, federation: &Digest, statement: &Statement) -> bool {
+        let body = [&crate::encode(statement)[..], &self.basis.0].concat();
+        self.author.signed(&statement_message(federation, &self.author, &body), &self.signature)
+    }
+}
+
 /// The first byte of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -193,6 +208,10 @@ impl Entry {
             Kind::Statement => {
                 let parts = postcard::take_from_bytes(body).ok().filter(|(_, basis)| basis.len() <= 32);
                 let (statement, basis) = parts.ok_or(BadEntry::Malformed)?;
+                // A number can be padded. Its author's seal would then not fit the statement that the state keeps.
+                if body.strip_suffix(basis) != Some(&crate::encode(&statement)) {
+                    return Err(BadEntry::Malformed);
+                }
                 let message = statement_message(federation, &author, body);
                 (message, Hints::NONE, Body::Statement(statement), Basis(basis.into()))
             }
@@ -216,6 +235,10 @@ impl Entry {
     /// What its author was looking at, if it is a statement.
     pub fn basis(&self) -> &Basis {
         &self.basis
+    }
+
+    pub(crate) fn seal(&self) -> Seal {
+        Seal { author: self.author, signature: self.signature, basis: self.basis.clone() }
     }
 }
 

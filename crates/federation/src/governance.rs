@@ -4,13 +4,15 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{OutPoint, Txid};
-use imbl::OrdMap;
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, CeremonyId, Committee, Digest, Epoch, Event, Height, Key, MemberIndex, State, Timestamp,
+    Amendment, CeremonyId, Committee, Digest, Epoch, Event, Height, Key, MemberIndex, State, Statement,
+    Timestamp,
     ceremony::AbortReason,
     committee::BadCommittee,
+    entry::Seal,
     volume::{self, BadAmendment},
 };
 
@@ -81,6 +83,32 @@ pub struct OpenMotion {
     pub proposer: MemberIndex,
     /// Whose custodians have approved it.
     pub approvals: BTreeSet<MemberIndex>,
+    signed: Vec<Approval>,
+}
+
+/// A custodian's signature, by the statement that it is on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Approval {
+    ByProposal(Seal),
+    ById(Seal),
+}
+
+/// A motion with the signatures that carried it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub(crate) motion: Motion,
+    signed: Vec<Approval>,
+}
+
+impl Vote {
+    /// What each custodian is said to have signed.
+    pub(crate) fn statements(&self) -> impl Iterator<Item = (&Seal, Statement)> {
+        let id = self.motion.id();
+        self.signed.iter().map(move |approval| match approval {
+            Approval::ByProposal(seal) => (seal, Statement::Propose(self.motion.clone())),
+            Approval::ById(seal) => (seal, Statement::Approve(id)),
+        })
+    }
 }
 
 /// Why a motion cannot be carried now.
@@ -128,6 +156,8 @@ pub(crate) struct Motions {
     /// Closed motions with their expiry, until which their approvals could be replayed from the log.
     #[serde(deserialize_with = "crate::decode_map")]
     closed: OrdMap<Digest, Timestamp>,
+    /// Every rotation that was carried. They are kept for ever, since each [proof](crate::proof) starts with them.
+    pub(crate) rotations: Vector<Arc<Vote>>,
 }
 
 impl Motions {
@@ -204,8 +234,8 @@ impl State {
         }
     }
 
-    pub(crate) fn propose(&mut self, author: &Key, motion: &Motion) {
-        let Some(proposer) = self.custodian(author) else { return };
+    pub(crate) fn propose(&mut self, seal: Seal, motion: &Motion) {
+        let Some(proposer) = self.custodian(&seal.author) else { return };
         let id = motion.id();
         if self.motions.closed.contains_key(&id) {
             return;
@@ -223,13 +253,23 @@ impl State {
             if let Err(objection) = verdict {
                 return self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
             }
-            let open = OpenMotion { motion: motion.clone(), proposer, approvals: BTreeSet::new() };
+            let open = OpenMotion {
+                motion: motion.clone(),
+                proposer,
+                approvals: BTreeSet::new(),
+                signed: Vec::new(),
+            };
             self.motions.open.insert(id, Arc::new(open));
         }
-        self.approve(author, id);
+        self.count_approval(Approval::ByProposal(seal), id);
     }
 
-    pub(crate) fn approve(&mut self, author: &Key, id: Digest) {
+    pub(crate) fn approve(&mut self, seal: Seal, id: Digest) {
+        self.count_approval(Approval::ById(seal), id);
+    }
+
+    fn count_approval(&mut self, approval: Approval, id: Digest) {
+        let (Approval::ByProposal(Seal { author, .. }) | Approval::ById(Seal { author, .. })) = &approval;
         let (Some(member), Some(active)) = (self.custodian(author), self.active()) else { return };
         let (custodian, threshold) =
             (active.committee.card(member).name.clone(), active.committee.threshold());
@@ -237,20 +277,24 @@ impl State {
         if !open.approvals.insert(member) {
             return;
         }
-        let (approvals, motion) = (open.approvals.len(), open.motion.clone());
+        open.signed.push(approval);
+        let (approvals, motion, signed) = (open.approvals.len(), open.motion.clone(), open.signed.clone());
         self.emit(Event::MotionApproved { motion: id, custodian, approvals });
         if approvals >= threshold {
             self.motions.open.remove(&id);
             self.motions.closed.insert(id, motion.expires);
-            self.carry(id, motion);
+            self.carry(id, motion, signed);
         }
     }
 
-    fn carry(&mut self, id: Digest, motion: Motion) {
+    fn carry(&mut self, id: Digest, motion: Motion, signed: Vec<Approval>) {
         if let Err(objection) = self.check_motion(&motion) {
             return self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
         }
         self.emit(Event::MotionCarried { motion: id });
+        if motion.action.committee().is_some() {
+            self.motions.rotations.push_back(Arc::new(Vote { motion: motion.clone(), signed }));
+        }
         match motion.action {
             Action::Rotate { committee, .. } => self.start_ceremony(committee),
             Action::Abort => self.abort_ceremony(AbortReason::Vote),
@@ -287,7 +331,7 @@ impl State {
     }
 
     pub(crate) fn forget_expired_motions(&mut self) {
-        let Motions { open, closed } = &mut self.motions;
+        let Motions { open, closed, .. } = &mut self.motions;
         let expiries = open.iter().map(|(id, open)| (id, &open.motion.expires)).chain(closed.iter());
         let expired: Vec<Digest> = expiries.filter(|(_, at)| **at < self.now).map(|(id, _)| *id).collect();
         for id in expired {

@@ -240,7 +240,11 @@ impl Params {
 
     /// Whether a request made at `time` can no longer be decided.
     pub(crate) fn has_expired(&self, time: Timestamp, now: Timestamp) -> bool {
-        now > time + self.request_lifetime_s * 1_000
+        time < self.expired_before(now)
+    }
+
+    pub(crate) fn expired_before(&self, now: Timestamp) -> Timestamp {
+        Timestamp(now.0.saturating_sub(self.request_lifetime_s * 1_000))
     }
 
     /// Brings a fee rate inside the bounds.

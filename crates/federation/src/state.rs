@@ -7,11 +7,11 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Basis, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Sequence,
+    Amendment, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Sequence,
     Statement, Timestamp, Uptime, Volume, accounts::Accounts, attestation::Attestations, basis::RecentBlocks,
     books::signed, ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs,
     entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, seasoning::YoungCoins,
-    settlement::Settlement, vault::Vault, withdrawals::Withdrawals,
+    settlement::Settlement, sheets::Sheets, vault::Vault, withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -45,6 +45,7 @@ pub struct State {
     pub(crate) planner: Planner,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) attestations: Attestations,
+    pub(crate) sheets: Sheets,
     /// Our coins less all that we owe. It starts below zero, until the opening balances are covered.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     pub(crate) reserve: SignedAmount,
@@ -95,6 +96,7 @@ impl State {
             checkpoints: Checkpoints::default(),
             attestations: Attestations::new(genesis.id),
             carried_amendment: None,
+            sheets: Sheets::default(),
             events: Vec::new(),
         };
         state.start_ceremony(Arc::new(charter.committee.clone()));
@@ -121,7 +123,7 @@ impl State {
             count += 1;
             match entry.body() {
                 Body::Request(request) => self.decide(request),
-                Body::Statement(statement) => self.hear(entry.author(), statement, entry.basis()),
+                Body::Statement(statement) => self.hear(entry, statement),
             }
         }
         self.advance_ceremony();
@@ -133,19 +135,21 @@ impl State {
         self.measure_backlog();
         let events = std::mem::take(&mut self.events);
         self.extend_fingerprint(&events);
+        self.write_sheet(hash, &events);
         events
     }
 
     /// No author can keep this thread busy. A statement costs about as much as checking its signature did, for its
     /// bytes, of which the log gives each author only a share. Any dearer check uses something up, whatever it finds:
     /// the author's one dealing, escrow or proof, the accused dealer, or the motion that has its last approval.
-    fn hear(&mut self, author: &Key, statement: &Statement, basis: &Basis) {
-        if self.basis(author, statement).as_ref() != Some(basis) {
+    fn hear(&mut self, entry: &Entry, statement: &Statement) {
+        let author = entry.author();
+        if self.basis(author, statement).as_ref() != Some(entry.basis()) {
             return;
         }
         match statement {
-            Statement::Propose(motion) => self.propose(author, motion),
-            Statement::Approve(motion) => self.approve(author, *motion),
+            Statement::Propose(motion) => self.propose(entry.seal(), motion),
+            Statement::Approve(motion) => self.approve(entry.seal(), *motion),
             Statement::Dealing { ceremony, dealing } => self.take_dealing(author, *ceremony, dealing),
             Statement::Verdict { ceremony, findings, complaints } => {
                 self.take_verdict(author, *ceremony, *findings, complaints)
@@ -155,7 +159,10 @@ impl State {
                 self.take_share_proof(author, *ceremony, *observation, proof)
             }
             Statement::KeyProof { ceremony, signature } => self.take_key_proof(author, *ceremony, signature),
-            Statement::Report(report) => self.take_report(author, report),
+            Statement::Report(report) => {
+                self.take_report(author, report);
+                self.take_sheet_name(entry.seal(), report);
+            }
             Statement::Chunk(chunk) => self.take_chunk(chunk),
             Statement::Checkpoint(checkpoint) => self.take_checkpoint(author, *checkpoint),
             Statement::Signed { number, signatures } => self.take_signatures(author, *number, signatures),

@@ -221,7 +221,8 @@ impl State {
     }
 
     pub(crate) fn forget_expired_requests(&mut self) {
-        self.withdrawals.decided.forget(|time| self.params.has_expired(time, self.now));
+        let before = self.params.expired_before(self.now);
+        self.sheets.expire(before, self.withdrawals.decided.forget(before));
     }
 
     pub(crate) fn mark_relayed(&mut self, median: PlanNumber) {

@@ -47,6 +47,9 @@ impl Indexer {
 
     fn take(&mut self, Update { state, hash, events, caught_up, .. }: &Update) -> Result<(), Error> {
         let (position, time) = (state.position(), state.now());
+        if let Some(sheet) = state.closed_sheet() {
+            self.index.add_sheet(sheet)?;
+        }
         self.index.add(position, time, *hash, events)?;
         let started = self.gateway.view().started || (*caught_up && position == self.index.position());
         self.gateway.waits.lock().take(time, events, started);

@@ -22,7 +22,7 @@ def check(facts):
     for report in facts.entries["report"]:
         yield "based", report.basis == facts.log[report.attests].hash[:16], report.position
         if report.attests < facts.events[-1]["position"]:
-            yield "attested", report.fingerprint == chain[bisect_right(positions, report.attests) - 1][:8], report.attests
+            yield "attested", report.fingerprint == chain[bisect_right(positions, report.attests) - 1][:4], report.attests
 
 
 def fingerprints(facts):

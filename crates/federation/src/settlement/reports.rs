@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Summary;
 use crate::{
     Committee, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
-    units::median,
+    sheets::SheetName, units::median,
 };
 
 /// The most blocks that one report votes on.
@@ -60,6 +60,8 @@ pub struct Report {
     pub attestation: Attestation,
     /// The flights that it sees in trouble: [`State::stuck_flights`].
     pub stuck: Vec<Stuck>,
+    /// The sheet that its state wanted named: [`State::wanted_sheet`].
+    pub sheet: Option<SheetName>,
 }
 
 /// A member's latest report.

@@ -49,8 +49,8 @@ fn a_faulty_build_is_outvoted_by_the_next_reports_and_the_others_name_it() {
 #[test]
 fn only_more_than_the_possible_liars_dispute_a_state_and_only_while_they_differ() {
     let mut world = World::small();
-    attest(&mut world, 0, |attestation| attestation.fingerprint = [1; 8]);
-    attest(&mut world, 4, |attestation| attestation.fingerprint = [1; 8]);
+    attest(&mut world, 0, |attestation| attestation.fingerprint = [1; 4]);
+    attest(&mut world, 4, |attestation| attestation.fingerprint = [1; 4]);
     assert!(!world.state.is_disputed(), "one of them is no member");
     attest(&mut world, 1, |attestation| attestation.rules = Rules(0));
     assert!(world.state.is_disputed() && !world.state.is_outvoted());

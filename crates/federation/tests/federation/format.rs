@@ -32,7 +32,8 @@ fn statements_are_encoded_as_documented() {
         watched_keys: 1,
         blocks,
         lost: None,
-        attestation: Attestation { rules: Rules(3), fingerprint: [0xbb; 8] },
+        attestation: Attestation { rules: Rules(3), fingerprint: [0xbb; 4] },
+        sheet: Some([0xee; 16]),
         stuck: vec![Stuck { number: PlanNumber(4), missing: true }],
     };
     let proof = Signature::from_slice(&[0xee; 64]).unwrap();
@@ -48,7 +49,10 @@ fn statements_are_encoded_as_documented() {
         ),
         (
             Statement::Report(report),
-            format!("06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbbbbbbbbbb 01 04 01"),
+            format!(
+                "06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbb 01 04 01 01{}",
+                run("ee", 16)
+            ),
         ),
         (Statement::Signed { number: PlanNumber(4), signatures: vec![proof] }, format!("0a 04 01 40{ee}")),
         (

@@ -292,6 +292,7 @@ impl World {
             blocks: heights.map(|height| self.scan(Height(height), usize::MAX).0).collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
             attestation: state.attestation(),
+            sheet: state.wanted_sheet(),
         }
     }
 

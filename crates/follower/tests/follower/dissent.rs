@@ -18,13 +18,14 @@ fn report(state: &State) -> Report {
         blocks: Vec::new(),
         lost: None,
         attestation: state.attestation(),
+        sheet: state.wanted_sheet(),
     }
 }
 
 /// The committee is of one, so its word is a threshold's.
 async fn attest_another_state(site: &Site) -> Position {
     let mut report = report(&site.federation.current_state().await.unwrap());
-    report.attestation.fingerprint = [7; 8];
+    report.attestation.fingerprint = [7; 4];
     site.say(&site.founder.identity, Statement::Report(report)).await
 }
 

@@ -43,6 +43,17 @@ pub struct Page<T> {
     pub next: String,
 }
 
+/// What a client can check with the genesis file alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EncodedProof {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The bytes of a `Proof`, as docs/protocol.md gives them.
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^([0-9a-f]{2})+$")]
+    pub proof: Vec<u8>,
+}
+
 /// One of the state machine's events.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Event {

@@ -178,6 +178,12 @@ impl Client {
         found(self.get(format!("withdrawals/{account}/{id}"), &()).await)
     }
 
+    /// A proof of the deposit address, or of this request's fate. The caller must check it.
+    pub async fn proof(&self, request: Option<&SignedRequest>) -> Result<EncodedProof, Error> {
+        let of = request.map(|request| format!("/{}/{}", request.account, request.id));
+        self.get(format!("proof{}", of.unwrap_or_default()), &()).await
+    }
+
     /// A page of withdrawals.
     pub async fn withdrawals(&self, query: &WithdrawalQuery) -> Result<Page<Withdrawal>, Error> {
         self.get("withdrawals", query).await

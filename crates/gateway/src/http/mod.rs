@@ -6,6 +6,7 @@ mod dashboard;
 mod events;
 mod extract;
 mod layers;
+mod proofs;
 mod reads;
 mod schema;
 mod transfers;
@@ -33,6 +34,8 @@ pub(crate) fn router(gateway: &Shared, probes: &Probes) -> Router {
         .routes(routes!(withdrawals::quote))
         .routes(routes!(transfers::submit, transfers::list))
         .routes(routes!(transfers::one))
+        .routes(routes!(proofs::prove_address))
+        .routes(routes!(proofs::prove_request))
         .routes(routes!(reads::status))
         .routes(routes!(reads::epochs))
         .routes(routes!(reads::ceremonies))

@@ -8,6 +8,7 @@
 mod events;
 mod read;
 mod records;
+mod sheets;
 #[cfg(test)]
 mod tests;
 mod write;

@@ -91,7 +91,7 @@ impl Snapshot {
         self.head.swept.get(&epoch).copied().unwrap_or_default()
     }
 
-    fn get(&self, key: &[u8]) -> Option<Slice> {
+    pub(super) fn get(&self, key: &[u8]) -> Option<Slice> {
         self.store.get(&self.keyspace, key).expect(UNREADABLE)
     }
 
@@ -100,7 +100,7 @@ impl Snapshot {
     }
 
     /// The entries with this prefix that lie beyond `after`, in either direction.
-    fn scan(
+    pub(super) fn scan(
         &self,
         prefix: Vec<u8>,
         after: Option<Vec<u8>>,

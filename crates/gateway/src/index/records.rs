@@ -44,6 +44,14 @@ pub(super) enum Table {
     Transfers,
     /// The payer or the payee ‖ a transfer's sequence → the key of its decision
     AccountTransfers,
+    /// A sheet's number → its header
+    SheetHeaders,
+    /// A sheet's number → its contents
+    SheetContents,
+    /// The position that closed a sheet → its number
+    SheetsByPosition,
+    /// The time before which all has expired by a sheet's end → its number
+    SheetsByExpiry,
 }
 
 impl Table {

@@ -59,6 +59,7 @@ fn a_liar_and_a_node_on_one_stale_block_do_not_halt() {
         position: world.state.position(),
         lost: world.state.agreed_hash(),
         attestation: world.state.attestation(),
+        sheet: world.state.wanted_sheet(),
         ..(**last).clone()
     };
     world.post(2, &Statement::Report(lie));
@@ -81,7 +82,7 @@ fn a_liar_cannot_stop_signing_with_a_false_attestation_but_a_dispute_does_while_
         world.run_for(ms(100));
         let last = &world.state.heard(&identity).unwrap().report;
         let mut lie = Report { position: world.state.position(), ..(**last).clone() };
-        lie.attestation.fingerprint = [7; 8];
+        lie.attestation.fingerprint = [7; 4];
         world.post(node, &Statement::Report(lie));
         world.run_until("its name", |world| world.state.differs(&identity));
     };

@@ -86,6 +86,7 @@ impl Watcher {
             blocks: self.chain.deep_blocks(state).cloned().collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
             attestation: state.attestation(),
+            sheet: state.wanted_sheet(),
         })
     }
 }

@@ -125,6 +125,7 @@ pub(super) fn report(state: &State, miner: &Miner, relayed: PlanNumber) -> (Repo
         blocks,
         lost: None,
         attestation: state.attestation(),
+        sheet: state.wanted_sheet(),
     };
     (report, chunks.concat())
 }

@@ -1,0 +1,128 @@
+//! How a depositor checks the deposit address and the fate of a request, with nothing but the genesis file.
+//!
+//! ```text
+//! genesis ─► custodians' votes ─► a committee ─► its reports ─► the newest sheet ─► links ─► the request's sheet
+//! ```
+//!
+//! Each step is a threshold's signatures or a hash, so whoever brings a proof need not be trusted. An honest member
+//! names only true sheets, also after it has left. So any committee that custodians have voted for may vouch, and what
+//! shows that an address is still the active one is the time on its sheet. No replica or block of the log is involved.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use threshold::MAX_MEMBERS;
+
+use crate::{
+    Card, Committee, Digest, Genesis, Key, Request, State, Statement,
+    entry::Seal,
+    governance::Vote,
+    settlement::Report,
+    sheets::{Contents, Fate, Header},
+};
+
+/// A recent sheet that a threshold has named, and perhaps the way from there to an older one. Nothing in it is checked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    /// Every rotation that was carried, oldest first.
+    pub votes: Vec<Arc<Vote>>,
+    /// The reports that name `newest`.
+    pub reports: Vec<Arc<(Seal, Report)>>,
+    /// The recent sheet.
+    pub newest: Header,
+    /// Sheets, each of which the one before links to.
+    pub path: Vec<Header>,
+    /// The contents of the last sheet, if the proof is about a request.
+    pub contents: Option<Contents>,
+}
+
+/// Why a proof shows nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadProof {
+    #[error("the proof is malformed")]
+    Malformed,
+    #[error("the proof has a committee that the custodians did not vote for")]
+    Committee,
+    #[error("the proof is not signed by a threshold of members")]
+    Unsigned,
+    #[error("the proof has a sheet that the members did not vouch for")]
+    Unlinked,
+    #[error("the proof does not mention this request")]
+    Silent,
+}
+
+impl State {
+    /// The proof of the newest sheet that a threshold has named.
+    pub fn proof(&self) -> Option<Proof> {
+        let vouched = self.sheets.vouched.as_ref()?;
+        Some(Proof {
+            votes: self.motions.rotations.iter().cloned().collect(),
+            reports: vouched.reports.values().cloned().collect(),
+            newest: vouched.header.clone(),
+            path: Vec::new(),
+            contents: None,
+        })
+    }
+}
+
+impl Proof {
+    /// The proof as gateways serve it.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        crate::encode(self)
+    }
+
+    /// Decodes a proof, and checks nothing.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadProof> {
+        postcard::from_bytes(bytes).map_err(|_| BadProof::Malformed)
+    }
+
+    /// The newest sheet, if it is a true one of this federation. It may be old: the caller must look at its time.
+    pub fn sheet(&self, genesis: &Genesis) -> Result<&Header, BadProof> {
+        let name = Some(self.newest.name());
+        let naming = self.reports.iter().map(|it| &**it).filter(|(_, report)| report.sheet == name);
+        let members = authors(&genesis.id, naming.map(|(seal, it)| (seal, Statement::Report(it.clone()))));
+        let is_signed = has_quorum(&self.committees(genesis)?, &members, |card| card.identity);
+        is_signed.then_some(&self.newest).ok_or(BadProof::Unsigned)
+    }
+
+    /// What has become of a request. That is final, so the proof may be of any age.
+    pub fn fate(&self, genesis: &Genesis, request: &Request) -> Result<Fate, BadProof> {
+        let follow = |sheet: &Header, next: &Header| sheet.links.contains(&next.hash());
+        let last =
+            self.path.iter().try_fold(self.sheet(genesis)?, |it, next| follow(it, next).then_some(next));
+        let contents = self.contents.as_ref().ok_or(BadProof::Silent)?;
+        if last.is_none_or(|last| last.contents != contents.hash()) {
+            return Err(BadProof::Unlinked);
+        }
+        contents.fate(&genesis.id, request).ok_or(BadProof::Silent)
+    }
+
+    /// The founders, and each committee that the custodians of an earlier one have voted for.
+    fn committees<'a>(&'a self, genesis: &'a Genesis) -> Result<Vec<&'a Committee>, BadProof> {
+        // Or a liar could keep us busy with copies of a true vote.
+        if !self.votes.is_sorted_by(|a, b| a.motion.ceremony < b.motion.ceremony) {
+            return Err(BadProof::Malformed);
+        }
+        let mut committees = vec![&genesis.charter.committee];
+        for vote in &self.votes {
+            let custodians = authors(&genesis.id, vote.statements());
+            let is_carried = has_quorum(&committees, &custodians, |card| card.custodian);
+            let next = vote.motion.action.committee().filter(|next| is_carried && next.check_form().is_ok());
+            committees.push(next.ok_or(BadProof::Committee)?);
+        }
+        Ok(committees)
+    }
+}
+
+/// Those who have really signed these statements. Two committees' worth is enough, since a handover mixes two.
+fn authors<'a>(federation: &Digest, said: impl Iterator<Item = (&'a Seal, Statement)>) -> BTreeSet<Key> {
+    let signed = said.take(2 * MAX_MEMBERS).filter(|(seal, statement)| seal.covers(federation, statement));
+    signed.map(|(seal, _)| seal.author).collect()
+}
+
+fn has_quorum(committees: &[&Committee], authors: &BTreeSet<Key>, key: fn(&Card) -> Key) -> bool {
+    committees.iter().any(|committee| {
+        committee.members.iter().filter(|card| authors.contains(&key(card))).count() >= committee.threshold()
+    })
+}

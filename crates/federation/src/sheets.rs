@@ -1,0 +1,209 @@
+//! What the members vouch for to depositors, who check it with a [`Proof`](crate::proof::Proof).
+//!
+//! Every few seconds the state closes a **sheet**: the requests that it has decided, those that have expired, and the
+//! active key. A sheet names earlier ones by their hashes, so whoever believes the newest can check any other. Members
+//! name a sheet in the reports that they post anyway, until a threshold has. So nobody signs or posts anything more,
+//! however many depositors ask.
+//!
+//! Sheets outlive releases, so their encoding must never change.
+
+use std::{ops::Range, sync::Arc};
+
+use bitcoin::Amount;
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Event, Key, Position, Request, Sequence, State, Timestamp,
+    decided::{Mark, mark},
+    entry::Seal,
+    reasons::Refusal,
+    settlement::Report,
+};
+
+/// How long a sheet is open. A proof waits for that, and then for the members' next reports.
+const SHEET_MS: u64 = 5_000;
+/// A sheet links to the latest earlier one whose number is a multiple of each of these. Ten years are under 150 links.
+const STRIDES: [u64; 6] = [1, 1 << 4, 1 << 8, 1 << 12, 1 << 16, 1 << 20];
+/// A longer report does not count, or liars could swell every proof.
+const MAX_REPORT_BYTES: usize = 8 << 10;
+
+/// What a report names a sheet by: the start of its hash. The hash covers a block's, so nobody has time to find a collision.
+pub type SheetName = [u8; 16];
+
+/// A sheet, with only the hash of its contents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Counts from 0.
+    pub number: u64,
+    /// The block that closed it.
+    pub position: Position,
+    /// That block's hash.
+    pub block: Digest,
+    /// That block's time.
+    pub time: Timestamp,
+    /// The key in the deposit address then.
+    pub active: Option<Key>,
+    /// The hash of its [`Contents`].
+    pub contents: Digest,
+    /// The hashes of earlier sheets, one for each stride.
+    pub links: [Digest; STRIDES.len()],
+}
+
+impl Header {
+    /// What later sheets link to.
+    pub fn hash(&self) -> Digest {
+        Digest::of("custody/sheet/v1", self)
+    }
+
+    pub(crate) fn name(&self) -> SheetName {
+        *self.hash().0.first_chunk().expect("a name is shorter than a hash")
+    }
+
+    /// The number of the next sheet on the shortest way back to sheet `target`, unless this is it.
+    pub fn toward(&self, target: u64) -> Option<u64> {
+        let before = self.number.checked_sub(1)?;
+        STRIDES.iter().map(|stride| before - before % stride).filter(|linked| *linked >= target).min()
+    }
+}
+
+/// What became of requests while one sheet was open.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    /// Each decided request's mark, and the message that its account signed.
+    decided: Vec<(Mark, Digest, Fate)>,
+    /// Requests with these times in their ids have expired.
+    pub expired: Range<Timestamp>,
+    /// Those of them that had been decided. No other ever will be.
+    forgotten: Vec<Mark>,
+}
+
+/// What has become of a request, for good. The order of the variants is part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// With its number, and the price that it paid.
+    Accepted(Sequence, Amount),
+    /// With the price, if that was the reason.
+    Refused(Refusal, Option<Amount>),
+    /// Its id was decided with other contents.
+    Displaced,
+    /// It expired undecided.
+    Expired,
+}
+
+impl Contents {
+    pub(crate) fn hash(&self) -> Digest {
+        Digest::of("custody/contents/v1", self)
+    }
+
+    /// The fate of a request, if this sheet shows it.
+    pub(crate) fn fate(&self, federation: &Digest, request: &Request) -> Option<Fate> {
+        let mark = mark(request);
+        match self.decided.iter().find(|(decided, ..)| *decided == mark) {
+            Some((_, message, fate)) if *message == request.message(federation) => Some(*fate),
+            Some(_) => Some(Fate::Displaced),
+            None => (self.expired.contains(&request.id.time()) && !self.forgotten.contains(&mark))
+                .then_some(Fate::Expired),
+        }
+    }
+}
+
+/// A closed sheet.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the types say it")]
+pub struct Sheet {
+    pub header: Header,
+    pub contents: Contents,
+}
+
+/// A sheet, and the reports that name it, by their authors.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Vouched {
+    pub(crate) header: Header,
+    #[serde(deserialize_with = "crate::decode_map")]
+    pub(crate) reports: OrdMap<Key, Arc<(Seal, Report)>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sheets {
+    /// The open sheet's contents, in collections that are cheap to clone.
+    decided: Vector<(Mark, Digest, Fate)>,
+    expired: Range<Timestamp>,
+    forgotten: Vector<Mark>,
+    last: Option<Arc<Sheet>>,
+    /// The sheet that members should name. It stays until a threshold has, however slow they are.
+    wanted: Option<(SheetName, Vouched)>,
+    /// The newest sheet that a threshold has named.
+    pub(crate) vouched: Option<Vouched>,
+}
+
+impl Sheets {
+    /// Notes that every request from before `time` has expired, and which of them had been decided.
+    pub(crate) fn expire(&mut self, time: Timestamp, decided: Vec<Mark>) {
+        self.expired.end = self.expired.end.max(time);
+        self.forgotten.extend(decided);
+    }
+}
+
+impl State {
+    /// The sheet that the last block closed, if it closed one. The state keeps no older ones: gateways do.
+    pub fn closed_sheet(&self) -> Option<&Sheet> {
+        self.sheets.last.as_deref().filter(|sheet| sheet.header.position == self.position)
+    }
+
+    /// The sheet that a member's next report should name, if there is one.
+    pub fn wanted_sheet(&self) -> Option<SheetName> {
+        self.sheets.wanted.as_ref().map(|(name, _)| *name)
+    }
+
+    pub(crate) fn take_sheet_name(&mut self, seal: Seal, report: &Report) {
+        let Some(committee) = self.active().map(|active| Arc::clone(&active.committee)) else { return };
+        let named = self.sheets.wanted.as_mut().filter(|(name, _)| report.sheet == Some(*name));
+        let Some((_, Vouched { reports, .. })) = named else { return };
+        if committee.member(&seal.author).is_some() && crate::encode(report).len() <= MAX_REPORT_BYTES {
+            reports.insert(seal.author, Arc::new((seal, report.clone())));
+        }
+        let vouching = committee.members.iter().filter(|card| reports.contains_key(&card.identity));
+        if vouching.count() >= committee.threshold() {
+            self.sheets.vouched = self.sheets.wanted.take().map(|(_, vouched)| vouched);
+        }
+    }
+
+    /// Writes a block's decisions on the open sheet, and closes that if it is due.
+    pub(crate) fn write_sheet(&mut self, block: &[u8; 32], events: &[Event]) {
+        for event in events {
+            let (request, fate) = match event {
+                Event::Accepted { request, sequence, fee }
+                | Event::Transferred { request, sequence, fee, .. } => {
+                    (request, Fate::Accepted(*sequence, *fee))
+                }
+                Event::Refused { request, reason, price } => (request, Fate::Refused(*reason, *price)),
+                _ => continue,
+            };
+            self.sheets.decided.push_back((mark(request), request.message(&self.id), fate));
+        }
+        if self.sheets.last.as_ref().is_none_or(|last| self.now.since(last.header.time) >= SHEET_MS) {
+            self.close_sheet(Digest(*block));
+        }
+    }
+
+    fn close_sheet(&mut self, block: Digest) {
+        let (position, time, active) = (self.position, self.now, self.active().map(|it| it.group_key));
+        let Sheets { decided, expired, forgotten, last, wanted, .. } = &mut self.sheets;
+        let contents = Contents {
+            decided: std::mem::take(decided).into_iter().collect(),
+            expired: std::mem::replace(expired, expired.end..expired.end),
+            forgotten: std::mem::take(forgotten).into_iter().collect(),
+        };
+        let (mut number, mut links) = (0, [self.id; STRIDES.len()]);
+        if let Some(Sheet { header: last, .. }) = last.as_deref() {
+            let link = |i: usize| if last.number % STRIDES[i] == 0 { last.hash() } else { last.links[i] };
+            (number, links) = (last.number + 1, std::array::from_fn(link));
+        }
+        let header = Header { number, position, block, time, active, contents: contents.hash(), links };
+        if wanted.is_none() && active.is_some() {
+            *wanted = Some((header.name(), Vouched { header: header.clone(), reports: OrdMap::new() }));
+        }
+        *last = Some(Arc::new(Sheet { header, contents }));
+    }
+}

@@ -1,0 +1,170 @@
+//! What a depositor can check with the genesis file alone, and what no gateway can make it believe.
+
+use std::sync::Arc;
+
+use federation::{
+    Amendment, Entry, Genesis, Key, Params, Request, Sequence, State, Statement, Timestamp,
+    accounts::Accounts,
+    entry::BadEntry,
+    governance::Action,
+    proof::{BadProof, Proof},
+    settlement::Report,
+    sheets::{Contents, Fate, Header},
+    withdrawals::Refusal,
+};
+
+use crate::world::{World, hash_at, sats};
+
+const LIFETIME_MS: u64 = 60_000;
+
+fn world() -> World {
+    World::funded(Params { request_lifetime_s: LIFETIME_MS / 1_000, ..Params::default() }, &[150_000; 40])
+}
+
+fn genesis(world: &World) -> Genesis {
+    Genesis::parse(&world.genesis).unwrap()
+}
+
+/// Lets the members vouch for all that has happened so far.
+fn vouch(world: &mut World) -> Proof {
+    for _ in 0..2 {
+        world.step_by(5_000);
+        world.report();
+    }
+    Proof::from_bytes(&world.state.proof().unwrap().to_bytes()).unwrap()
+}
+
+/// Every sheet, as a gateway gets them from the log.
+fn sheets(world: &World) -> Vec<(Header, Contents)> {
+    let genesis = genesis(world);
+    let opening = Accounts::opening(genesis.charter.balances.as_ref().unwrap(), &world.balances[..]);
+    let mut state = State::new(&genesis, opening.unwrap());
+    let mut apply = |(time, entries): &(Timestamp, Vec<Vec<u8>>)| {
+        let entries: Vec<_> = entries.iter().map(|bytes| Entry::open(bytes, &genesis.id).unwrap()).collect();
+        state.apply(&hash_at(*time), *time, &entries);
+        state.closed_sheet().map(|sheet| (sheet.header.clone(), sheet.contents.clone()))
+    };
+    world.log.iter().filter_map(&mut apply).collect()
+}
+
+/// A true proof of each sheet. A liar may show whichever it likes.
+fn all_proofs(world: &mut World) -> Vec<Proof> {
+    let (newest, sheets) = (vouch(world), sheets(world));
+    let prove = |number: u64| {
+        let mut proof = Proof { contents: Some(sheets[number as usize].1.clone()), ..newest.clone() };
+        while let Some(next) = proof.path.last().unwrap_or(&proof.newest).toward(number) {
+            proof.path.push(sheets[next as usize].0.clone());
+        }
+        proof
+    };
+    (0..=newest.newest.number).map(prove).collect()
+}
+
+fn provable(world: &World, proofs: &[Proof], request: &Request) -> Vec<Fate> {
+    let genesis = genesis(world);
+    let fates = proofs.iter().map(|proof| proof.fate(&genesis, request));
+    fates.filter(|fate| *fate != Err(BadProof::Silent)).map(Result::unwrap).collect()
+}
+
+#[test]
+fn each_request_has_one_provable_fate_long_after_it_and_its_committee_are_forgotten() {
+    let mut world = world();
+    let [paid, dust, withheld] = [10_000, 1, 10_000].map(|amount| world.request(amount));
+    let other = Request { amount: sats(10_001), ..paid.clone() };
+    for request in [&paid, &dust, &other] {
+        world.ask(request);
+    }
+    let proofs = all_proofs(&mut world);
+    assert_eq!(provable(&world, &proofs, &withheld), [], "it could still be accepted");
+
+    world.rotate(2..6);
+    let committee = world.rotation(6..11).committee().cloned();
+    world.vote(Action::Amend(Arc::new(Amendment { committee, ..world.state.amendment() })));
+    world.finish_ceremony();
+    for _ in 0..300 {
+        world.step_by(5_000);
+    }
+    let open = world.request(10_000);
+    let proofs = all_proofs(&mut world);
+    let fee = world.state.params().withdrawal_fee;
+    assert_eq!(provable(&world, &proofs, &paid), [Fate::Accepted(Sequence(0), fee)]);
+    assert_eq!(provable(&world, &proofs, &dust), [Fate::Refused(Refusal::Dust, None)]);
+    assert_eq!(provable(&world, &proofs, &other), [Fate::Displaced]);
+    assert_eq!(provable(&world, &proofs, &withheld), [Fate::Expired]);
+    assert_eq!(provable(&world, &proofs, &open), []);
+    assert!(proofs.iter().all(|proof| proof.path.len() < 36), "links skip");
+    assert_eq!(
+        proofs[0].sheet(&genesis(&world)).unwrap().active,
+        Some(world.state.active().unwrap().group_key)
+    );
+}
+
+#[test]
+fn a_request_accepted_at_its_last_moment_is_never_proven_expired() {
+    let mut world = world();
+    let (last, late) = (world.request(10_000), world.request(10_000));
+    world.post(&last);
+    world.step_by(LIFETIME_MS);
+    world.post(&late);
+    world.step_by(1);
+    let proofs = all_proofs(&mut world);
+    assert!(matches!(provable(&world, &proofs, &last)[..], [Fate::Accepted(..)]));
+    assert_eq!(provable(&world, &proofs, &late), [Fate::Expired]);
+}
+
+#[test]
+fn no_altered_part_of_a_proof_passes() {
+    let mut world = world();
+    let request = world.request(10_000);
+    world.ask(&request);
+    world.rotate(4..8);
+    let genesis = genesis(&world);
+    let proof = all_proofs(&mut world).into_iter().find(|it| it.fate(&genesis, &request).is_ok()).unwrap();
+    let judge = |alter: &dyn Fn(&mut Proof)| {
+        let mut proof = proof.clone();
+        alter(&mut proof);
+        proof.fate(&genesis, &request).unwrap_err()
+    };
+    assert_eq!(judge(&|it| it.newest.active = Some(Key([1; 32]))), BadProof::Unsigned);
+    assert_eq!(judge(&|it| it.newest.time = it.newest.time + 1), BadProof::Unsigned);
+    assert_eq!(judge(&|it| it.reports[0] = Arc::clone(&it.reports[1])), BadProof::Unsigned);
+    assert_eq!(judge(&|it| it.votes.clear()), BadProof::Unsigned);
+    assert_eq!(judge(&|it| it.votes.push(Arc::clone(&it.votes[0]))), BadProof::Malformed);
+    assert_eq!(judge(&|it| it.path[0].active = None), BadProof::Unlinked);
+    assert_eq!(judge(&|it| it.contents = Some(Contents::default())), BadProof::Unlinked);
+
+    // There are no spare signatures, so every byte counts.
+    let bytes = proof.to_bytes();
+    for at in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[at] ^= 1;
+        assert!(Proof::from_bytes(&altered).and_then(|it| it.fate(&genesis, &request)).is_err(), "byte {at}");
+    }
+}
+
+#[test]
+fn members_name_a_sheet_only_until_a_threshold_has_and_a_liar_cannot_spoil_that() {
+    let mut world = world();
+    let before = vouch(&mut world).newest.number;
+    assert_eq!(world.honest_report().sheet, None);
+    world.step_by(5_000);
+
+    // The liar pads the number after the statement's kind. That decodes to the same report.
+    let (liar, report) = (&world.members[0].identity, world.honest_report());
+    let mut entry = Statement::Report(report.clone()).seal(&world.state, liar);
+    entry.splice(97..98, [0x86, 0]);
+    let signed: [&[u8]; 3] = [&world.state.id().0, &entry[1..33], &entry[97..]];
+    let signature = liar.sign(&threshold::tagged_hash("custody/statement/v1", &signed));
+    entry[33..97].copy_from_slice(&signature.serialize());
+    assert_eq!(Entry::open(&entry, world.state.id()), Err(BadEntry::Malformed));
+
+    world.say(0, Statement::Report(Report { sheet: Some([1; 16]), ..report.clone() }));
+    for member in [1, 2, 2, 5] {
+        world.say(member, Statement::Report(report.clone()));
+    }
+    world.step_by(20_000);
+    assert_eq!(world.state.proof().unwrap().newest.number, before);
+    world.say(3, Statement::Report(world.honest_report()));
+    world.step();
+    assert_eq!(world.state.proof().unwrap().sheet(&genesis(&world)).unwrap().number, before + 1);
+}

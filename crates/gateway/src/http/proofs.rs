@@ -1,0 +1,51 @@
+//! `/v1/proof`: what lets a client check this gateway's word. [`federation::proof`] says how.
+
+use axum::Json;
+use federation::{RequestId, proof::Proof};
+
+use super::extract::{Current, Segments};
+use crate::{api::*, problem::Fault, view::View};
+
+/// Proves the deposit address, as of a few seconds ago.
+#[utoipa::path(get, path = "/v1/proof", responses(
+    (status = 200, body = EncodedProof),
+    (status = 404, description = "The members have not vouched for anything yet."),
+))]
+pub(super) async fn prove_address(Current(view): Current) -> Result<Json<EncodedProof>, Problem> {
+    view.read(|view| answer(view, view.state.proof())).await
+}
+
+/// Proves what has become of a withdrawal or a transfer: its decision, or its expiry without one.
+#[utoipa::path(
+    get,
+    path = "/v1/proof/{account}/{id}",
+    params(("account" = AccountName, Path), ("id" = RequestId, Path)),
+    responses(
+        (status = 200, body = EncodedProof),
+        (status = 404, description = "There is no proof here yet. It takes some seconds after the decision or the expiry."),
+    )
+)]
+pub(super) async fn prove_request(
+    Segments((AccountName(account), id)): Segments<(AccountName, RequestId)>,
+    Current(view): Current,
+) -> Result<Json<EncodedProof>, Problem> {
+    let sheet = move |view: &View| match view.index.decision(&account, id) {
+        Some(decision) => view.index.sheet_covering(decision.position),
+        None => view.index.sheet_expiring(id.time()),
+    };
+    view.read(move |view| answer(view, sheet(view).and_then(|number| prove_sheet(view, number)))).await
+}
+
+fn prove_sheet(view: &View, number: u64) -> Option<Proof> {
+    let mut proof = view.state.proof().filter(|proof| proof.newest.number >= number)?;
+    while let Some(next) = proof.path.last().unwrap_or(&proof.newest).toward(number) {
+        proof.path.push(view.index.sheet_header(next)?);
+    }
+    Some(Proof { contents: Some(view.index.sheet_contents(number)?), ..proof })
+}
+
+fn answer(view: &View, proof: Option<Proof>) -> Result<Json<EncodedProof>, Problem> {
+    let position = view.state.position();
+    let proof = proof.ok_or_else(|| Fault::NotFound("proof").at(position))?;
+    Ok(Json(EncodedProof { position, proof: proof.to_bytes() }))
+}
