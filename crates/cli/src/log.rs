@@ -1,35 +1,82 @@
-//! `custody log`: saves the log for an audit.
+//! `custody log`: saves the log, and spares nodes and people the whole of it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use federation::Position;
+use federation::{Key, Position, RequestId};
 use follower::{Exported, Federation};
+use gateway::api::AccountName;
 use serde_json::json;
 
-use crate::print::Format;
+use crate::{options::http_url, print::Format};
+
+#[derive(clap::Args)]
+pub struct Common {
+    /// The federation's genesis file.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Save the log with its certificates, for an audit that needs no network.
     Export {
-        /// The federation's genesis file.
-        #[arg(long, value_name = "FILE")]
-        genesis: PathBuf,
+        #[command(flatten)]
+        common: Common,
         /// Where to save it.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
         /// The last position to save [default: the log's present end]
         #[arg(long, value_name = "POSITION", value_parser = clap::value_parser!(u64).range(1..))]
         until: Option<u64>,
+    },
+    /// Save a recent snapshot beside the genesis file. Nodes and commands then start there, and need no older block.
+    Bookmark {
         #[command(flatten)]
-        format: Format,
+        common: Common,
+        /// A replica's metrics address. It is not trusted.
+        #[arg(long, value_name = "URL", value_parser = http_url)]
+        from: String,
+        /// The group key that is active today. Never take it from the owner of --from.
+        #[arg(long, value_name = "HEX")]
+        key: Key,
+    },
+    /// Find out what became of a request that is older than a gateway's history.
+    Find {
+        #[command(flatten)]
+        common: Common,
+        /// The account that signed it.
+        account: AccountName,
+        /// Its id.
+        id: RequestId,
     },
 }
 
 #[tokio::main(worker_threads = 2)]
-pub async fn run(Command::Export { genesis, out, until, format }: Command) -> anyhow::Result<()> {
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Export { common, out, until } => export(common, &out, until.map(Position)).await,
+        Command::Bookmark { common, from, key } => {
+            let bookmark = Federation::load(common.genesis)?.add_bookmark(&from, key).await?;
+            common
+                .format
+                .print_as(&json!({ "bookmark": bookmark }), format!("Saved the bookmark {bookmark}."))
+        }
+        Command::Find { common, account, id } => {
+            let finding = operator::inquiry::find(&Federation::load(common.genesis)?, account.0, id).await?;
+            common.format.print(&finding)
+        }
+    }
+}
+
+async fn export(
+    Common { genesis, format }: Common,
+    out: &Path,
+    until: Option<Position>,
+) -> anyhow::Result<()> {
     let federation = Federation::load(genesis)?;
-    let Exported { position, growing } = federation.export(until.map(Position), &out).await?;
+    let Exported { position, growing } = federation.export(until, out).await?;
     let (id, bytes, out) = (federation.genesis.id, out.metadata()?.len(), out.to_string_lossy());
     if !growing {
         eprintln!("The log stands still, or too few replicas answer. Those that do not may have more of it.");

@@ -26,7 +26,7 @@ impl Gateways {
     }
 }
 
-fn http_url(text: &str) -> Result<String, &'static str> {
+pub(crate) fn http_url(text: &str) -> Result<String, &'static str> {
     text.starts_with("http://").then(|| text.into()).ok_or("expected http://host:port")
 }
 

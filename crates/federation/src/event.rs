@@ -139,6 +139,18 @@ pub enum Event {
     CheckpointSigned { checkpoint: Checkpoint },
 }
 
+impl Event {
+    /// The request that this event decides for good.
+    pub fn decided(&self) -> Option<&Request> {
+        match self {
+            Self::Accepted { request, .. }
+            | Self::Transferred { request, .. }
+            | Self::Refused { request, .. } => Some(request),
+            _ => None,
+        }
+    }
+}
+
 /// A transaction as events show it: its coins are counted, and not listed.
 #[derive(Serialize, ToSchema)]
 struct Outline {

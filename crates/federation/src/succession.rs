@@ -7,18 +7,15 @@
 
 use std::sync::Arc;
 
-use crate::{
-    Entry, Genesis, Key, Position, State, Timestamp, Volume, accounts::Accounts, checkpoints::Checkpoint,
-    entry::concerns_succession,
-};
+use crate::{Checkpoint, Entry, State, Timestamp, Volume, entry::concerns_succession};
 
-/// The line of committees from genesis on. Its state is true in nothing else, so it stays hidden.
+/// The line of committees. Its state is true in nothing else, so it stays hidden.
 pub struct Succession(State);
 
 impl Succession {
-    /// Starts at position 0.
-    pub fn new(genesis: &Genesis) -> Self {
-        Self(State::new(genesis, Accounts::default()))
+    /// Starts after a state that is known to be true.
+    pub fn after(trusted: &State) -> Self {
+        Self(trusted.clone())
     }
 
     /// Applies the next block of the log, as it stands there.
@@ -31,11 +28,6 @@ impl Succession {
     /// See [`State::volumes`].
     pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Arc<Volume>> {
         self.0.volumes()
-    }
-
-    /// Where this key was activated, if it was.
-    pub fn activation_of(&self, group_key: &Key) -> Option<Position> {
-        self.0.epochs().find(|record| record.group_key == *group_key).map(|record| record.activated_at)
     }
 
     /// See [`State::signed_checkpoint`].

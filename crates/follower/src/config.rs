@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Federation, Recovery};
+use crate::{Error, Federation};
 
 /// The `[follower]` table of a node's configuration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,8 +18,16 @@ pub struct Config {
     /// Client addresses by replica name, where this node must use others than the genesis file's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub replicas: BTreeMap<String, String>,
-    /// Without this, a node that has no snapshot of its own replays from genesis.
+    /// Without this, a node that has no snapshot of its own replays from the newest bookmark, or from genesis.
     pub recovery: Option<Recovery>,
+}
+
+/// Where a wiped node may get a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recovery {
+    /// Replicas' metrics addresses, as `http://host:port`. They are not trusted.
+    pub sources: Vec<String>,
 }
 
 impl Config {

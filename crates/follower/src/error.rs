@@ -33,6 +33,11 @@ pub enum Error {
          build, or has bad memory. Its snapshots are deleted, so that a restart with a sound build rebuilds it"
     )]
     Outvoted(Position),
+    #[error(
+        "{0} offers no snapshot that the holders of this key have signed. Check that the key is the active one, and try \
+         another replica. A key that is only minutes old may have signed none yet"
+    )]
+    NoBookmark(String),
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("the follower has stopped")]

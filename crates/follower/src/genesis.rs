@@ -100,6 +100,11 @@ impl Federation {
         Ok(State::new(&self.genesis, accounts.map_err(|error| Error::file(&path, error))?))
     }
 
+    /// A file or folder beside the genesis file. Whoever can write there could replace that too.
+    pub(crate) fn beside_genesis(&self, name: &str) -> PathBuf {
+        service::config::resolve(&self.path, name)
+    }
+
     /// Connects to the replicas, for appending.
     pub fn writer(&self) -> Writer {
         Writer::new(self.cluster.clone())

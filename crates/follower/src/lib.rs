@@ -5,8 +5,8 @@
 //!                                          └─► snapshots ─► disk, and a checkpoint on the log
 //! ```
 //!
-//! A node starts from its own newest sound snapshot; else from one that it fetches, under the [`Trust`] that its
-//! operator names; else from genesis. It replays the rest. A fork or a failed write is fatal.
+//! A node starts from its own newest sound snapshot; else from one that it fetches; else from its operator's
+//! bookmark, or from genesis. It replays the rest. A fork or a failed write is fatal.
 //! `docs/recovery.md` says why this is safe.
 
 pub mod anchor;
@@ -20,7 +20,6 @@ mod follower;
 mod genesis;
 mod machine;
 mod open;
-mod recovery;
 pub mod replica;
 pub mod snapshots;
 mod update;
@@ -28,12 +27,11 @@ mod update;
 pub use bulletin::{Fork, Hash, Refused, Writer};
 
 pub use crate::{
-    config::Config,
+    config::{Config, Recovery},
     epoch_view::EpochView,
     error::Error,
     export::Exported,
     follower::{Follower, Options, Progress},
     genesis::Federation,
-    recovery::{Recovery, Trust},
     update::Update,
 };

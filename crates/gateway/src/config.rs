@@ -24,7 +24,7 @@ pub struct Config {
     /// A withdrawal is answered 503 if it has no decision after this long.
     #[serde(default = "default_decision_timeout_ms")]
     pub decision_timeout_ms: u64,
-    /// The federation, and how to reach its log. An empty index is always built from genesis.
+    /// The federation, and how to reach its log. An empty index is built from the newest bookmark, or else from genesis.
     pub follower: follower::Config,
 }
 

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! The state machine forgets a request once it has expired, and says nothing about repeats. So the `index`
-//! keeps each request's one decision for ever, and `submit` turns it into the same answer at every gateway.
+//! keeps each request's one decision, and `submit` turns it into the same answer at every gateway that has it.
 //!
 //! **Restart.** The index is a function of the log, written one whole block at a time. Whatever a crash leaves
 //! of it is a prefix, and the gateway replays the rest before it answers. No answer waits for a disk to sync.

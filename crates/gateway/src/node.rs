@@ -2,6 +2,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
+use federation::Position;
 use follower::{Follower, Options, Writer};
 use parking_lot::Mutex;
 use service::{DataDir, Probes, http::Limits};
@@ -29,11 +30,17 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     let probes = Probes::install();
     gauges::describe();
 
-    let index = Index::open(data.path())?;
+    let mut index = Index::open(data.path())?;
     // A later start would leave a hole in the index, and a request in that hole would seem never to have been made.
-    let no_later_than = Some(index.position());
+    // Only the operator, with a bookmark, may let a new index lack the past.
+    let is_new = index.position() == Position(0);
+    let bookmark = federation.bookmarks()?.first().filter(|_| is_new).map(|newest| newest.position);
+    let no_later_than = Some(bookmark.unwrap_or(index.position()));
     let options = Options { data_dir: Some(data.path().into()), no_later_than, ..Options::default() };
     let follower = Follower::start(&federation, options).await?;
+    if is_new {
+        index.begin_after(&follower.state())?;
+    }
     let view = View { state: follower.state(), index: index.snapshot(), started: false };
     tracing::info!(listen = %config.listen, from = %view.state.position(), indexed = %index.position(), "gateway started");
     // More places than the log can serve in a second would only move the queue to where it is not fair.

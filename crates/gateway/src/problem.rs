@@ -48,6 +48,8 @@ pub(crate) enum Fault {
     Busy,
     #[error("the request was passed on, and has no decision yet")]
     Undecided,
+    #[error("this gateway's history begins after position {0}; ask an older gateway, or the archive")]
+    Archived(Position),
 }
 
 impl Fault {
@@ -67,6 +69,7 @@ impl Fault {
             Self::CatchingUp => (503, "catching_up".into()),
             Self::Busy => (503, "busy".into()),
             Self::Undecided => (503, "undecided".into()),
+            Self::Archived(_) => (503, "archived".into()),
         };
         let title = status_code(status).canonical_reason().unwrap_or_default().into();
         Problem {

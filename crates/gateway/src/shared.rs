@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use federation::RequestId;
 use follower::{Progress, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -46,6 +47,14 @@ impl Gateway {
     /// The replicas, as they are now.
     pub fn replicas(&self) -> Replicas {
         answers::replicas::replicas(&self.view().state, &self.replica_watch)
+    }
+
+    /// Why the index has no decision on this id.
+    pub fn missing(&self, view: &View, what: &'static str, id: RequestId) -> Problem {
+        if view.index.start().may_lack(id) {
+            return view.archived();
+        }
+        if self.is_caught_up() { Fault::NotFound(what) } else { Fault::CatchingUp }.at(view.state.position())
     }
 
     /// The problem to answer with, at the newest position.

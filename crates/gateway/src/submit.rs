@@ -159,10 +159,12 @@ async fn final_answer(view: &Arc<View>, request: &Request) -> Option<Answer> {
     let (account, id) = (request.account, request.id);
     match view.read(move |view| view.index.decision(&account, id)).await {
         Some(decision) => Some(answer(request, &decision)),
-        // The index has every block from genesis to one past the expiry, and no later block can decide it.
         // An unknown account's request is invalid, however old.
-        None if expired && knows(view, request) => Some(Err(Fault::Expired.at(view.state.position()))),
-        None => None,
+        None if !knows(view, request) || !(expired || view.state.is_decided(request)) => None,
+        // It may have been paid, so its sender must not be told to sign another.
+        None if view.index.start().may_lack(id) => Some(Err(view.archived())),
+        // The index has every block that could have decided it.
+        None => expired.then(|| Err(Fault::Expired.at(view.state.position()))),
     }
 }
 

@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use federation::State;
+use federation::{Position, Sequence, State};
 
-use crate::{api::List, index::Snapshot};
+use crate::{
+    api::{List, Page, Problem},
+    index::Snapshot,
+    problem::Fault,
+};
 
 /// The federation at one position of the log. Each answer is made from one view.
 pub(crate) struct View {
@@ -27,6 +31,26 @@ impl View {
             // The process is ending: it was told to, or the work panicked.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Fails unless the index has every block after this one.
+    pub fn check_history_after(&self, position: Position) -> Result<(), Problem> {
+        if position < self.index.start().position { Err(self.archived()) } else { Ok(()) }
+    }
+
+    /// Fails if a reader that has seen up to `after` would miss some before the index's `first`.
+    pub fn check_no_gap(&self, after: Option<Sequence>, first: Sequence) -> Result<(), Problem> {
+        if after.is_some_and(|after| first.since(after) > 1) { Err(self.archived()) } else { Ok(()) }
+    }
+
+    /// The answer to a question about the time before the index begins.
+    pub fn archived(&self) -> Problem {
+        Fault::Archived(self.index.start().position).at(self.state.position())
+    }
+
+    /// These items of a long list.
+    pub fn page<T>(&self, items: Vec<T>, next: String) -> Page<T> {
+        Page { position: self.state.position(), history_after: self.index.start().position, items, next }
     }
 
     /// These items, with the position that they reflect.

@@ -13,6 +13,7 @@ pub mod config;
 pub mod depositor;
 pub mod files;
 pub mod founding;
+pub mod inquiry;
 pub mod links;
 pub mod lists;
 pub mod log;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bulletin::Refused;
 use federation::{Event, Position, State};
-use follower::{Federation, Follower, Options};
+use follower::{Federation, Follower, Options, Update};
 use tokio::time::timeout;
 
 /// The longest silence. Reading a long log may take any time, so long as blocks keep coming.
@@ -51,8 +51,7 @@ impl Log {
     }
 
     async fn read_block(&mut self) -> Result<Vec<Event>> {
-        let update =
-            timeout(PATIENCE, self.follower.next()).await.map_err(|_| follower::Error::Unreachable)??;
+        let update = next_update(&mut self.follower).await?;
         self.state = update.state;
         Ok(update.events)
     }
@@ -64,4 +63,8 @@ impl Log {
             .context("the bulletin has not taken the entry yet; sending it again is safe")?
             .map(Position))
     }
+}
+
+pub(crate) async fn next_update(follower: &mut Follower) -> Result<Update> {
+    Ok(timeout(PATIENCE, follower.next()).await.map_err(|_| follower::Error::Unreachable)??)
 }

@@ -153,7 +153,10 @@ fn the_succession_finds_the_same_volumes_without_the_money() {
     world.amend(|it| it.replicas = replicas(2..6));
     world.amend(set("withdrawal_fee", 7));
 
-    let mut succession = Succession::new(&Genesis::parse(&world.genesis).unwrap());
+    let mut succession = Succession::after(&federation::State::new(
+        &Genesis::parse(&world.genesis).unwrap(),
+        Default::default(),
+    ));
     world.log.iter().for_each(|(time, entries)| succession.apply(&hash_at(*time), *time, entries));
     assert!(succession.volumes().eq(world.state.volumes()) && world.state.volume().number == 2);
 }

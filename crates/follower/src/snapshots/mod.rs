@@ -1,9 +1,11 @@
 //! Snapshots: the `taker` makes them in the background, the `store` keeps them on disk, replicas `serve` them, and
-//! a wiped node can `fetch` one.
+//! a wiped node can `fetch` one from a `source`. An operator can keep one as a `bookmark`.
 
+mod bookmark;
 mod fetch;
 mod format;
 mod serve;
+mod source;
 mod store;
 mod taker;
 
@@ -16,31 +18,46 @@ pub use self::format::Snapshot;
 pub(crate) use self::{serve::router, store::Store, taker::Taker};
 use crate::{Error, Federation};
 
-/// The newest state at or before `limit` that this node can believe: its own, a fetched one, or genesis.
+/// The newest state at or before `limit` that this node can believe: its own, a fetched one, a bookmark, or genesis.
 pub(crate) async fn starting_point(
     federation: &Federation,
     store: Option<Store>,
     limit: Position,
 ) -> Result<Snapshot, Error> {
     let (described, kept) = (federation.clone(), store.clone());
-    let (opening, own) = blocking(move || {
+    let (opening, own, bookmark) = blocking(move || {
         let opening = Arc::new(described.opening_state()?);
         let own = kept.map(|store| store.newest(limit, &opening)).transpose()?.flatten();
-        Ok((opening, own))
+        let reached = own.as_ref().map_or(Position(0), |own| own.state.position());
+        let bookmark = described.open_bookmark(|at| reached < at && at <= limit, &opening)?;
+        Ok((opening, own, bookmark))
     })
     .await?;
-    let mut found = own;
-    if let (None, Some(recovery)) = (&found, &federation.recovery) {
-        found = fetch::fetch(federation, recovery, limit, &opening, store).await?;
-    }
-    let start = match found {
-        Some(snapshot) => snapshot,
-        None => {
-            Snapshot { state: opening, hash: bulletin::block_at(federation.cluster.clone(), 0).await?.hash }
+    let start = match (own, bookmark) {
+        (Some(own), None) => own,
+        (_, bookmark) => {
+            let trusted = match bookmark {
+                Some(bookmark) => bookmark,
+                None => {
+                    let hash = bulletin::block_at(federation.cluster.clone(), 0).await?.hash;
+                    Snapshot { state: Arc::clone(&opening), hash }
+                }
+            };
+            let start = fetch::fetch(federation, &trusted, limit, &opening).await?.unwrap_or(trusted);
+            blocking(move || keep(start, store)).await?
         }
     };
     metrics::gauge!("follower_start_position").set(start.state.position().0 as f64);
     Ok(start)
+}
+
+/// Makes a snapshot one of the node's own, so that a restart needs neither its source nor its bookmark.
+fn keep(snapshot: Snapshot, store: Option<Store>) -> Result<Snapshot, Error> {
+    if let Some(store) = store.filter(|_| snapshot.state.position() > Position(0)) {
+        let (checkpoint, bytes) = snapshot.encode();
+        store.save(checkpoint, &bytes)?;
+    }
+    Ok(snapshot)
 }
 
 async fn blocking<T: Send + 'static>(

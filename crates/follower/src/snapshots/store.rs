@@ -37,6 +37,11 @@ impl Store {
         Ok(Self { folder, identity })
     }
 
+    /// Any folder of snapshots, which need not exist.
+    pub fn at(folder: PathBuf) -> Self {
+        Self { folder, identity: None }
+    }
+
     pub fn path(&self, checkpoint: Checkpoint) -> PathBuf {
         self.folder.join(checkpoint.to_string())
     }

@@ -4,7 +4,7 @@ use std::{fs, os::fd::AsRawFd};
 
 use federation::{Event, Position, Statement};
 use follower::{
-    Error, Follower, Options, Trust, Update,
+    Error, Follower, Options, Update,
     anchor::{Anchor, AnchorFile},
     snapshots::Snapshot,
 };
@@ -68,9 +68,17 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
     site.make_key(&site.founder).await;
     site.say(&site.founder.identity, Statement::Checkpoint(name)).await;
     let url = source(vec![(name, bytes)], vec![]).await;
-    assert!(forks_there(site.recover(signer(&site), &[&url], Trust::Checkpoint(name)).await.err()));
+    assert!(forks_there(site.recover(signer(&site), &[&url]).await.err()));
     // The snapshot is on its disk now, and must not be believed for that.
     assert!(site.snapshots("signer").contains(&name));
+    assert!(forks_there(Follower::start(&site.federation, signer(&site)).await.err()));
+    // Nor does its operator's bookmark carry it over.
+    fs::remove_dir_all(site.path("signer/snapshots")).unwrap();
+    let key = site.federation.current_state().await.unwrap().active().unwrap().group_key;
+    site.start_member("founder", &site.founder).await;
+    let signed = site.next_checkpoint().await;
+    let bytes = fs::read(site.snapshot_path("founder", signed)).unwrap()[..signed.bytes as usize].to_vec();
+    site.federation.add_bookmark(&source(vec![(signed, bytes)], vec![]).await, key).await.unwrap();
     assert!(forks_there(Follower::start(&site.federation, signer(&site)).await.err()));
     assert_eq!(on_disk(&site), anchor);
 }

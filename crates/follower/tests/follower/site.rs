@@ -9,7 +9,7 @@ use federation::{
     genesis::{self, BalancesFile, Charter},
     governance::{Action, Motion},
 };
-use follower::{Error, Federation, Follower, Options, Recovery, Trust, Update, Writer, replica};
+use follower::{Error, Federation, Follower, Options, Recovery, Update, Writer, replica};
 use futures::future::join_all;
 use keys::{KeyFile, Passphrase, ReplicaKey, WorkFactor};
 use tempfile::TempDir;
@@ -131,11 +131,19 @@ impl Site {
         patiently(Follower::start(&self.federation, options)).await.unwrap()
     }
 
-    pub async fn recover(&self, options: Options, sources: &[&str], trust: Trust) -> Result<Follower, Error> {
+    pub async fn recover(&self, options: Options, sources: &[&str]) -> Result<Follower, Error> {
         let mut federation = self.federation.clone();
-        federation.recovery =
-            Some(Recovery { sources: sources.iter().map(|url| url.to_string()).collect(), trust });
+        federation.recovery = Some(Recovery { sources: sources.iter().map(|url| url.to_string()).collect() });
         patiently(Follower::start(&federation, options)).await
+    }
+
+    /// Where a new node starts once its operator has asked this source for a bookmark. The bookmark is then removed.
+    pub async fn start_by_bookmark(&self, source: &str, key: Key) -> Position {
+        let added = patiently(self.federation.add_bookmark(source, key)).await;
+        let start = self.follow(Options::default()).await.state().position();
+        assert_eq!(added.map_or(Position(0), |added| added.position), start);
+        let _ = fs::remove_dir_all(self.path("bookmarks"));
+        start
     }
 
     /// Keeps a member following, and so signing checkpoints, until the test ends.
@@ -160,7 +168,8 @@ impl Site {
 
     /// The first state of a replay from genesis that passes `test`.
     pub async fn state_when(&self, test: impl Fn(&State) -> bool) -> Arc<State> {
-        until(&mut self.follow(Options::default()).await, |update| test(&update.state)).await.unwrap().state
+        let from_genesis = Options { no_later_than: Some(Position(0)), ..Options::default() };
+        until(&mut self.follow(from_genesis).await, |update| test(&update.state)).await.unwrap().state
     }
 
     pub async fn state_at(&self, position: Position) -> Arc<State> {

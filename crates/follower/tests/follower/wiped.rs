@@ -6,19 +6,20 @@ use axum::{Router, extract::Path, routing::get};
 use federation::{
     Amount, Checkpoint, Key, Position, State, Statement, accounts::Accounts, genesis::BalancesFile,
 };
-use follower::{Options, Trust, snapshots::Snapshot};
+use follower::{Options, snapshots::Snapshot};
 
 use crate::{
     member::Member,
     site::{Site, eventually, until},
 };
 
-/// A source that offers these files, and answers any other name with `otherwise`.
+/// A source that offers these files and one that it lacks, and answers any other name with `otherwise`.
 pub async fn source(files: Vec<(Checkpoint, Vec<u8>)>, otherwise: Vec<u8>) -> String {
     let files: BTreeMap<_, _> = files.into_iter().map(|(name, bytes)| (name.to_string(), bytes)).collect();
+    let list = files.keys().map(|name| format!("{name}\n")).collect::<String>();
+    let list = format!("{list}{}-1-{}", u64::MAX, "00".repeat(32));
     let file = move |Path(name): Path<String>| async move { files.get(&name).cloned().unwrap_or(otherwise) };
-    let routes =
-        Router::new().route("/snapshots", get(async || "plenty")).route("/snapshots/{name}", get(file));
+    let routes = Router::new().route("/snapshots", get(async || list)).route("/snapshots/{name}", get(file));
     let ports = service::free_ports(1).unwrap();
     let (url, listener) = (format!("http://{}", ports.address(0)), service::bind(ports.address(0)).unwrap());
     tokio::spawn(async move { (axum::serve(listener, routes).await, ports) });
@@ -49,13 +50,13 @@ async fn trust_in_the_founders_leads_through_a_handover_and_past_lying_sources()
     let liar = source(vec![], invent(&site, signed.position).await.1).await;
     let flood = source(vec![], vec![0; 1 << 24]).await;
     let sources = [&*liar, &flood, "http://127.0.0.1:1", &site.replica_url()];
-    let mut wiped = site.recover(site.node("wiped"), &sources, Trust::Founders).await.unwrap();
+    let mut wiped = site.recover(site.node("wiped"), &sources).await.unwrap();
     let start = wiped.state().position();
     assert!(start >= signed.position);
     assert!(site.snapshots("wiped").iter().any(|kept| kept.position == start));
     site.assert_true(&until(&mut wiped, |update| update.caught_up).await.unwrap().state).await;
 
-    let among_liars = site.recover(Options::default(), &[&liar, &flood], Trust::Founders).await.unwrap();
+    let among_liars = site.recover(Options::default(), &[&liar, &flood]).await.unwrap();
     assert_eq!(among_liars.state().position(), Position(0));
 }
 
@@ -69,8 +70,7 @@ async fn a_retired_committee_cannot_vouch_even_with_its_word_on_the_log() {
     site.say(&site.founder.identity, Statement::Checkpoint(name)).await;
 
     let url = source(vec![(name, bytes)], vec![]).await;
-    let start =
-        async || site.recover(Options::default(), &[&url], Trust::Founders).await.unwrap().state().position();
+    let start = async || site.recover(Options::default(), &[&url]).await.unwrap().state().position();
     assert_eq!(start().await, Position(0));
     // Only its author was wrong: from the active committee, the same word is taken.
     site.say(&heir.identity, Statement::Checkpoint(name)).await;
@@ -78,7 +78,7 @@ async fn a_retired_committee_cannot_vouch_even_with_its_word_on_the_log() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_operator_may_name_a_key_or_a_checkpoint() {
+async fn a_bookmark_takes_the_place_of_genesis() {
     let site = Site::new();
     site.start_replica();
     let key = site.make_key(&site.founder).await.active().unwrap().group_key;
@@ -87,16 +87,25 @@ async fn an_operator_may_name_a_key_or_a_checkpoint() {
     eventually(|| site.snapshots("b1").contains(&signed)).await;
 
     let url = site.replica_url();
-    let start =
-        async |options, trust| site.recover(options, &[&url], trust).await.unwrap().state().position();
-    assert_eq!(start(Options::default(), Trust::Checkpoint(signed)).await, signed.position);
-    let recent = |group_key| Trust::Recent { checkpoint: signed, group_key };
-    assert_eq!(start(Options::default(), recent(key)).await, signed.position);
-    assert_eq!(start(Options::default(), recent(Key([9; 32]))).await, Position(0));
-    assert!(start(Options::default(), Trust::GroupKey(key)).await >= signed.position);
-    assert_eq!(start(Options::default(), Trust::GroupKey(Key([9; 32]))).await, Position(0));
+    assert_eq!(site.start_by_bookmark(&url, Key([9; 32])).await, Position(0));
+    let bookmark = site.federation.add_bookmark(&url, key).await.unwrap();
+    assert!(bookmark.position >= signed.position);
+    let mut new = site.follow(site.node("new")).await;
+    assert_eq!(new.state().position(), bookmark.position);
+    site.assert_true(&until(&mut new, |update| update.caught_up).await.unwrap().state).await;
     let indexed = Options { no_later_than: Some(Position(1)), ..Options::default() };
-    assert_eq!(start(indexed, Trust::Founders).await, Position(0));
+    assert_eq!(site.recover(indexed, &[&url]).await.unwrap().state().position(), Position(0));
+
+    // An old bookmark leads through a handover to a newer snapshot, as genesis does.
+    let heir = Member::new("heir");
+    site.start_member("heir", &heir).await;
+    site.hand_over(&heir).await;
+    let later = site.next_checkpoint().await;
+    eventually(|| site.snapshots("b1").contains(&later)).await;
+    assert!(site.recover(Options::default(), &[&url]).await.unwrap().state().position() >= later.position);
+
+    std::fs::write(site.path(&format!("bookmarks/{bookmark}")), "damaged").unwrap();
+    assert_eq!(site.follow(Options::default()).await.state().position(), Position(0));
 }
 
 /// The true state with the first of each pair replaced by the second wherever it stands, and as its source would serve it.
@@ -119,9 +128,8 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
     let group_key = state.active().unwrap().group_key;
     let starts = async |(checkpoint, bytes): (Checkpoint, Vec<u8>)| {
         let url = source(vec![(checkpoint, bytes)], vec![]).await;
-        let start =
-            async |trust| site.recover(Options::default(), &[&url], trust).await.unwrap().state().position();
-        [start(Trust::Checkpoint(checkpoint)).await, start(Trust::Recent { checkpoint, group_key }).await]
+        let fetched = site.recover(Options::default(), &[&url]).await.unwrap().state().position();
+        [fetched, site.start_by_bookmark(&url, group_key).await]
     };
 
     // The forger puts itself in the founder's place, by its identity alone or by its whole card, and signs that.
@@ -147,24 +155,4 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
     assert_eq!(starts(genuine.clone()).await, [Position(0); 2]);
     site.say(&site.founder.identity, Statement::Checkpoint(genuine.0)).await;
     assert_eq!(starts(genuine).await, [state.position(); 2]);
-}
-
-#[test]
-fn trust_is_written_as_documented() {
-    let checkpoint = Checkpoint { position: Position(5), bytes: 6, digest: federation::Digest([1; 32]) };
-    let cases = [
-        ("trust = 'founders'".into(), Trust::Founders),
-        (format!("trust.group_key = '{}'", "02".repeat(32)), Trust::GroupKey(Key([2; 32]))),
-        (format!("trust.checkpoint = '5-6-{}'", "01".repeat(32)), Trust::Checkpoint(checkpoint)),
-        (
-            format!("trust.recent = {{ checkpoint = '{checkpoint}', group_key = '{}' }}", Key([2; 32])),
-            Trust::Recent { checkpoint, group_key: Key([2; 32]) },
-        ),
-    ];
-    for (line, trust) in cases {
-        assert_eq!(
-            toml::from_str::<follower::Recovery>(&format!("sources = []\n{line}")).unwrap().trust,
-            trust
-        );
-    }
 }

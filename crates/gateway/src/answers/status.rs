@@ -12,6 +12,7 @@ pub(crate) fn status(view: &View, caught_up: bool, log_stalled_for: Option<Durat
         rules: state.rules(),
         position: state.position(),
         time: state.now(),
+        history_after: view.index.start().position,
         caught_up,
         log_stalled_ms: log_stalled_for.map(|stalled| stalled.as_millis() as u64),
         network: state.network(),

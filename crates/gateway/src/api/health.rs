@@ -21,6 +21,8 @@ pub struct Status {
     pub position: Position,
     /// The time of that position.
     pub time: Timestamp,
+    /// This gateway knows what happened after this position: 0, or the bookmark that it started from.
+    pub history_after: Position,
     /// False while this gateway lags or hears nothing from the log. Do not use `deposit_address` then.
     pub caught_up: bool,
     /// For how long no replica has shown this gateway a new block. Null unless that is 5 s or more.

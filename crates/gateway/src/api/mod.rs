@@ -37,6 +37,8 @@ pub struct List<T> {
 pub struct Page<T> {
     /// The log position that this answer reflects.
     pub position: Position,
+    /// The list lacks what happened up to this position, but for deposits that were held then. 0 if it lacks nothing.
+    pub history_after: Position,
     /// Empty only at the end of the list.
     pub items: Vec<T>,
     /// The `after` of the next page. It means the same to every gateway.

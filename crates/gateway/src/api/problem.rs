@@ -22,8 +22,8 @@ pub struct Problem {
     /// - 409: `id_conflict`
     /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `not_available`, `fee_too_low`,
     ///   `insufficient_liquidity`, `reserve_low`, `expired`
-    /// - 503: `catching_up`, `busy`, `undecided`, `founding`, `halted`, `short`, `overloaded`,
-    ///   `future_id`, `coins_in_flight`
+    /// - 503: `catching_up`, `busy`, `undecided`, `archived`, `founding`, `halted`, `short`,
+    ///   `overloaded`, `future_id`, `coins_in_flight`
     pub code: String,
     /// The same for people. Its wording may change.
     pub detail: String,

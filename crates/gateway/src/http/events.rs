@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     api::{Event, Problem},
+    index::Place,
     problem::Fault,
     view::View,
 };
@@ -48,12 +49,13 @@ pub(super) async fn stream(
     State(gateway): State<Shared>,
     Query(query): Query<EventQuery>,
     headers: HeaderMap,
-    _: Current,
+    Current(view): Current,
 ) -> Result<Sse<impl Stream<Item = Result<sse::Event, Infallible>>>, Problem> {
     let place =
         Arc::clone(&gateway.event_streams).try_acquire_owned().map_err(|_| gateway.problem(Fault::Busy))?;
     let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok()).map(Position);
-    let after = (resumed.or(query.after).unwrap_or_default(), u32::MAX);
+    let after = Place::end_of(resumed.or(query.after).unwrap_or_default());
+    view.check_history_after(after.position)?;
     let reader = Reader { views: gateway.views.subscribe(), after, _place: place };
     let pages = futures::stream::unfold(reader, async |mut reader| Some((reader.next_page().await?, reader)));
     Ok(Sse::new(pages.flat_map(futures::stream::iter).map(Ok)).keep_alive(KeepAlive::default()))
@@ -61,15 +63,15 @@ pub(super) async fn stream(
 
 struct Reader {
     views: watch::Receiver<Arc<View>>,
-    /// The position and index of the last event that was given.
-    after: (Position, u32),
+    /// The last event that was given.
+    after: Place,
     _place: OwnedSemaphorePermit,
 }
 
 impl Reader {
     async fn next_page(&mut self) -> Option<Vec<sse::Event>> {
         let after = self.after;
-        let is_news = |view: &Arc<View>| (view.state.position(), u32::MAX) > after;
+        let is_news = |view: &Arc<View>| Place::end_of(view.state.position()) > after;
         let view = Arc::clone(&*self.views.wait_for(is_news).await.ok()?);
         let (page, last) = view.read(move |view| read_page(view, after)).await;
         self.after = last;
@@ -78,17 +80,17 @@ impl Reader {
 }
 
 /// The next events, and the place up to which they go.
-fn read_page(view: &View, (position, index): (Position, u32)) -> (Vec<sse::Event>, (Position, u32)) {
+fn read_page(view: &View, after: Place) -> (Vec<sse::Event>, Place) {
     let (mut page, mut bytes) = (Vec::new(), 0);
-    let mut events = view.index.events(position, index).peekable();
-    while let Some(event) = events.next() {
-        let ends_block = events.peek().is_none_or(|next| next.position != event.position);
-        let message = sse::Event::default().data(String::from_utf8_lossy(&event.json));
-        page.push(if ends_block { message.id(event.position.to_string()) } else { message });
-        bytes += event.json.len();
+    let mut events = view.index.events(after).peekable();
+    while let Some((place, json)) = events.next() {
+        let ends_block = events.peek().is_none_or(|(next, _)| next.position != place.position);
+        let message = sse::Event::default().data(&json);
+        page.push(if ends_block { message.id(place.position.to_string()) } else { message });
+        bytes += json.len();
         if bytes >= PAGE_BYTES {
-            return (page, (event.position, event.index));
+            return (page, place);
         }
     }
-    (page, (view.state.position(), u32::MAX))
+    (page, Place::end_of(view.state.position()))
 }

@@ -1,6 +1,7 @@
 //! The reads that are not about one withdrawal.
 
 use axum::{Json, extract::State};
+use federation::Position;
 
 use super::{
     Shared,
@@ -9,7 +10,7 @@ use super::{
 use crate::{
     answers::{self, funds, rotation},
     api::*,
-    index::DepositList,
+    index::{DepositList, Place},
     problem::Fault,
     view::View,
 };
@@ -62,6 +63,10 @@ pub(super) async fn deposits(
     Current(view): Current,
 ) -> Result<Json<Page<Deposit>>, Problem> {
     let after = cursor(&view, query.after.as_deref())?.unwrap_or(0);
+    // Only the first page, and those of deposits that were held before the index began, have cursors in block 0.
+    if let resumed @ Position(1..) = Place::of_number(after).position {
+        view.check_history_after(Position(resumed.0 - 1))?;
+    }
     let page = move |view: &View| {
         let account = query.account.map(|name| name.0);
         // The narrowest list that the index has. The filters below do the rest.
@@ -80,7 +85,7 @@ pub(super) async fn deposits(
                 && (account.is_none() || account == deposit.account)
         });
         let (numbers, items): (Vec<_>, _) = wanted.take(page_size(query.limit, MAX_PAGE)).unzip();
-        Page { position: view.state.position(), items, next: numbers.last().unwrap_or(&after).to_string() }
+        view.page(items, numbers.last().unwrap_or(&after).to_string())
     };
     Ok(Json(view.read(page).await))
 }

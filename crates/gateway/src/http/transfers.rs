@@ -45,8 +45,7 @@ pub(super) async fn one(
     Current(view): Current,
 ) -> Result<Json<Transfer>, Problem> {
     let found = view.read(move |view| funds::transfer(view, view.index.decision(&account, id)?)).await;
-    let missing = if gateway.is_caught_up() { Fault::NotFound("transfer") } else { Fault::CatchingUp };
-    found.map(Json).ok_or_else(|| missing.at(view.state.position()))
+    found.map(Json).ok_or_else(|| gateway.missing(&view, "transfer", id))
 }
 
 /// Lists accepted transfers.
@@ -66,9 +65,10 @@ pub(super) async fn list(
 
 fn page(view: &View, query: TransferQuery) -> Result<Page<Transfer>, Problem> {
     let after = cursor(view, query.after.as_deref())?.map(Sequence);
+    view.check_no_gap(after, view.index.start().transfer)?;
     let decisions = view.index.transfers(query.account.map(|name| name.0), after);
     let transfers = decisions.filter_map(|decision| funds::transfer(view, decision));
     let items: Vec<_> = transfers.take(page_size(query.limit, DEFAULT_PAGE)).collect();
     let last = items.last().and_then(|last| last.sequence).map(|sequence| sequence.to_string());
-    Ok(Page { position: view.state.position(), items, next: last.or(query.after).unwrap_or_default() })
+    Ok(view.page(items, last.or(query.after).unwrap_or_default()))
 }

@@ -74,8 +74,7 @@ pub(super) async fn one(
         Some(funds::withdrawal(view, decision))
     });
     let found = found.await;
-    let missing = if gateway.is_caught_up() { Fault::NotFound("withdrawal") } else { Fault::CatchingUp };
-    found.map(Json).ok_or_else(|| missing.at(view.state.position()))
+    found.map(Json).ok_or_else(|| gateway.missing(&view, "withdrawal", id))
 }
 
 /// Lists withdrawals.
@@ -100,12 +99,16 @@ fn page(view: &View, query: WithdrawalQuery) -> Result<Page<Withdrawal>, Problem
         Some(AccountName(account)) => {
             view.index.decisions_of(account, cursor(view, after)?, backwards).take(size).collect()
         }
-        None => view.index.accepted(cursor(view, after)?.map(Sequence), backwards).take(size).collect(),
+        None => {
+            let after = cursor(view, after)?.map(Sequence);
+            view.check_no_gap(after.filter(|_| !backwards), view.index.start().sequence)?;
+            view.index.accepted(after, backwards).take(size).collect()
+        }
     };
     let items: Vec<_> = decisions.into_iter().map(|decision| funds::withdrawal(view, decision)).collect();
     let last = items.last().map(|last| match (query.account, last.sequence) {
         (None, Some(sequence)) => sequence.to_string(),
         _ => last.id.to_string(),
     });
-    Ok(Page { position: view.state.position(), items, next: last.or(query.after).unwrap_or_default() })
+    Ok(view.page(items, last.or(query.after).unwrap_or_default()))
 }

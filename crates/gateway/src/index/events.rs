@@ -1,17 +1,79 @@
-//! Events as `/v1/events` gives them: the state machine's own, each with its place in the log.
+//! Events as the index keeps them, and as `/v1/events` gives them: the state machine's own, each with its place in the log.
+//!
+//! A withdrawal appears in four events. It is kept once, as its decision, and the others are put together again from that.
 
-use federation::{Event, Position, Timestamp};
-use serde::Serialize;
+use std::ops::Range;
 
-#[derive(Serialize)]
-struct Stamped<'a> {
-    position: Position,
-    index: u32,
-    time: Timestamp,
-    #[serde(flatten)]
-    event: &'a Event,
+use federation::{Event, Position, Timestamp, transaction::Payment};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::records::Decision;
+
+const PAYMENTS: &str = "/transaction/payments";
+
+/// Which event of which block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub position: Position,
+    pub index: u32,
 }
 
-pub(super) fn to_json(position: Position, index: u32, time: Timestamp, event: &Event) -> Vec<u8> {
-    serde_json::to_vec(&Stamped { position, index, time, event }).expect("events are plain data")
+impl Place {
+    /// No block has this many events.
+    const INDEX_BITS: u32 = 24;
+
+    /// After every event of this block.
+    pub fn end_of(position: Position) -> Self {
+        Self { position, index: (1 << Self::INDEX_BITS) - 1 }
+    }
+
+    /// One number, in the same order. It is the same at every gateway, wherever that one's history begins.
+    pub fn number(self) -> u64 {
+        self.position.0.saturating_mul(1 << Self::INDEX_BITS) | u64::from(self.index)
+    }
+
+    pub fn of_number(number: u64) -> Self {
+        let index = (number % (1 << Self::INDEX_BITS)) as u32;
+        Self { position: Position(number >> Self::INDEX_BITS), index }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Stored {
+    Decided(Decision),
+    /// Any other event. Its JSON lacks the payments with these sequence numbers.
+    Other {
+        time: Timestamp,
+        json: String,
+        payments: Range<u64>,
+    },
+}
+
+impl Stored {
+    /// The caller has the decisions of `payments`, which are all of the event's, or none.
+    pub fn other(event: &Event, time: Timestamp, payments: Range<u64>) -> Self {
+        let mut json = json!(event);
+        if !payments.is_empty() {
+            *json.pointer_mut(PAYMENTS).expect("the event has payments") = json!([]);
+        }
+        Self::Other { time, json: json.to_string(), payments }
+    }
+
+    pub fn into_json(self, place: Place, look_up: impl FnOnce(Range<u64>) -> Vec<Payment>) -> String {
+        let (time, mut json) = match self {
+            Self::Decided(decision) => (decision.time, json!(decision.into_event())),
+            Self::Other { time, json, payments } => {
+                let mut json: Value = json.parse().expect("the store holds only what we wrote");
+                if !payments.is_empty() {
+                    *json.pointer_mut(PAYMENTS).expect("the event has payments") = json!(look_up(payments));
+                }
+                (time, json)
+            }
+        };
+        json["position"] = json!(place.position);
+        json["index"] = json!(place.index);
+        json["time"] = json!(time);
+        json.to_string()
+    }
 }

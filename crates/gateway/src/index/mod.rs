@@ -1,4 +1,4 @@
-//! What the state machine forgets, kept for ever: decisions, payouts, deposits and events.
+//! What the state machine forgets, kept from genesis or a bookmark on: decisions, payouts, deposits and events.
 //!
 //! All of it is one ordered keyspace, and each block of the log is one atomic batch that also moves the [`Head`].
 //! So after any crash the index is the log up to some position, with no holes. That is why nothing here syncs.
@@ -15,15 +15,16 @@ mod write;
 
 use std::{path::Path, sync::Arc, thread};
 
-use federation::{Event, Position, Timestamp};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+pub(crate) use events::Place;
+use federation::{Event, Position, State, Timestamp};
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, config::CompressionPolicy};
 pub(crate) use read::Snapshot;
 pub(crate) use records::{Decision, DepositList, DepositRecord, Outcome};
-use records::{Head, Table, decode};
+use records::{Head, Start, Table, decode};
 use write::Batch;
 
 /// Another format gets another folder, and is built from the log.
-const FOLDER: &str = "index-2";
+const FOLDER: &str = "index-3";
 const CACHE_BYTES: u64 = 32 << 20;
 /// This much is read back after a crash, and held in memory meanwhile.
 const MEMTABLE_BYTES: u64 = 32 << 20;
@@ -67,7 +68,8 @@ impl Index {
     fn open_whole(folder: &Path) -> Result<Self, Error> {
         let (database, keyspace) = open_store(folder)?;
         let head: Head = keyspace.get(Table::Head.key(&[]))?.as_deref().map(decode).unwrap_or_default();
-        let (last, expected) = (head.position.0, head.position.0.min(JOURNAL_BLOCKS));
+        let (last, expected) =
+            (head.position.0, head.position.since(head.start.position).min(JOURNAL_BLOCKS));
         if count_blocks(&keyspace, last + 1 - expected, expected)? != expected {
             return Err(Error::Hole);
         }
@@ -79,6 +81,25 @@ impl Index {
         self.head.position
     }
 
+    /// Lets an empty index begin after this state. Of the past it takes the held deposits, which may yet be released.
+    pub fn begin_after(&mut self, state: &State) -> Result<(), Error> {
+        assert_eq!(self.position(), Position(0), "the index would have a hole");
+        let start = Start {
+            position: state.position(),
+            time: state.now(),
+            sequence: state.next_sequence(),
+            transfer: state.next_transfer(),
+        };
+        let head = Head { position: start.position, start, ..Head::default() };
+        let mut batch = Batch::new(&self.keyspace, head, start.time);
+        // Block 0 has no events, so its numbers are free.
+        for (number, held) in (1..).zip(state.held_deposits()) {
+            batch.add_deposit(number, &held.deposit, Some(held.reason));
+        }
+        self.head = Arc::new(batch.commit(&self.database)?);
+        Ok(())
+    }
+
     /// Adds the next block. One that it has already is skipped.
     pub fn add(
         &mut self,
@@ -87,7 +108,7 @@ impl Index {
         hash: [u8; 32],
         events: &[Event],
     ) -> Result<(), Error> {
-        if position == self.position() && hash != self.head.hash {
+        if position == self.position() && position > self.head.start.position && hash != self.head.hash {
             return Err(Error::Fork(position));
         } else if position <= self.position() {
             return Ok(());
@@ -101,7 +122,7 @@ impl Index {
         Ok(())
     }
 
-    /// Makes the next start index the log from genesis again.
+    /// Makes the next start index the log anew.
     pub fn discard(&self) -> Result<(), Error> {
         Ok(self.keyspace.clear()?)
     }
@@ -128,7 +149,9 @@ fn count_blocks(keyspace: &Keyspace, first: u64, span: u64) -> fjall::Result<u64
 fn open_store(folder: &Path) -> fjall::Result<(Database, Keyspace)> {
     let builder = Database::builder(folder).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES);
     let database = builder.worker_threads(2).open()?;
-    let keyspace =
-        database.keyspace("index", || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES))?;
+    let options = KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4));
+    let keyspace = database.keyspace("index", || options)?;
     Ok((database, keyspace))
 }

@@ -1,12 +1,18 @@
 //! Reading the index. These calls may wait for the disk. One that fails ends the process, because "not found"
 //! is an answer with consequences, and must never stand for "could not look".
 
-use std::{ops::Bound, sync::Arc};
+use std::{
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
-use federation::{Epoch, Key, Position, RequestId, Sequence, books::Tally};
+use federation::{Epoch, Key, RequestId, Sequence, books::Tally, transaction::Payment};
 use fjall::{Keyspace, Readable, Slice};
 
-use super::records::*;
+use super::{
+    events::{Place, Stored},
+    records::*,
+};
 
 const UNREADABLE: &str = "the index cannot be read; delete it, and the gateway rebuilds it from the log";
 
@@ -17,13 +23,6 @@ pub(crate) struct Snapshot {
     head: Arc<Head>,
 }
 
-/// An event, with its place in the log.
-pub(crate) struct StoredEvent {
-    pub position: Position,
-    pub index: u32,
-    pub json: Slice,
-}
-
 impl Snapshot {
     pub(super) fn new(store: fjall::Snapshot, keyspace: Keyspace, head: Arc<Head>) -> Self {
         Self { store, keyspace, head }
@@ -31,7 +30,9 @@ impl Snapshot {
 
     pub fn decision(&self, account: &Key, id: RequestId) -> Option<Decision> {
         let mut tables = [Table::Decisions, Table::TransferDecisions].into_iter();
-        tables.find_map(|table| self.get(&decision_key(table, account, id))).map(|bytes| decode(&bytes))
+        tables
+            .find_map(|table| self.get(&decision_key(table, account, id)))
+            .map(|number| self.decided_by(&number))
     }
 
     /// The decisions on an account's withdrawals, in the order of their ids, beyond `after`.
@@ -42,19 +43,20 @@ impl Snapshot {
         backwards: bool,
     ) -> impl Iterator<Item = Decision> {
         let after = after.map(|id| decision_key(Table::Decisions, account, id));
-        self.scan(Table::Decisions.key(&[&account.0]), after, backwards).map(|(_, bytes)| decode(&bytes))
+        self.scan(Table::Decisions.key(&[&account.0]), after, backwards)
+            .map(|(_, number)| self.decided_by(&number))
     }
 
     /// Accepted withdrawals in sequence order, beyond `after`.
     pub fn accepted(&self, after: Option<Sequence>, backwards: bool) -> impl Iterator<Item = Decision> {
         let after = after.map(|sequence| Table::Sequences.numbered(sequence.0));
-        self.scan(Table::Sequences.key(&[]), after, backwards).map(|(_, key)| decode(&self.follow(&key)))
+        self.scan(Table::Sequences.key(&[]), after, backwards).map(|(_, number)| self.decided_by(&number))
     }
 
     /// Accepted transfers in sequence order, beyond `after`: all, or those from or to one account.
     pub fn transfers(&self, account: Option<Key>, after: Option<Sequence>) -> impl Iterator<Item = Decision> {
-        let keys = self.scan(transfer_key(account, None), Some(transfer_key(account, after)), false);
-        keys.map(|(_, key)| decode(&self.follow(&key)))
+        let numbers = self.scan(transfer_key(account, None), Some(transfer_key(account, after)), false);
+        numbers.map(|(_, number)| self.decided_by(&number))
     }
 
     /// The payout of this withdrawal, once it is planned.
@@ -67,28 +69,47 @@ impl Snapshot {
     /// The deposits of this list with numbers above `after`.
     pub fn deposits(&self, list: DepositList, after: u64) -> impl Iterator<Item = (u64, DepositRecord)> {
         self.scan(list.prefix(), Some(list.key(after)), false).map(move |(key, bytes)| {
-            let number = u64::from_be_bytes(*key.last_chunk().expect("the key ends in a number"));
+            let number = number_in(&key);
             let is_record = matches!(list, DepositList::All);
             (number, decode(&if is_record { bytes } else { self.follow(&DepositList::All.key(number)) }))
         })
     }
 
-    /// The events after this one.
-    pub fn events(&self, position: Position, index: u32) -> impl Iterator<Item = StoredEvent> {
-        self.scan(Table::Events.key(&[]), Some(event_key(position, index)), false).map(|(key, json)| {
-            let position =
-                Position(u64::from_be_bytes(*key[1..].first_chunk().expect("a position comes first")));
-            StoredEvent {
-                position,
-                index: u32::from_be_bytes(*key.last_chunk().expect("then an index")),
-                json,
-            }
+    /// The events after this one, as JSON.
+    pub fn events(&self, after: Place) -> impl Iterator<Item = (Place, String)> {
+        let after = Some(Table::Events.numbered(after.number()));
+        self.scan(Table::Events.key(&[]), after, false).map(|(key, bytes)| {
+            let place = Place::of_number(number_in(&key));
+            (place, decode::<Stored>(&bytes).into_json(place, |sequences| self.payments(sequences)))
         })
+    }
+
+    fn payments(&self, sequences: Range<u64>) -> Vec<Payment> {
+        let accepted = self.accepted(sequences.start.checked_sub(1).map(Sequence), false);
+        let payment = |(sequence, Decision { request, .. })| Payment {
+            sequence: Sequence(sequence),
+            amount: request.amount,
+            script: request.script,
+        };
+        sequences.zip(accepted).map(payment).collect()
+    }
+
+    /// Where the index begins.
+    pub fn start(&self) -> Start {
+        self.head.start
     }
 
     /// This epoch's coins that settled sweeps have spent.
     pub fn swept(&self, epoch: Epoch) -> Tally {
         self.head.swept.get(&epoch).copied().unwrap_or_default()
+    }
+
+    /// The decision in the event with this number.
+    fn decided_by(&self, number: &[u8]) -> Decision {
+        match decode(&self.follow(&Table::Events.numbered(decode(number)))) {
+            Stored::Decided(decision) => decision,
+            Stored::Other { .. } => unreachable!("only decisions are pointed to"),
+        }
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Option<Slice> {

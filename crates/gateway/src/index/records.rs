@@ -7,7 +7,7 @@ use federation::{
     Epoch, Event, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
     books::Tally,
     deposits::{Deposit, HoldReason},
-    withdrawals::Refusal,
+    withdrawals::{MAX_CLOCK_LEAD_MS, Refusal},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -18,19 +18,19 @@ use crate::api::WithdrawalStatus;
 pub(super) enum Table {
     /// The one [`Head`].
     Head,
-    /// account ‖ id → a withdrawal's [`Decision`]
+    /// account ‖ id → the number of the event that is a withdrawal's [`Decision`]
     Decisions,
-    /// sequence → the key of its decision
+    /// sequence → the same
     Sequences,
     /// The sequence of a payout's last payment → [`Payout`]
     Payouts,
-    /// A deposit's number, from 1 → [`DepositRecord`]
+    /// A deposit's number, which is that of its event → [`DepositRecord`]
     Deposits,
     /// The number of a deposit that is held now → nothing
     Held,
     /// The outpoint of a deposit that is held now → its number
     HeldNumbers,
-    /// position ‖ index → the event as JSON
+    /// An event's [number](super::Place::number) → the event
     Events,
     /// A block's position → nothing. A hole in the index shows here
     Blocks,
@@ -38,11 +38,11 @@ pub(super) enum Table {
     AccountDeposits,
     /// txid ‖ a deposit's number → nothing
     TransactionDeposits,
-    /// account ‖ id → a transfer's [`Decision`]
+    /// account ‖ id → the number of the event that is a transfer's [`Decision`]
     TransferDecisions,
-    /// A transfer's sequence → the key of its decision
+    /// A transfer's sequence → the same
     Transfers,
-    /// The payer or the payee ‖ a transfer's sequence → the key of its decision
+    /// The payer or the payee ‖ a transfer's sequence → the same
     AccountTransfers,
     /// A sheet's number → its header
     SheetHeaders,
@@ -103,8 +103,9 @@ pub(super) fn held_number_key(outpoint: &OutPoint) -> Vec<u8> {
     Table::HeldNumbers.key(&[&bitcoin::consensus::serialize(outpoint)])
 }
 
-pub(super) fn event_key(position: Position, index: u32) -> Vec<u8> {
-    Table::Events.key(&[&position.0.to_be_bytes(), &index.to_be_bytes()])
+/// The number that a key ends in.
+pub(super) fn number_in(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("the key ends in a number"))
 }
 
 pub(super) fn encode(record: &impl Serialize) -> Vec<u8> {
@@ -120,9 +121,27 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
 pub(super) struct Head {
     pub position: Position,
     pub hash: [u8; 32],
-    pub deposits: u64,
+    pub start: Start,
     /// Each epoch's coins that settled sweeps have spent.
     pub swept: BTreeMap<Epoch, Tally>,
+}
+
+/// The block after which the index begins: genesis, or a bookmark.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub position: Position,
+    pub time: Timestamp,
+    /// The first withdrawal that is accepted after it.
+    pub sequence: Sequence,
+    /// And the first transfer.
+    pub transfer: Sequence,
+}
+
+impl Start {
+    /// Whether a decision on this id could be older than the index. None is made while an id is from the future.
+    pub fn may_lack(&self, id: RequestId) -> bool {
+        self.position > Position(0) && id.time() <= self.time + MAX_CLOCK_LEAD_MS
+    }
 }
 
 /// The one decision on an account's id.
@@ -154,6 +173,18 @@ impl Decision {
             _ => return None,
         };
         Some(Self { request: request.clone(), outcome, position, time })
+    }
+
+    /// The event that announced it.
+    pub fn into_event(self) -> Event {
+        let request = self.request;
+        match self.outcome {
+            Outcome::Accepted(sequence, fee) => match request.payee() {
+                Some(to) => Event::Transferred { request, to, sequence, fee },
+                None => Event::Accepted { request, sequence, fee },
+            },
+            Outcome::Refused(reason, price) => Event::Refused { request, reason, price },
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc};
 use bitcoin::{ScriptBuf, Txid, hashes::Hash};
 use federation::{transaction::Payment, *};
 
-use super::{Error, FOLDER, Index, Table, count_blocks, records::Payout};
+use super::{Error, FOLDER, Index, Place, Table, count_blocks, records::Payout};
 use crate::api::WithdrawalStatus;
 
 const BLOCKS: u64 = 40;
@@ -17,8 +17,10 @@ fn request(sequence: u64) -> Request {
 }
 
 fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
-    let payment =
-        |number| Payment { sequence: Sequence(number), amount: Amount::ZERO, script: ScriptBuf::new() };
+    let payment = |number| {
+        let Request { amount, script, .. } = request(number);
+        Payment { sequence: Sequence(number), amount, script }
+    };
     Arc::new(Planned {
         version: 3,
         number: PlanNumber(0),
@@ -63,7 +65,7 @@ fn assert_holds_exactly(index: &Index, blocks: u64) {
     let by_account = snapshot.decisions_of(&account, None, false);
     assert_eq!(by_account.map(|decision| decision.request).collect::<Vec<_>>(), expected);
     assert_eq!(snapshot.accepted(None, false).map(|decision| decision.request).collect::<Vec<_>>(), expected);
-    assert_eq!(snapshot.events(Position(0), u32::MAX).count() as u64, blocks * (PER_BLOCK + 1));
+    assert_eq!(snapshot.events(Place::end_of(Position(0))).count() as u64, blocks * (PER_BLOCK + 1));
     assert!((0..blocks * PER_BLOCK).all(|sequence| snapshot.payout(Sequence(sequence)).is_some()));
 }
 
@@ -136,6 +138,38 @@ fn a_discarded_index_starts_again_from_genesis() {
     let index = Index::open(folder.path()).unwrap();
     assert_eq!(index.position(), Position(0));
     assert_holds_exactly(&index, 0);
+}
+
+#[test]
+fn events_come_back_as_they_were_although_a_withdrawal_is_kept_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    // Withdrawals 0 and 1 are older than this index.
+    Arc::make_mut(&mut index.head).start.sequence = Sequence(2);
+    let accept = |number| Event::Accepted {
+        request: request(number),
+        sequence: Sequence(number),
+        fee: Amount::ONE_SAT,
+    };
+    let (reason, price) = (withdrawals::Refusal::FeeTooLow, Some(Amount::ONE_BTC));
+    let mut events: Vec<_> = (2..6).map(accept).collect();
+    events.extend([
+        Event::Refused { request: request(9), reason, price },
+        Event::Planned { transaction: payout(0..3) },
+        Event::Broadcast { transaction: payout(3..5) },
+        Event::Settled { transaction: payout(5..6), height: Height(7) },
+        Event::Planned { transaction: payout(0..0) },
+    ]);
+    add(&mut index, 1, &events);
+
+    let stored: Vec<_> = index.snapshot().events(Place::end_of(Position(0))).collect();
+    assert_eq!(stored.len(), events.len());
+    for (number, (event, (_, json))) in events.iter().zip(stored).enumerate() {
+        let mut expected = serde_json::json!(event);
+        let stamp = [("position", 1), ("index", number), ("time", 1)];
+        stamp.into_iter().for_each(|(name, value)| expected[name] = value.into());
+        assert_eq!(json.parse::<serde_json::Value>().unwrap(), expected);
+    }
 }
 
 #[test]

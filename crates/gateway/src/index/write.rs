@@ -1,12 +1,18 @@
 //! What each event changes in the index.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use federation::{Amount, Event, Height, Key, Planned, Purpose, Timestamp, deposits::Deposit};
+use federation::{
+    Amount, Event, Height, Key, Planned, Purpose, Timestamp,
+    deposits::{Deposit, HoldReason},
+};
 use fjall::{Database, Keyspace, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{events, records::*};
+use super::{
+    events::{Place, Stored},
+    records::*,
+};
 use crate::api::WithdrawalStatus;
 
 /// One block's changes. Later events of the block see those of earlier ones.
@@ -23,12 +29,12 @@ impl<'a> Batch<'a> {
     }
 
     pub fn add(&mut self, index: u32, event: &Event) -> Result<()> {
-        let position = self.head.position;
-        self.changes
-            .insert(event_key(position, index), Some(events::to_json(position, index, self.time, event)));
-        if let Some(decision) = Decision::of(event, position, self.time) {
-            self.decide(&decision);
-        }
+        let number = Place { position: self.head.position, index }.number();
+        let stored = match Decision::of(event, self.head.position, self.time) {
+            Some(decision) => self.decide(decision, number),
+            None => Stored::other(event, self.time, self.known_payments(event)),
+        };
+        self.put(Table::Events.numbered(number), &stored);
         match event {
             Event::Planned { transaction } => {
                 self.advance_payout(transaction, WithdrawalStatus::Accepted, None)?
@@ -40,16 +46,8 @@ impl<'a> Batch<'a> {
                 self.advance_payout(transaction, WithdrawalStatus::Settled, Some(*height))?;
                 self.count_swept(transaction);
             }
-            Event::DepositCredited { deposit } => {
-                self.add_deposit(DepositRecord { deposit: deposit.clone(), held: None, released: false });
-            }
-            Event::DepositHeld { deposit, reason } => {
-                self.add_deposit(DepositRecord {
-                    deposit: deposit.clone(),
-                    held: Some(*reason),
-                    released: false,
-                });
-            }
+            Event::DepositCredited { deposit } => self.add_deposit(number, deposit, None),
+            Event::DepositHeld { deposit, reason } => self.add_deposit(number, deposit, Some(*reason)),
             Event::DepositReleased { deposit, account } => self.release(deposit, *account)?,
             _ => {}
         }
@@ -57,18 +55,30 @@ impl<'a> Batch<'a> {
     }
 
     /// The state machine decides an id once: it remembers the id until it has expired. So this overwrites nothing.
-    fn decide(&mut self, decision: &Decision) {
+    fn decide(&mut self, decision: Decision, number: u64) -> Stored {
         let (payer, payee) = (decision.request.account, decision.request.payee());
         let table = if payee.is_some() { Table::TransferDecisions } else { Table::Decisions };
-        let key = decision_key(table, &payer, decision.request.id);
+        self.put(decision_key(table, &payer, decision.request.id), &number);
         if let Outcome::Accepted(sequence, _) = decision.outcome {
             let lists = match payee {
                 Some(_) => [None, Some(payer), payee].map(|list| transfer_key(list, Some(sequence))).into(),
                 None => vec![Table::Sequences.numbered(sequence.0)],
             };
-            self.changes.extend(lists.into_iter().map(|place| (place, Some(key.clone()))));
+            lists.into_iter().for_each(|key| self.put(key, &number));
         }
-        self.put(key, decision);
+        Stored::Decided(decision)
+    }
+
+    /// The sequence numbers of the event's payments, if the index has all their decisions.
+    fn known_payments(&self, event: &Event) -> Range<u64> {
+        let (Event::Planned { transaction }
+        | Event::Broadcast { transaction }
+        | Event::Settled { transaction, .. }) = event
+        else {
+            return 0..0;
+        };
+        let first = transaction.payments.first().filter(|first| first.sequence >= self.head.start.sequence);
+        first.map_or(0..0, |first| first.sequence.0..first.sequence.0 + transaction.payments.len() as u64)
     }
 
     fn advance_payout(
@@ -101,9 +111,8 @@ impl<'a> Batch<'a> {
         }
     }
 
-    fn add_deposit(&mut self, record: DepositRecord) {
-        self.head.deposits += 1;
-        let number = self.head.deposits;
+    pub fn add_deposit(&mut self, number: u64, deposit: &Deposit, held: Option<HoldReason>) {
+        let record = DepositRecord { deposit: deposit.clone(), held, released: false };
         if record.held.is_some() {
             self.put(DepositList::Held.key(number), &());
             self.put(held_number_key(&record.deposit.outpoint), &number);

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bank;
+mod bookmark;
 mod liquidity;
 mod outage;
 mod overload;

@@ -21,8 +21,13 @@ pub fn step(name: &str) -> &'static str {
 
 #[test]
 fn every_block_in_the_documents_is_named_by_a_test() {
-    let tests =
-        [include_str!("founders.rs"), include_str!("repairs.rs"), include_str!("replacement.rs")].concat();
+    let tests = [
+        include_str!("founders.rs"),
+        include_str!("repairs.rs"),
+        include_str!("replacement.rs"),
+        include_str!("archives.rs"),
+    ]
+    .concat();
     let mut names = BTreeSet::new();
     for (name, _) in steps() {
         assert!(names.insert(name), "two blocks are named {name}");

@@ -55,9 +55,13 @@ impl Operator {
         self.configure("configure-replica", "bulletin.toml", &addresses).await;
     }
 
+    pub fn replica_url(&self) -> String {
+        format!("http://{}", self.ports[4])
+    }
+
     pub async fn replica_is_ready(&self) -> bool {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        http.get(format!("http://{}/readyz", self.ports[4]))
+        http.get(format!("{}/readyz", self.replica_url()))
             .send()
             .await
             .is_ok_and(|answer| answer.status() == 200)

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "these helpers are test code too")]
 
+mod archives;
 mod documents;
 mod founders;
 mod machine;

@@ -64,7 +64,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
 
     let ledger_url = |user: &str| format!("http://{user}:{password}@{}", nodes[0].address(nodes[0].ports[0]));
     let follower = follower::Config {
-        recovery: Some(Recovery::from_founding(of(Role::Bulletin).map(Node::url).collect())),
+        recovery: Some(Recovery { sources: of(Role::Bulletin).map(Node::url).collect() }),
         ..follower::Config::new(genesis_file())
     };
     for node in &nodes {

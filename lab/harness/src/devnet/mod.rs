@@ -77,7 +77,7 @@ impl Devnet {
         let dir = dir.canonicalize()?;
         let replicas = manifest.nodes.iter().filter(|node| node.role == Role::Bulletin);
         let config = follower::Config {
-            recovery: Some(Recovery::from_founding(replicas.map(Node::url).collect())),
+            recovery: Some(Recovery { sources: replicas.map(Node::url).collect() }),
             ..follower::Config::new(manifest.genesis.clone())
         };
         Ok(Self {

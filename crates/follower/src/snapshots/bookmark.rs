@@ -1,0 +1,80 @@
+//! Bookmarks: snapshots that an operator has put beside the genesis file, and that are trusted as it is. Nodes and
+//! commands start from one in place of position 0, so they need no history, and find the replicas of today.
+//!
+//! The operator names the key that is active. A source's snapshot proves nothing, since it may be a liar's. It becomes a
+//! bookmark once the log after it shows that key's holders' [`Endorsement`].
+
+use std::{fs, sync::Arc};
+
+use bulletin::Reader;
+use federation::{Checkpoint, Key, Position, State, endorsement::Endorsement};
+
+use super::{Snapshot, Store, blocking, source::Source};
+use crate::{Error, Federation, genesis::patiently};
+
+const FOLDER: &str = "bookmarks";
+
+impl Federation {
+    /// The bookmarks beside the genesis file, newest first.
+    pub fn bookmarks(&self) -> Result<Vec<Checkpoint>, Error> {
+        let folder = self.beside_genesis(FOLDER);
+        if folder.exists() { Store::at(folder).list() } else { Ok(Vec::new()) }
+    }
+
+    /// The newest bookmark whose position is `wanted`. One that cannot be used costs only time, and is left where it is.
+    pub(super) fn open_bookmark(
+        &self,
+        wanted: impl Fn(Position) -> bool,
+        opening: &State,
+    ) -> Result<Option<Snapshot>, Error> {
+        let store = Store::at(self.beside_genesis(FOLDER));
+        let open = |checkpoint: Checkpoint| {
+            let snapshot =
+                Snapshot::decode(checkpoint, &fs::read(store.path(checkpoint)).unwrap_or_default(), opening);
+            if snapshot.is_none() {
+                tracing::warn!(%checkpoint, "a bookmark is unreadable, or is of another federation or release");
+            }
+            snapshot
+        };
+        Ok(self.bookmarks()?.into_iter().filter(|checkpoint| wanted(checkpoint.position)).find_map(open))
+    }
+
+    /// Adds a bookmark: the newest snapshot at `url` that a threshold of `group_key`'s holders has signed. The caller
+    /// must know that this key is the active one, since those who held a retired key have nothing to lose by a lie.
+    pub async fn add_bookmark(&self, url: &str, group_key: Key) -> Result<Checkpoint, Error> {
+        let (federation, source) = (self.clone(), Source::new(url));
+        let opening = Arc::new(blocking(move || federation.opening_state()).await?);
+        for checkpoint in source.offers().await {
+            let Some((snapshot, bytes)) = source.snapshot(checkpoint, &opening).await else { continue };
+            if self.is_endorsed(checkpoint, &snapshot.state, group_key).await.unwrap_or(false) {
+                let folder = self.beside_genesis(FOLDER);
+                let path = Store::at(folder.clone()).path(checkpoint);
+                let saved = fs::create_dir_all(folder).and_then(|()| service::write_atomically(&path, bytes));
+                return saved.map(|()| checkpoint).map_err(|error| Error::file(path, error));
+            }
+        }
+        Err(Error::NoBookmark(url.into()))
+    }
+
+    /// Whether the log so far holds the signatures of a threshold of `group_key`'s holders on `checkpoint`.
+    async fn is_endorsed(
+        &self,
+        checkpoint: Checkpoint,
+        claimed: &State,
+        group_key: Key,
+    ) -> Result<bool, Error> {
+        let Some(mut endorsement) = Endorsement::new(checkpoint, claimed, group_key) else {
+            return Ok(false);
+        };
+        let (from, head) = (checkpoint.position.0, self.live_position().await?.0);
+        let hash = patiently(bulletin::block_at(self.cluster.clone(), from.min(head))).await??.hash;
+        let mut reader = Reader::new(self.cluster.clone(), Some((from, hash)));
+        for _ in from..head {
+            endorsement.count(&patiently(reader.next()).await??.entries);
+            if endorsement.is_complete() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

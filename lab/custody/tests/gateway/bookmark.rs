@@ -1,0 +1,112 @@
+//! A gateway that starts from a bookmark, and so lacks the past, says so and never guesses.
+
+use anyhow::{Result, ensure};
+use bitcoin::TxOut;
+use federation::{Amount, Position, State, governance::Action, withdrawals::MAX_CLOCK_LEAD_MS};
+use gateway::api::SignedRequest;
+use harness::Options;
+use serde_json::Value;
+use service::now_ms;
+
+use crate::bank::*;
+
+const LIFETIME_MS: u64 = 20_000;
+
+async fn custody(bank: &Bank, arguments: &str) -> Result<Value> {
+    let genesis = bank.devnet.dir().join("genesis.toml");
+    let line = format!("{arguments} --json --genesis {}", genesis.display());
+    let output = bank.devnet.custody(&line.split(' ').collect::<Vec<_>>()).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+async fn get(bank: &Bank, gateway: &str, path: &str) -> Result<Value> {
+    let url = format!("{}/v1/{path}", bank.devnet.node(gateway)?.url());
+    Ok(reqwest::Client::builder().no_proxy().build()?.get(url).send().await?.json().await?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_from_before_the_bookmark_is_never_called_expired_or_paid_again() -> Result<()> {
+    let options =
+        Options::quick().with("request_lifetime_s", LIFETIME_MS / 1_000).with("snapshot_interval", 200);
+    let bank = Bank::open(options).await?;
+    let account = bank.devnet.depositors()?.account(0);
+    bank.recorder.deposit(account, Amount::from_sat(100_000)).await?;
+    let state = bank.recorder.catch_up().await?;
+    let group_key = state.active().expect("it is founded").group_key;
+    let without_a_memo = TxOut { value: Amount::from_sat(70_000), script_pubkey: group_key.script() };
+    bank.devnet.ledger().pay(&[without_a_memo], true).await?;
+    let state = bank.recorder.wait_for("a held deposit", |state| state.held_deposits().count() == 1).await?;
+    let held = state.held_deposits().next().expect("there is one").deposit.outpoint;
+
+    // The second is from as far in the future as the log allows, which is after the bookmark's own time.
+    let early = |lead_ms| bank.sign(0, id_at(now_ms() + lead_ms), &somebody(), 10_000);
+    let (paid, ahead, refused, unsent) = (early(0), early(MAX_CLOCK_LEAD_MS), bank.request(0, 1), early(0));
+    let (accepted, _) = (bank.ask(0, &paid).await?, bank.ask(0, &ahead).await?);
+    assert_eq!(verdict(&bank.ask(0, &refused).await), "422 dust");
+    let asked = bank.recorder.catch_up().await?.position();
+    let is_signed = |state: &State| state.signed_checkpoint().is_some_and(|signed| signed.position > asked);
+    bank.recorder.wait_for("a checkpoint", is_signed).await?;
+    let add = format!("log bookmark --from {} --key {group_key}", bank.devnet.node("b1")?.url());
+    let bookmark = eventually("a bookmark", async || {
+        custody(&bank, &add).await.ok()?["bookmark"]["position"].as_u64().filter(|at| *at > asked.0)
+    });
+    let bookmark = Position(bookmark.await?);
+    bank.devnet.wipe("g2").await?;
+    bank.devnet.start("g2").await?;
+    bank.devnet.await_ready("g2").await?;
+    assert_eq!(bank.level(1).await?.status().await?.history_after, bookmark);
+
+    let assert_archived = async |requests: &[&SignedRequest]| {
+        for request in requests {
+            assert_eq!(verdict(&bank.ask_once(1, request).await), "503 archived");
+            let path = format!("withdrawals/{}/{}", request.account, request.id);
+            assert_eq!(get(&bank, "g2", &path).await.unwrap()["code"], "archived");
+        }
+    };
+    assert_archived(&[&paid, &ahead, &refused]).await;
+    let (fresh, late) = (early(MAX_CLOCK_LEAD_MS + 1), early(MAX_CLOCK_LEAD_MS + 1));
+    let fresh_answer = bank.ask(1, &fresh).await?;
+    bank.devnet.vote(Action::Release { deposit: held, account }).await?;
+
+    // What the state has forgotten too, and after a restart.
+    bank.recorder
+        .wait_for("the requests to expire", |state| state.now() > late.id.time() + LIFETIME_MS)
+        .await?;
+    bank.devnet.restart("g2").await?;
+    bank.devnet.await_ready("g2").await?;
+    bank.level(1).await?;
+    assert_archived(&[&paid, &ahead, &refused, &unsent]).await;
+    assert_eq!(bank.ask(1, &fresh).await?, fresh_answer);
+    assert_eq!(verdict(&bank.ask(1, &late).await), "422 expired");
+    assert_eq!(bank.ask(0, &paid).await?, accepted);
+
+    assert_eq!(get(&bank, "g2", "events?after=0").await?["code"], "archived");
+    let old_cursor = get(&bank, "g1", "deposits?limit=1").await?["next"].clone();
+    let resumed = get(&bank, "g2", &format!("deposits?after={}", old_cursor.as_str().unwrap())).await?;
+    assert_eq!(resumed["code"], "archived");
+    let deposits = get(&bank, "g2", "deposits").await?;
+    assert_eq!(
+        (&deposits["history_after"], &deposits["items"][0]["released"]),
+        (&bookmark.0.into(), &true.into())
+    );
+
+    let find = async |request: &SignedRequest| {
+        custody(&bank, &format!("log find {} {}", request.account, request.id)).await
+    };
+    let (found, payout) =
+        (find(&paid).await?, bank.gateways[0].withdrawal(&paid.account, paid.id).await?.unwrap());
+    assert_eq!(found["decision"]["sequence"], accepted.sequence.0);
+    assert_eq!(found["output"], format!("{}:{}", payout.txid.unwrap(), payout.vout.unwrap()));
+    assert_eq!(find(&refused).await?["decision"]["reason"], "dust");
+    assert_eq!(find(&fresh).await?["decision"]["sequence"], fresh_answer.sequence.0);
+    assert_eq!(find(&unsent).await?["expired"], true);
+
+    // Without the bookmark it gets its past back, which the checker asks of every gateway.
+    bank.devnet.wipe("g2").await?;
+    std::fs::remove_dir_all(bank.devnet.dir().join("bookmarks"))?;
+    bank.devnet.start("g2").await?;
+    bank.devnet.await_ready("g2").await?;
+    assert_eq!(bank.ask(1, &paid).await?, accepted);
+    bank.close(3).await
+}
