@@ -60,24 +60,19 @@ figure goes stale. That was the wrong guess: a receipt proves nothing, so whoeve
 burst. That is true only of a shared one. The price is that a dead leader's share is lost. A bucket first held 200 ms of the budget. But a liar can
 make each of its views last 900 ms, which would have left the honest leader under 40% of its own share, so it now holds 400 ms (by arithmetic; not measured).
 
-**Members are served evenly, and requests in their order of arrival.** In the prototype, fairness among accounts seemed to starve the busy ones, and it
-would reward whoever has the most accounts. Order of arrival is safe only if a place costs something, and a refusal is free. We weighed two ways to tell.
+**Members are served evenly, and requests that would be refused wait apart.** A refusal is free, so it must not compete with a request that pays. We weighed two ways to tell.
 
 | Option | Verdict |
 |---|---|
 | Mark an account whose requests were refused or deferred | A lying leader can replay an honest account's deferred request to mark it, and an overload marks everybody. An expired request or a second one with the same id causes no event at all. Not built |
 | **Ask the state machine's own rule at admission whether the request would be accepted** | Chosen. It remembers nothing, so there is nothing to spoil |
 
-We had rejected this too, since one balance passes for any number of requests until the first is final, and a copy under a new tag was as good as the original.
-So the queue adds up what an account's waiting requests would take from it, and knows their ids, and an entry now waits once whoever brings it.
+That foresight can be made false, so it is not enough by itself. We first served these requests in their order of arrival, and now [by rank and in rounds](33-free-places.md).
 
 **Nobody can save up turns.** Our first fair queue estimated how far an even service would have come, and forgot an author as soon as it had nothing waiting. Two liars could then
 run that estimate up with one small entry after another, while the others' largest entries waited. Those all fell due together, ahead of any honest entry: a dealing waited for 122 blocks,
 where even shares take 13. On a devnet of 31 with ten liars and 112 kB/s, no honest entry reached the log for 8 s; now the longest gap is 1 s (one run each). An exact estimate would not do, since a lying leader advances it by serving its friends out of turn. So there is no estimate now: an entry starts where its author's last
-one ended, or at the earliest start of those that wait. The price is that liars can hold that start back for a while, so that an honest member's recent reports count against its dealing. Authors must also be remembered, so doubtful requests now go by arrival.
-
-**Half of a queue is for accounts with nothing waiting.** A place in it is free after all if a lying leader first orders a refusable request with the same id. Sixteen accounts could then keep everyone else out. To look at each entry again before
-proposing it would not help, since the liar's block can be the one just before, which no state has applied yet.
+one ended, or at the earliest start of those that wait. The price is that liars can hold that start back for a while, so that an honest member's recent reports count against its dealing. Authors must also be remembered, so requests have a simpler order.
 
 **Processor time is charged in bytes.** An entry costs at least 256, so the budget also bounds signature checks, which `entries_per_s` (`cbc2dd0`) did before.
 That limit came from this trial. One replica of four filled its blocks with badly signed statements of 130 bytes, beside 4 signers and 50 withdrawals a

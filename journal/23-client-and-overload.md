@@ -46,7 +46,7 @@ held a place for 3 s, and 61% of honest calls got `busy`. Looking for the genera
 | its threads | anyone. Forged requests on 8,000 connections starved the task that reads the log, and five of six honest calls got `catching_up` | calls have threads of their own, and a connection yields after each call (`a77fb3e`). With the gateway on one vCPU, six of six were then accepted, in 1.3 to 3.4 s |
 
 We considered evicting the busiest account's request instead of queueing. But that request has already been sent, so evicting it would not
-bound what the replicas get. With the expiring requests, 100 of 100 honest calls are now accepted.
+bound what the replicas get. With the expiring requests, 100 of 100 honest calls are now accepted. Many accounts could still take all the places, until [those that do not pay were set apart](33-free-places.md#at-the-gateway).
 
 ## Shedding load
 

@@ -43,3 +43,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. |
 | 31 | [Prices](31-prices.md) | Each user pays for the vbytes that it adds, and whoever makes a coin pays for spending it. |
 | 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. |
+| 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. |

@@ -30,7 +30,7 @@ pub trait Admission: Send + Sync {
 }
 
 /// How an admitted entry is treated.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Admitted {
     /// Its queue.
     pub class: Class,
@@ -39,7 +39,7 @@ pub struct Admitted {
 }
 
 /// Control, bulk and doubtful entries each have a share of the log, so that a flood of one cannot crowd out another.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Class {
     /// From one of a few known authors, who are served evenly.
     Control,
@@ -47,12 +47,10 @@ pub enum Class {
     Background,
     /// A control entry that may wait long, and so must not hold back its author's others.
     Attachment,
-    /// A small entry that its author will pay for. These are served in their order of arrival.
+    /// A small entry that its author will probably pay for.
     Bulk {
-        /// Of an author's entries on one subject, only the first has an effect. The others are doubtful.
-        subject: u128,
-        /// The part of its author's means that it takes. Entries that wait beyond the whole are doubtful.
-        stake: f64,
+        /// Lower ranks go first, and take a higher one's room. Authors of one rank take turns.
+        rank: u32,
     },
     /// A small entry that will probably have no effect, and so costs its author nothing.
     Doubtful,
@@ -85,8 +83,7 @@ pub struct AdmitAll;
 
 impl Admission for AdmitAll {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
-        let class = Class::Bulk { subject: rand::random(), stake: 0.0 };
-        Ok(Admitted { class, author: [entry.last().copied().unwrap_or(0); 32] })
+        Ok(Admitted { class: Class::Bulk { rank: 0 }, author: [entry.last().copied().unwrap_or(0); 32] })
     }
 
     fn urgent(&self) -> bool {

@@ -69,9 +69,14 @@ impl Cluster {
         (time * self.bytes_per_s.get()).as_secs() as usize
     }
 
+    /// The most that a leader can have earned and saved up for one block.
+    pub(crate) fn largest_block_bytes(&self) -> usize {
+        self.bytes_in(BURST) + MAX_ENTRY_BYTES
+    }
+
     /// How long the budget takes to earn the largest block, and so the longest that sending it to all readers can take.
     pub(crate) fn time_for_largest_block(&self) -> Duration {
-        BURST + Duration::from_secs(MAX_ENTRY_BYTES as u64) / self.bytes_per_s.get()
+        Duration::from_secs(self.largest_block_bytes() as u64) / self.bytes_per_s.get()
     }
 
     /// Checks the number of replicas, their keys and the form of their addresses.

@@ -24,6 +24,9 @@ pub struct Accounts {
     #[serde(deserialize_with = "crate::decode_map")]
     later: OrdMap<Key, Amount>,
     total: Amount,
+    /// How many requests each account has had refused since its balance last changed, if any.
+    #[serde(deserialize_with = "crate::decode_map")]
+    refusals: OrdMap<Key, u32>,
 }
 
 #[derive(Default)]
@@ -118,6 +121,21 @@ impl Accounts {
         }
     }
 
+    /// How many of an account's requests have been refused since its balance last changed, which always costs a fee.
+    ///
+    /// No rule depends on this. Queues serve the account with the fewest first, so one whose requests come to nothing
+    /// sinks behind those that pay. A request is refused only once, so no replay adds to it.
+    pub fn refusals(&self, account: &Key) -> u32 {
+        self.refusals.get(account).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn count_refusal(&mut self, account: Key) {
+        // A lying leader can order the requests of any number of strangers.
+        if self.balance(&account).is_some() {
+            self.refusals.insert(account, self.refusals(&account).saturating_add(1));
+        }
+    }
+
     /// The sum of all balances, as kept along the way.
     pub fn total(&self) -> Amount {
         self.total
@@ -142,6 +160,7 @@ impl Accounts {
     }
 
     fn balance_mut(&mut self, account: Key) -> &mut Amount {
+        self.refusals.remove(&account);
         match self.opening.place(&account) {
             Some(place) => self.changed.entry(place).or_insert(self.opening.records[place].1),
             None => self.later.entry(account).or_default(),

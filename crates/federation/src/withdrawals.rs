@@ -21,7 +21,7 @@ use crate::{
 /// How far an id's time may be ahead of the log's clock.
 pub const MAX_CLOCK_LEAD_MS: u64 = 2_000;
 /// Longer than a request waits in the log's queue.
-const EXPIRY_MARGIN_MS: u64 = 30_000;
+const EXPIRY_MARGIN_MS: u64 = 60_000;
 /// Bounds the state while the ledger takes payouts but mines none.
 const MAX_UNSETTLED: u64 = 500_000;
 
@@ -86,12 +86,11 @@ impl State {
         }
     }
 
-    /// What a request would take from its account, if it would be accepted now and is in no danger of expiring in the
-    /// log's queue. No rule depends on this: replicas use it to keep requests that cost nothing out of the others' way.
-    pub fn foresee_charge(&self, request: &Request) -> Option<Amount> {
+    /// Whether a request would be accepted now, and is in no danger of expiring in the log's queue. No rule depends on
+    /// this: replicas and gateways use it to keep requests that cost nothing out of the others' way.
+    pub fn would_accept(&self, request: &Request) -> bool {
         let margin_ms = EXPIRY_MARGIN_MS.min(self.params.request_lifetime_s * 1_000 / 2);
-        let is_fresh = !request.id.expired(self.now + margin_ms, &self.params);
-        self.examine(request).ok().filter(|_| is_fresh).map(|(_, fee)| request.amount + fee)
+        !request.id.expired(self.now + margin_ms, &self.params) && self.examine(request).is_ok()
     }
 
     /// An expired request causes no event: it may have been accepted and forgotten, and only a gateway knows.
@@ -113,6 +112,7 @@ impl State {
             Err(Rejection::Deferred(reason)) => self.emit(Event::Deferred { request, reason }),
             Err(Rejection::Refused(reason, price)) => {
                 self.withdrawals.decided.insert(&request);
+                self.accounts.count_refusal(request.account);
                 self.emit(Event::Refused { request, reason, price });
             }
         }

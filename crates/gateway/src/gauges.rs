@@ -41,7 +41,7 @@ pub(crate) fn render(gateway: &Gateway) -> String {
         flag("gateway_caught_up", "Whether this gateway has the log's recent blocks.", caught_up);
         set(
             "gateway_requests_in_flight",
-            "Withdrawal requests that wait for a decision.",
+            "Requests that wait for a decision, apart from doubtful ones and those of accounts that have just been refused.",
             gateway.places.taken() as f64,
         );
         // A replay passes through every alarm of the past.

@@ -53,6 +53,7 @@ impl Indexer {
         self.index.add(position, time, *hash, events)?;
         let started = self.gateway.view().started || (*caught_up && position == self.index.position());
         self.gateway.waits.lock().take(time, events, started);
+        self.gateway.places.fit(state.params().log_bytes_per_s);
         let view = View { state: Arc::clone(state), index: self.index.snapshot(), started };
         self.gateway.views.send_replace(Arc::new(view));
 

@@ -13,8 +13,6 @@ use crate::{
     shared::Gateway, view::View, waiters::Waiters,
 };
 
-/// What a request takes of the log's budget.
-const REQUEST_BYTES: u64 = 256;
 const MAX_EVENT_STREAMS: usize = 512;
 const CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 const READINESS_INTERVAL: Duration = Duration::from_millis(20);
@@ -43,12 +41,10 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     }
     let view = View { state: follower.state(), index: index.snapshot(), started: false };
     tracing::info!(listen = %config.listen, from = %view.state.position(), indexed = %index.position(), "gateway started");
-    // More places than the log can serve in a second would only move the queue to where it is not fair.
-    let requests_per_s = (view.state.params().log_bytes_per_s / REQUEST_BYTES) as usize;
     let gateway = Arc::new(Gateway {
         views: watch::Sender::new(Arc::new(view)),
         waiters: Waiters::default(),
-        places: Places::new(config.max_in_flight.min(requests_per_s)),
+        places: Places::new(config.max_in_flight),
         // An append ends with its place, so the places bound what the replicas are sent.
         writer: Writer::with_linger(federation.cluster.clone(), Duration::ZERO),
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),

@@ -2,57 +2,137 @@
 //!
 //! The accounts that wait are served round robin, one request each. So an account with a thousand requests delays
 //! another by one place, and each of the log's blocks frees many.
+//!
+//! Accounts are cheap, and a request that is not accepted is free. So the places are for requests of rank 0: those that
+//! would be accepted now, from accounts with no refusal since they last paid. All others share a quarter as many more,
+//! the lowest rank first, as at the replicas.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{Arc, Weak},
 };
 
-use federation::Key;
+use federation::{Key, Request, State};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+/// What a request takes of the log's budget.
+const REQUEST_BYTES: u64 = 256;
+
+/// The lower goes first.
+type Rank = u32;
+
+pub(crate) fn rank(state: &State, request: &Request) -> Rank {
+    if state.would_accept(request) { state.accounts().refusals(&request.account) } else { Rank::MAX }
+}
 
 pub(crate) struct Places {
-    capacity: usize,
-    /// It serves those who wait in their order of arrival.
-    free: Semaphore,
-    /// Each account that has a place, or waits for one.
-    accounts: Mutex<HashMap<Key, Weak<Account>>>,
+    /// The most that there may be, whatever the log's budget.
+    limit: usize,
+    /// For rank 0, and for the others.
+    lines: [Mutex<Line>; 2],
+    /// Each account that has a place, or waits for one. Its ranks are kept apart, so that replays of its doubtful
+    /// requests do not hold up its sound ones.
+    accounts: Mutex<HashMap<(Key, Rank), Weak<Account>>>,
 }
 
 struct Account {
-    /// A quarter of the places, or four if that is more. So one account alone makes nobody wait.
+    /// A quarter of the places, or four if that is more. So one account alone makes nobody of rank 0 wait.
     share: Arc<Semaphore>,
-    /// Held by the account's one request that is in the common queue.
+    /// Held by the account's one request that is in the common line.
     first_in_line: tokio::sync::Mutex<()>,
+}
+
+/// A semaphore that serves those who wait by rank, and then in their order of arrival.
+#[derive(Default)]
+struct Line {
+    capacity: usize,
+    taken: usize,
+    arrivals: u64,
+    waiting: BTreeMap<(Rank, u64), oneshot::Sender<()>>,
+}
+
+/// Stands in a line, or has been served by it.
+struct Ticket<'a> {
+    line: &'a Mutex<Line>,
+    number: (Rank, u64),
+}
+
+impl<'a> Ticket<'a> {
+    async fn served(line: &'a Mutex<Line>, rank: Rank) -> Self {
+        let (call, called) = oneshot::channel();
+        let ticket = {
+            let mut locked = line.lock();
+            locked.arrivals += 1;
+            let number = (rank, locked.arrivals);
+            locked.waiting.insert(number, call);
+            locked.serve();
+            Self { line, number }
+        };
+        let _ = called.await;
+        ticket
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let mut line = self.line.lock();
+        if line.waiting.remove(&self.number).is_none() {
+            line.taken -= 1;
+            line.serve();
+        }
+    }
+}
+
+impl Line {
+    fn serve(&mut self) {
+        while self.taken < self.capacity
+            && let Some((_, call)) = self.waiting.pop_first()
+        {
+            self.taken += 1;
+            let _ = call.send(());
+        }
+    }
 }
 
 /// It is free again when this is dropped.
 pub(crate) struct Place<'a> {
-    _held: (SemaphorePermit<'a>, OwnedSemaphorePermit, Arc<Account>),
+    _held: (Ticket<'a>, OwnedSemaphorePermit, Arc<Account>),
 }
 
 impl Places {
-    pub fn new(capacity: usize) -> Self {
-        let capacity = capacity.min(Semaphore::MAX_PERMITS);
-        Self { capacity, free: Semaphore::new(capacity), accounts: Mutex::default() }
+    pub fn new(limit: usize) -> Self {
+        let places = Self { limit, lines: Default::default(), accounts: Mutex::default() };
+        places.fit(u64::MAX);
+        places
+    }
+
+    /// More places than the log can serve in a second would only lengthen the replicas' queues.
+    pub fn fit(&self, log_bytes_per_s: u64) {
+        let capacity = self.limit.min((log_bytes_per_s / REQUEST_BYTES) as usize);
+        for (line, capacity) in self.lines.iter().zip([capacity, capacity.div_ceil(4)]) {
+            let mut line = line.lock();
+            line.capacity = capacity;
+            line.serve();
+        }
     }
 
     /// Waits for a place.
-    pub async fn take(&self, account: Key) -> Place<'_> {
-        let account = self.account(account);
+    pub async fn take(&self, account: Key, rank: Rank) -> Place<'_> {
+        let account = self.account((account, rank));
         let share = Arc::clone(&account.share).acquire_owned().await.expect("it is never closed");
         let first_in_line = account.first_in_line.lock().await;
-        let place = self.free.acquire().await.expect("it is never closed");
+        let ticket = Ticket::served(&self.lines[usize::from(rank > 0)], rank).await;
         drop(first_in_line);
-        Place { _held: (place, share, account) }
+        Place { _held: (ticket, share, account) }
     }
 
+    /// By requests of rank 0. The others must not make the federation seem overloaded.
     pub fn taken(&self) -> usize {
-        self.capacity - self.free.available_permits()
+        self.lines[0].lock().taken
     }
 
-    fn account(&self, key: Key) -> Arc<Account> {
+    fn account(&self, key: (Key, Rank)) -> Arc<Account> {
         let mut accounts = self.accounts.lock();
         if let Some(account) = accounts.get(&key).and_then(Weak::upgrade) {
             return account;
@@ -63,7 +143,7 @@ impl Places {
             let left = accounts.len();
             accounts.reserve(left);
         }
-        let share = Arc::new(Semaphore::new((self.capacity / 4).max(4)));
+        let share = Arc::new(Semaphore::new((self.lines[0].lock().capacity / 4).max(4)));
         let account = Arc::new(Account { share, first_in_line: Default::default() });
         accounts.insert(key, Arc::downgrade(&account));
         account
@@ -83,15 +163,15 @@ mod tests {
     #[test]
     fn one_account_leaves_places_for_the_others() {
         let places = Places::new(24);
-        let held: Vec<_> = (0..100).filter_map(|_| places.take(account(1)).now_or_never()).collect();
+        let held: Vec<_> = (0..100).filter_map(|_| places.take(account(1), 0).now_or_never()).collect();
         assert_eq!(held.len(), 6);
-        assert!(places.take(account(2)).now_or_never().is_some());
+        assert!(places.take(account(2), 0).now_or_never().is_some());
     }
 
     #[test]
     fn a_newcomer_waits_for_one_request_of_each_account_and_not_for_all() {
         let places = &Places::new(8);
-        let ask = async |number| (number, places.take(account(number)).await);
+        let ask = async |number| (number, places.take(account(number), 0).await);
         let mut waiting: FuturesUnordered<_> = (0..300).map(|index| ask((index % 3) as u8)).collect();
         let mut held: Vec<_> = (0..300).filter_map(|_| waiting.next().now_or_never()?).collect();
         waiting.push(ask(9));
@@ -106,9 +186,23 @@ mod tests {
     }
 
     #[test]
+    fn a_crowd_of_a_worse_rank_takes_no_place_of_rank_0_and_is_passed_by_a_better_one() {
+        let places = &Places::new(8);
+        let ask = async |number, rank| (number, places.take(account(number), rank).await);
+        let mut waiting: FuturesUnordered<_> = (0..100).map(|number| ask(number, 2)).collect();
+        let mut held: Vec<_> = (0..100).filter_map(|_| waiting.next().now_or_never()?).collect();
+        assert!(held.len() == 2 && ask(0, 0).now_or_never().is_some());
+        assert!(ask(200, 1).now_or_never().is_none(), "it leaves the line, and takes nothing with it");
+        waiting.push(ask(201, 1));
+        assert!(waiting.next().now_or_never().is_none());
+        held.pop();
+        assert_eq!(waiting.next().now_or_never().unwrap().unwrap().0, 201);
+    }
+
+    #[test]
     fn accounts_that_have_left_are_forgotten() {
         let places = Places::new(8);
-        (0..=255).for_each(|number| drop(places.take(account(number)).now_or_never()));
+        (0..=255).for_each(|number| drop(places.take(account(number), 0).now_or_never()));
         assert!(places.accounts.lock().len() < 16);
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::{
     api::{Accepted, AccountName, Problem, Recipient, SignedRequest, WithdrawalStatus},
     index::{Decision, Outcome},
+    places,
     problem::Fault,
     shared::Gateway,
     view::View,
@@ -113,7 +114,8 @@ impl Gateway {
             if self.view().state.is_decided(&request) {
                 return News::Overdue;
             }
-            let Ok(place) = timeout(PLACE_TIMEOUT, self.places.take(request.account)).await else {
+            let rank = places::rank(&self.view().state, &request);
+            let Ok(place) = timeout(PLACE_TIMEOUT, self.places.take(request.account, rank)).await else {
                 return News::NotPassedOn;
             };
             let deadline = Instant::now() + self.decision_timeout;

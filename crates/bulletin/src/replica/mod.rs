@@ -20,7 +20,6 @@ mod marshal;
 mod network;
 mod node;
 mod observer;
-mod pacer;
 mod pool;
 mod proposer;
 mod queue;

@@ -5,8 +5,8 @@
 //! | Queue | Its order | Its share |
 //! |---|---|---|
 //! | control | evenly among authors | half |
-//! | bulk | of arrival | seven sixteenths, and what the others leave |
-//! | doubtful | of arrival | a sixteenth |
+//! | bulk | by rank, and then in rounds of authors | seven sixteenths, and what the others leave |
+//! | doubtful | in rounds of authors | a sixteenth |
 //!
 //! Only bulk entries take what the others leave. Every byte of a block delays the payouts in it, and control entries
 //! come in floods, such as a ceremony's dealings, that lose little by waiting.
@@ -35,7 +35,7 @@ const DOUBTFUL: usize = 2;
 /// Doubtful entries get one part in this many of the budget.
 const DOUBTFUL_PARTS: usize = 16;
 /// The bulk queue holds what the log carries in this time. More load than that is turned away.
-const QUEUE_TIME: Duration = Duration::from_secs(4);
+const QUEUE_TIME: Duration = Duration::from_secs(2);
 const MAX_QUEUE_BYTES: usize = 16 << 20;
 /// One author has at most one part in this many of the bulk queue, and of the doubtful one.
 const AUTHOR_PARTS: usize = 16;
@@ -90,8 +90,8 @@ impl Pool {
         let queues = [
             // Its authors are few, so their flows bound it, and none is ever kept out by the others.
             Queue::new(Order::Fair, usize::MAX, 2 * MAX_ENTRY_BYTES),
-            Queue::new(Order::Arrival, bulk_bytes, bulk_bytes.div_ceil(AUTHOR_PARTS)),
-            Queue::new(Order::Arrival, doubtful_bytes, doubtful_bytes.div_ceil(AUTHOR_PARTS)),
+            Queue::new(Order::Rounds, bulk_bytes, bulk_bytes.div_ceil(AUTHOR_PARTS)),
+            Queue::new(Order::Rounds, doubtful_bytes, doubtful_bytes.div_ceil(AUTHOR_PARTS)),
         ];
         Self { pending: HashMap::new(), queues, done: Default::default(), timestamp_ms: 0 }
     }
@@ -112,27 +112,38 @@ impl Pool {
         true
     }
 
-    /// Queues an admitted append, whose entry has this hash.
+    /// Queues an admitted append, whose entry has this hash. A writer whose entry loses its room to this one finds that
+    /// out when it enquires.
     pub fn insert(
         &mut self,
         hash: Hash,
         append: &Tagged,
-        mut admitted: Admitted,
+        admitted: Admitted,
         waiter: &Waiter,
     ) -> Result<(), Refusal> {
         // It may have become final while it was being admitted.
         if self.join(&hash, append.tag, waiter) {
             return Ok(());
         }
-        if self.queues[BULK].defeats(&admitted) {
-            admitted.class = Class::Doubtful;
-        }
-        let place = self.queues[queue_of(admitted.class)].push(hash, &admitted, cost(append))?;
+        let queue = queue_of(admitted.class);
+        let place = self.queues[queue].push(hash, &admitted, cost(append))?;
         // A copy, so that a small entry does not keep a large socket buffer alive.
         let append = Tagged { tag: append.tag, entry: Bytes::copy_from_slice(&append.entry) };
         let waiters = vec![(append.tag, waiter.clone())];
         self.pending.insert(hash, Pending { append, admitted, place, waiters });
-        Ok(())
+        while let Some(last) = self.queues[queue].excess() {
+            self.remove(&last);
+        }
+        if self.pending.contains_key(&hash) { Ok(()) } else { Err(Refusal::retry_later("the queue is full")) }
+    }
+
+    /// Takes an entry out if it is waiting, and gives its waiters.
+    fn remove(&mut self, hash: &Hash) -> Vec<(u64, Waiter)> {
+        let Some(Pending { admitted, place, waiters, .. }) = self.pending.remove(hash) else {
+            return Vec::new();
+        };
+        self.queues[queue_of(admitted.class)].remove(place, &admitted);
+        waiters
     }
 
     /// Whether an entry that calls for a block waits, beside those already `proposed`.
@@ -183,9 +194,7 @@ impl Pool {
                 self.done[0].clear();
             }
             self.done[0].insert(hash, Done { tag: append.tag, height, timestamp_ms });
-            let Some(Pending { admitted, place, waiters, .. }) = self.pending.remove(&hash) else { continue };
-            self.queues[queue_of(admitted.class)].remove(place, &admitted, cost(&append));
-            for (tag, waiter) in waiters {
+            for (tag, waiter) in self.remove(&hash) {
                 // A writer that does not read its answers loses them, and will ask again.
                 let _ = waiter.try_send((tag, height));
             }
@@ -201,7 +210,7 @@ impl Pool {
 mod tests {
     use super::*;
 
-    const PAID: Class = Class::Bulk { subject: 0, stake: 0.0 };
+    const PAID: Class = Class::Bulk { rank: 0 };
     /// With the budget below, a tenth of a second.
     const EARNED: usize = 64 * 256;
 
@@ -220,15 +229,11 @@ mod tests {
             Self { pool, waiter: mpsc::channel(1).0, offers: 0, saved_bytes: 0 }
         }
 
-        /// Offers new entries that cost this much each, and says how many were taken. Each has a subject of its own.
+        /// Offers new entries that cost this much each, and says how many were taken.
         fn offer(&mut self, author: u8, class: Class, bytes: usize, count: usize) -> usize {
             let offer = |_: &usize| {
                 self.offers += 1;
                 let entry = [&[author][..], &self.offers.to_be_bytes(), &vec![0; bytes - 21]].concat();
-                let class = match class {
-                    Class::Bulk { subject: 0, stake } => Class::Bulk { subject: self.offers.into(), stake },
-                    class => class,
-                };
                 let (append, author) = (Tagged { tag: 0, entry: entry.into() }, [author; 32]);
                 self.pool
                     .insert(append.entry_hash(), &append, Admitted { class, author }, &self.waiter)
@@ -358,27 +363,34 @@ mod tests {
     }
 
     #[test]
-    fn requests_keep_their_order_and_one_account_has_only_a_quarter_of_a_second_of_them_waiting() {
+    fn accounts_take_turns_and_one_has_only_an_eighth_of_a_second_of_requests_waiting() {
         let mut bench = Bench::new();
-        assert_eq!([1, 2].map(|author| bench.offer(author, PAID, 256, 1_000)), [160, 160]);
-        let authors = [(); 5].map(|()| bench.block()).concat();
-        assert!(authors.len() == 320 && authors.is_sorted());
+        assert_eq!([1, 2].map(|author| bench.offer(author, PAID, 256, 1_000)), [80, 80]);
+        assert_eq!([(); 2].map(|()| count(&bench.block(), 1)), [33, 32]);
+        bench.offer(3, PAID, 256, 1);
+        assert!(bench.block()[..4].contains(&3));
     }
 
     #[test]
-    fn a_few_accounts_can_fill_only_half_of_the_queue_and_many_can_fill_four_seconds() {
-        let mut bench = Bench::new();
-        let busy: usize = (0..16).map(|author| bench.offer(author, PAID, 256, 1_000) * 256).sum();
-        assert_eq!(bench.offer(16, PAID, 256, 1), 1, "sixteen accounts keep another out");
-        let others: usize = (17..=255).map(|author| bench.offer(author, PAID, 2_560, 1) * 2_560).sum();
-        assert_eq!([busy, busy + others].map(|bytes| bytes / EARNED), [20, 40]);
+    fn a_stream_of_newcomers_does_not_starve_a_busy_account() {
+        let (mut bench, mut newcomers) = (Bench::new(), (1..=255).cycle());
+        bench.offer(0, PAID, 256, 80);
+        bench.offer(1, PAID, 256, 1);
+        let mut served = |_| {
+            newcomers.by_ref().take(65).for_each(|author| _ = bench.offer(author, PAID, 256, 1));
+            count(&bench.block(), 0)
+        };
+        assert!((0..20).map(&mut served).sum::<usize>() >= 10);
     }
 
     #[test]
-    fn requests_that_their_account_cannot_all_pay_for_or_that_share_an_id_are_doubtful() {
-        let mut bench = Bench::new();
-        bench.offer(1, Class::Bulk { subject: 0, stake: 0.3 }, 256, 1_000);
-        bench.offer(2, Class::Bulk { subject: 7, stake: 0.0 }, 256, 1_000);
-        assert_eq!(bench.pool.queues.each_ref().map(|queue| queue.bytes() / 256), [0, 3 + 1, 10 + 10]);
+    fn a_full_queue_holds_two_seconds_and_its_last_entry_gives_way_to_one_that_would_pass_it() {
+        let (mut bench, rank) = (Bench::new(), |rank| Class::Bulk { rank });
+        (0..100).for_each(|author| _ = bench.offer(author, rank(2), 256, 80));
+        assert_eq!(bench.pool.queued_bytes() / EARNED, 20);
+        let offers = [(200, 3), (201, 2), (202, 1), (203, 0)];
+        assert_eq!(offers.map(|(author, it)| bench.offer(author, rank(it), 256, 2)), [0, 2, 2, 2]);
+        assert_eq!(bench.pool.queued_bytes() / EARNED, 20);
+        assert_eq!(bench.block()[..5], [203, 203, 202, 202, 0]);
     }
 }

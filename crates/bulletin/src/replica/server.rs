@@ -1,6 +1,6 @@
 //! The client port: appends, heads and feeds.
 
-use std::{convert::Infallible, io, net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::BytesMut;
 use futures::{FutureExt, StreamExt, future::try_join_all};
@@ -16,14 +16,12 @@ use tokio::{
 use super::{
     budget::{MIN_COST_BYTES, cost},
     node::Node,
-    pacer::Pacer,
     pool::Waiter,
-    ration::{Ration, remote_address},
+    ration::{Meter, Ration, remote_address},
 };
 use crate::{
     Admitted, Hash, Refusal,
-    block::{MAX_ENTRY_BYTES, Malformed, Tagged},
-    cluster::BURST,
+    block::{Malformed, Tagged},
     lock,
     wire::{self, Frames, MAX_REQUEST_BYTES, Request, Response},
 };
@@ -43,7 +41,6 @@ const BUDGETS_PER_FEED: f64 = 1.15;
 struct Server {
     node: Arc<Node>,
     admission_threads: Semaphore,
-    address_bytes_per_s: NonZeroU32,
     inbound: Ration,
     outbound: Ration,
 }
@@ -52,9 +49,8 @@ impl Server {
     /// How fast the log is sent to a reader that has it up to `offset`. One that is more than a full block behind may use
     /// its whole ration, or it would hardly gain on a busy log.
     fn feed_bytes_per_s(&self, offset: u64) -> f64 {
-        let full_block_bytes = self.node.cluster.bytes_in(BURST) + MAX_ENTRY_BYTES;
-        match self.node.log.bytes_after(offset) > full_block_bytes as u64 {
-            true => f64::from(self.address_bytes_per_s.get()),
+        match self.node.log.bytes_after(offset) > self.node.cluster.largest_block_bytes() as u64 {
+            true => self.outbound.bytes_per_s,
             false => f64::from(self.node.cluster.bytes_per_s.get()) * BUDGETS_PER_FEED,
         }
     }
@@ -65,7 +61,7 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
     let admission_threads = Semaphore::new(limits.admission_threads.max(1));
     let address_bytes_per_s = node.cluster.bytes_per_s.saturating_mul(limits.budgets_per_address);
     let [inbound, outbound] = [address_bytes_per_s; 2].map(Ration::new);
-    let server = Arc::new(Server { node, admission_threads, address_bytes_per_s, inbound, outbound });
+    let server = Arc::new(Server { node, admission_threads, inbound, outbound });
     // A crowd of addresses can hold all the strangers' seats for good, so known addresses have their own.
     let mut rooms = [(); 2].map(|()| Seats::new(limits.connections.min(spare_descriptors() / 2)));
     loop {
@@ -204,7 +200,7 @@ impl Session {
     /// Sends the log from this height on, until the reader hangs up.
     async fn feed(&mut self, height: u64) -> io::Result<()> {
         let Self { server, from, write, frames, .. } = self;
-        let mut pacer = Pacer::new();
+        let mut meter = Meter::new();
         let copy = async {
             let mut offset = timeout(IDLE_TIMEOUT, server.node.log.offset_of(height)).await??;
             loop {
@@ -214,7 +210,7 @@ impl Session {
                 offset += piece.len() as u64;
                 while !piece.is_empty() {
                     let bytes = match from {
-                        Some(_) => pacer.next_slice(piece.len(), bytes_per_s).await,
+                        Some(_) => meter.next_slice(piece.len(), bytes_per_s).await,
                         None => piece.len(),
                     };
                     timeout(IDLE_TIMEOUT, write.write_all(&piece.split_to(bytes))).await??;

@@ -19,7 +19,7 @@ fn a_transfer_is_made_once_and_its_payee_can_withdraw_it_at_once() {
     let mut world = World::small();
     let ((secret, payee), before) = (world.stranger(), world.balance(world.account()));
     let transfer = world.transfer(payee, 50_000);
-    assert_eq!(world.state.foresee_charge(&transfer), Some(sats(51_000)));
+    assert!(world.state.would_accept(&transfer));
     assert!(matches!(world.ask(&transfer), Some(Event::Transferred { sequence: Sequence(0), .. })));
     let withdrawal = Request { id: transfer.id, ..world.request(49_000) };
     assert!(world.ask(&transfer).is_none() && world.ask(&withdrawal).is_none(), "they share their ids");
@@ -48,7 +48,7 @@ fn a_bad_transfer_is_refused_and_changes_nothing() {
         (stranger, u64::MAX, Refusal::InsufficientBalance),
     ] {
         let transfer = Request { amount: sats(amount), ..world.transfer(to, 0) };
-        assert_eq!(world.state.foresee_charge(&transfer), None);
+        assert!(!world.state.would_accept(&transfer));
         assert_eq!(refusal(world.ask(&transfer)), reason);
     }
     let to_the_reserve = Request { script: Memo::Reserve.script(), ..world.request(50_000) };

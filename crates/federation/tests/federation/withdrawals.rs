@@ -36,15 +36,27 @@ fn a_request_is_decided_once_and_cannot_be_replayed_before_or_after_it_expires()
 }
 
 #[test]
-fn a_charge_is_foreseen_only_for_a_request_that_will_pay_it() {
+fn an_acceptance_is_foreseen_only_for_a_request_that_will_get_it() {
     let mut world = World::small();
     let (sound, dust, too_much) = (world.request(10_000), world.request(1), world.request(u64::MAX));
     let early = Request { id: RequestId::new(world.state.now() + 60_000, [0; 10]), ..sound.clone() };
-    let charges = [&sound, &dust, &too_much, &early].map(|request| world.state.foresee_charge(request));
-    assert_eq!(charges, [Some(sats(11_000)), None, None, None]);
+    let foreseen = [&sound, &dust, &too_much, &early].map(|request| world.state.would_accept(request));
+    assert_eq!(foreseen, [true, false, false, false]);
     world.step_by(590_000);
-    assert_eq!(world.state.foresee_charge(&sound), None, "it could expire on its way, and cost nothing");
+    assert!(!world.state.would_accept(&sound), "it could expire on its way, and cost nothing");
     assert!(matches!(world.ask(&sound), Some(Event::Accepted { .. })));
+}
+
+#[test]
+fn refusals_are_counted_until_the_account_pays_and_no_replay_or_deferral_adds_to_them() {
+    let mut world = World::small();
+    let (sound, dust, too_much) = (world.request(10_000), world.request(1), world.request(u64::MAX));
+    let early = Request { id: RequestId::new(world.state.now() + 60_000, [0; 10]), ..sound.clone() };
+    let counts = [&dust, &dust, &early, &early, &too_much, &sound, &dust, &sound].map(|request| {
+        world.ask(request);
+        world.state.accounts().refusals(&request.account)
+    });
+    assert_eq!(counts, [1, 1, 1, 1, 2, 0, 0, 0]);
 }
 
 #[test]

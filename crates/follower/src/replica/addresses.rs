@@ -12,9 +12,15 @@ use std::{
 use bulletin::Cluster;
 use federation::State;
 use futures::future::join_all;
-use tokio::{net::lookup_host, sync::watch, time::sleep};
+use tokio::{
+    net::lookup_host,
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 const LOOK_UP_EVERY: Duration = Duration::from_secs(10);
+/// A member chooses its name, and so how long that takes to look up.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A member chooses what its name stands for, and must not bring a crowd in with it.
 const ADDRESSES_PER_HOST: usize = 2;
 
@@ -31,8 +37,8 @@ pub(super) async fn keep_current(
             let members = state.serving_committees().flat_map(|committee| &committee.members);
             hosts.extend(members.map(|card| card.endpoint.clone()));
         }
-        let found = join_all(hosts.into_iter().map(lookup_host)).await;
-        let found = found.into_iter().flatten().flat_map(|all| all.take(ADDRESSES_PER_HOST));
+        let found = join_all(hosts.into_iter().map(|host| timeout(LOOK_UP_TIMEOUT, lookup_host(host)))).await;
+        let found = found.into_iter().flatten().flatten().flat_map(|all| all.take(ADDRESSES_PER_HOST));
         let addresses = found.map(|address| address.ip()).chain(others.iter().copied());
         known.send_replace(addresses.map(service::network).collect());
         sleep(LOOK_UP_EVERY).await;

@@ -77,10 +77,12 @@ fn judge(state: &State, entry: &Entry) -> Result<Admitted, Refusal> {
     Ok(Admitted { class, author: entry.author().0 })
 }
 
-/// Only an accepted request pays a fee, so only one that would be accepted now joins the order of arrival. The class
-/// is foreseen, and not learnt from past refusals, so that nobody can spoil an account's standing by replaying them.
+/// Only an accepted request pays a fee, so only one that would be accepted now is bulk. Its account can still spoil it
+/// before it is ordered, with another that takes its id or its money. But that ends in a refusal or costs a fee, and
+/// each refusal puts the account behind all those that have had fewer.
 fn class_of(state: &State, request: &Request) -> Class {
-    let Some(charge) = state.foresee_charge(request) else { return Class::Doubtful };
-    let stake = charge.to_sat() as f64 / state.available(&request.account).to_sat() as f64;
-    Class::Bulk { subject: u128::from_be_bytes(*request.id.as_bytes()), stake }
+    match state.would_accept(request) {
+        true => Class::Bulk { rank: state.accounts().refusals(&request.account) },
+        false => Class::Doubtful,
+    }
 }

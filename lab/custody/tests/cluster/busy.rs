@@ -3,7 +3,10 @@
 
 use std::{
     collections::HashSet,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -148,6 +151,66 @@ async fn an_account_whose_requests_are_never_decided_leaves_room_for_the_others(
     };
     assert!(!sieve.kept.lock().unwrap().is_empty());
     Ok(())
+}
+
+/// Keeps from the log whatever is not this account's.
+#[derive(Clone)]
+struct Only(Key, Arc<AtomicBool>);
+
+impl Tamper for Only {
+    fn intercept(&mut self, request: &Frame) -> Option<Vec<Frame>> {
+        let is_another = request[0] == APPEND && !request.windows(32).any(|bytes| bytes == self.0.0);
+        (is_another && self.1.load(Ordering::Relaxed)).then(Vec::new)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn more_accounts_than_places_leave_room_for_one_that_pays_if_they_do_not() -> Result<()> {
+    const PLACES: u64 = 8;
+    let devnet = Devnet::scratch(CUSTODY, &Options::quick())?;
+    let only = Only(devnet.depositors()?.account(0), Arc::default());
+    let sift = |name: &String| {
+        let only = only.clone();
+        Proxy::start(&devnet, name, move || only.clone())
+    };
+    let proxies = devnet.names(Role::Bulletin).iter().map(sift).collect::<Result<Vec<_>>>()?;
+    proxy::divert(&devnet, "g1", &proxies)?;
+    devnet.configure("g1", |config| {
+        config.insert("max_in_flight".into(), (PLACES as i64).into());
+        config.insert("decision_timeout_ms".into(), (10 * PATIENCE.as_millis() as i64).into());
+        Ok(())
+    })?;
+    devnet.up().await?;
+
+    let (federation, depositors, client) =
+        (devnet.federation().genesis.id, devnet.depositors()?, devnet.gateway(0));
+    let request = |depositor, amount| {
+        SignedRequest::new(&federation, &depositors.secret(depositor), &ledger::sim::nobody(), amount, None)
+    };
+    let (sound, too_much) = (Amount::from_sat(10_000), Amount::MAX_MONEY);
+    // The odd ones have been refused, and now ask for what they have. The even ones ask for what will be refused.
+    for depositor in (1..=4 * PLACES).step_by(2) {
+        let refusal = client.withdraw(&request(depositor, too_much), PATIENCE).await.unwrap_err();
+        assert_eq!(refusal.problem().unwrap().status, 422);
+    }
+    only.1.store(true, Ordering::Relaxed);
+    let (is_turned_away, mut turned_away) = tokio::sync::watch::channel(false);
+    let hog = async |depositor| -> Result<()> {
+        loop {
+            let amount = if depositor % 2 == 1 { sound } else { too_much };
+            let error = client.withdraw_at(0, &request(depositor, amount)).await.unwrap_err();
+            is_turned_away.send_modify(|is| *is |= error.problem().is_some_and(|it| it.code == "busy"));
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        }
+    };
+    let other = async {
+        turned_away.wait_for(|is| *is).await?;
+        Ok(client.withdraw(&request(0, sound), PATIENCE).await?)
+    };
+    tokio::select! {
+        Err(error) = try_join_all((1..=4 * PLACES).map(hog)) => Err(error),
+        accepted = patiently("the paying account's withdrawal", other) => accepted.map(drop),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,6 +12,7 @@ mod keys;
 mod proxy;
 mod recovery;
 mod scenarios;
+mod spoilers;
 
 use std::process::{Command, Output};
 

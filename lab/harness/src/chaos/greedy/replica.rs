@@ -48,10 +48,7 @@ impl Admission for Stuffing {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
         Ok(match entry.len() {
             LARGE_BYTES.. => Admitted { class: Class::Control, author: [0; 32] },
-            _ => Admitted {
-                class: Class::Bulk { subject: rand::random(), stake: 0.0 },
-                author: rand::random(),
-            },
+            _ => Admitted { class: Class::Bulk { rank: 0 }, author: rand::random() },
         })
     }
 
