@@ -93,7 +93,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
         Command::Replica { name, peer, client, key, out } => {
             let card = card::replica(&name, &peer, &client, &passphrase.unlock(&key)?)?;
             files::write(&out, "A bulletin replica's card. It is public.", &card)?;
-            format.print_as(&card, format!("{name}\t{peer}\t{client}\t{}", Key(card.key)))
+            format.print_as(&card, card::replica_line(&card))
         }
     }
 }

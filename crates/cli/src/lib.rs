@@ -17,6 +17,7 @@ mod motion;
 pub mod node;
 pub mod options;
 pub mod print;
+mod rehearse;
 pub mod runtime;
 mod status;
 mod watch;
@@ -54,7 +55,7 @@ pub enum Command {
     Genesis(genesis::Args),
     /// Write or check a node's configuration.
     Config(config::Args),
-    /// Propose, review and approve a rotation, or another vote.
+    /// Propose, review and approve a rotation, an amendment, or another vote.
     Motion(motion::Args),
     /// Show the federation's keys, members, books and alarms.
     Status(status::Args),
@@ -71,6 +72,9 @@ pub enum Command {
     Log(log::Command),
     /// Replay the log, with no secrets, and check every key, coin and balance.
     Audit(audit::Args),
+    /// Take over a snapshot of the release before this one, and print its books. `motion check` runs this.
+    #[command(hide = true)]
+    Rehearse(rehearse::Args),
     /// Print a shell's completion script.
     Completions(completions::Args),
 }
@@ -94,6 +98,7 @@ impl Command {
             Self::Account(args) => account::run(args),
             Self::Log(command) => log::run(command),
             Self::Audit(args) => audit::run(args),
+            Self::Rehearse(args) => rehearse::run(args),
             Self::Completions(args) => completions::run(args, Program::<C>::command()),
         }
     }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bitcoin::{OutPoint, Txid};
 use federation::governance::Action;
-use federation::{Digest, Height, Key, State};
+use federation::{Digest, Height, Key, Rules, State};
 use follower::Federation;
 use operator::log::Log;
-use operator::motion::{self, Approval, Proposal, Review, Rotation};
+use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation};
 use operator::{card, files};
 use serde_json::json;
 
@@ -22,6 +22,7 @@ use crate::runtime::block_on;
 #[command(after_help = "\
 Examples:
   custody motion new rotate --remove dave --add erin.card --out rotate.motion
+  custody motion new amend --remove-replica dave --add-replica erin.replica --out amend.motion
   custody motion show rotate.motion
   custody motion check rotate.motion
   custody motion approve rotate.motion --out alice.approval      (on the cold machine)
@@ -62,7 +63,7 @@ enum Command {
     },
     /// Show what a motion would change, and who has approved it.
     Show { motion: PathBuf },
-    /// Check that a motion would work: are the new members ready, and does the reserve cover the sweep?
+    /// Check that a motion would work: are the new members, replicas and release ready, and does the reserve cover the sweep?
     Check { motion: PathBuf },
     /// On the cold machine: show all that a motion says, and sign it. This uses no network.
     Approve {
@@ -89,19 +90,26 @@ enum Command {
 #[derive(clap::Subcommand)]
 enum NewAction {
     /// Hand the coins to a new committee: today's, with these changes.
-    Rotate {
-        /// The members that leave.
+    Rotate(NewCommittee),
+    /// End this volume of the log, and begin the next with these changes to its replicas, parameters or rules.
+    Amend {
+        /// The replicas that leave.
         #[arg(long, value_name = "NAME", num_args = 1..)]
-        remove: Vec<String>,
-        /// The cards of the members that join.
+        remove_replica: Vec<String>,
+        /// The cards of the replicas that join.
         #[arg(long, value_name = "FILE", num_args = 1..)]
-        add: Vec<PathBuf>,
-        /// Members needed to sign [default: today's if the size stays, else the least above two thirds].
-        #[arg(long, value_name = "T")]
-        threshold: Option<u16>,
-        /// Members that must prove their share before the key activates.
-        #[arg(long, value_name = "N")]
-        min_ready: Option<u16>,
+        add_replica: Vec<PathBuf>,
+        /// The replicas to list first, so that they lead [default: today's order, and newcomers last].
+        #[arg(long, value_name = "NAME", num_args = 1..)]
+        leaders: Vec<String>,
+        /// Change a parameter. `custody status` lists them.
+        #[arg(long = "set", value_name = "NAME=VALUE", value_parser = crate::options::setting)]
+        settings: Vec<(String, String)>,
+        /// Upgrade to this version of the rules.
+        #[arg(long, value_name = "VERSION")]
+        rules: Option<u32>,
+        #[command(flatten, next_help_heading = "To rotate with the same vote")]
+        committee: Option<NewCommittee>,
     },
     /// End the running ceremony. The old committee carries on.
     Abort,
@@ -132,12 +140,38 @@ enum NewAction {
     },
 }
 
+#[derive(clap::Args)]
+struct NewCommittee {
+    /// The members that leave.
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    remove: Vec<String>,
+    /// The cards of the members that join.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add: Vec<PathBuf>,
+    /// Members needed to sign [default: today's if the size stays, else the least above two thirds].
+    #[arg(long, value_name = "T")]
+    threshold: Option<u16>,
+    /// Members that must prove their share before the key activates.
+    #[arg(long, value_name = "N")]
+    min_ready: Option<u16>,
+}
+
+impl NewCommittee {
+    fn read(self) -> Result<Rotation> {
+        let Self { remove, add, threshold, min_ready } = self;
+        let add = add.iter().map(|path| card::read(path)).collect::<Result<_>>()?;
+        Ok(Rotation { remove, add, threshold, min_ready })
+    }
+}
+
 impl NewAction {
     async fn resolve(self, state: &State) -> Result<Action> {
         Ok(match self {
-            Self::Rotate { remove, add, threshold, min_ready } => {
-                let add = add.iter().map(|path| card::read(path)).collect::<Result<_>>()?;
-                Rotation { remove, add, threshold, min_ready }.action(state)?
+            Self::Rotate(committee) => committee.read()?.action(state)?,
+            Self::Amend { remove_replica: remove, add_replica, leaders, settings, rules, committee } => {
+                let add = add_replica.iter().map(|path| card::read_replica(path)).collect::<Result<_>>()?;
+                let rotation = committee.map(NewCommittee::read).transpose()?;
+                Changes { remove, add, leaders, settings, rules: rules.map(Rules), rotation }.action(state)?
             }
             Self::Abort => Action::Abort,
             Self::Resume { height: Some(height), .. } => Action::Resume { height: Height(height) },
@@ -191,7 +225,7 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
         }
         Command::Check { motion } => {
             let proposal = Proposal::read(&motion, &ours)?;
-            let checks = motion::preflight(Log::open(federation).await?.state(), &proposal.motion).await;
+            let checks = motion::preflight(&Log::open(federation).await?, &proposal.motion).await;
             format.print(&checks)?;
             checks.verdict()
         }

@@ -35,6 +35,14 @@ impl State {
         Amendment { volume: number, rules, replicas, params: [].into(), committee: None }
     }
 
+    /// The state if this block had carried the amendment, which must have passed [`Self::check_motion`]. It is for rehearsals.
+    pub fn amended(&self, amendment: &Amendment) -> Self {
+        let mut state = self.clone();
+        state.carried_amendment = Some(Arc::new(amendment.clone()));
+        state.end_volume_if_amended(&[0; 32]);
+        state
+    }
+
     /// All but the replicas' keys and the committee.
     pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<(), BadAmendment> {
         let current = self.volume();

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Committee, Digest, Params, Rules, committee::BadCommittee, params::OutOfRange, rules::OtherRules,
+    Committee, Digest, Params, RULES, Rules, committee::BadCommittee, params::OutOfRange, rules::OtherRules,
 };
 
 /// The contents of `genesis.toml`.
@@ -91,14 +91,17 @@ impl Charter {
 }
 
 impl Genesis {
-    /// Parses and checks a genesis file.
+    /// Parses and checks a genesis file. It may be from earlier rules, since a federation outlives its first release.
     pub fn parse(text: &str) -> Result<Self, BadGenesis> {
-        // Other rules may come with other fields, so their version is read alone first.
+        // Later rules may come with other fields, so their version is read alone first.
         #[derive(Deserialize)]
         struct Heading {
             rules: Rules,
         }
-        toml::from_str::<Heading>(text)?.rules.check()?;
+        let Heading { rules } = toml::from_str(text)?;
+        if rules.0 > RULES.0 {
+            return Err(OtherRules(rules).into());
+        }
         let charter: Charter = toml::from_str(text)?;
         charter.params.check()?;
         charter.committee.check()?;

@@ -1,8 +1,11 @@
 //! The version of the rules: of everything that [`State::apply`](crate::State::apply) does with a block.
 //!
-//! One build knows one set of rules. A [`State`](crate::State) comes only from a genesis file or a snapshot, each of
-//! which names its rules and is refused by a build with others. So no block is ever applied under the wrong ones.
+//! One build knows one set of rules. Each [`Volume`](crate::Volume) names its own, and a process that comes to one with
+//! others stops, and leaves the rest to the [release](Rules::release) that knows them. That takes over from the snapshot
+//! of the volume's last block. So no block is ever applied under the wrong rules.
 //! A build whose behaviour has changed under the same number is caught by [`crate::attestation`].
+
+use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -19,8 +22,8 @@ pub struct Rules(pub u32);
 /// A log that this build cannot follow.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "this federation runs under version {0} of the rules, and this build of custody knows only version {RULES}: \
-     use a release whose `custody --version` says \"rules {0}\""
+    "this part of the log runs under version {0} of the rules, and this build of custody knows only version {RULES}: \
+     it takes a release whose `custody --version` says \"rules {0}\""
 )]
 pub struct OtherRules(pub Rules);
 
@@ -29,6 +32,21 @@ impl Rules {
     pub fn check(self) -> Result<(), OtherRules> {
         if self == RULES { Ok(()) } else { Err(OtherRules(self)) }
     }
+
+    /// The name under which operators install the release that has these rules.
+    pub fn release(self) -> String {
+        format!("custody-rules-{self}")
+    }
+
+    /// The version after this one. A release can take over only from the one before it.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+/// Brings a snapshot of the release before this one into our encoding. It is the same, until a release changes this.
+pub(crate) fn convert(snapshot: &[u8]) -> Cow<'_, [u8]> {
+    snapshot.into()
 }
 
 impl std::fmt::Display for Rules {

@@ -7,11 +7,11 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, Rules, Sequence,
+    Amendment, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, RULES, Rules, Sequence,
     Statement, Timestamp, Uptime, Volume, accounts::Accounts, attestation::Attestations, basis::RecentBlocks,
     books::signed, ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs,
-    entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, seasoning::YoungCoins,
-    settlement::Settlement, sheets::Sheets, vault::Vault, withdrawals::Withdrawals,
+    entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, rules::OtherRules,
+    seasoning::YoungCoins, settlement::Settlement, sheets::Sheets, vault::Vault, withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -60,10 +60,17 @@ pub struct State {
     events: Vec<Event>,
 }
 
-/// Bytes that are not a snapshot of this federation.
-#[derive(Debug, thiserror::Error)]
-#[error("the snapshot is damaged, or belongs to another federation or to other rules")]
-pub struct BadSnapshot;
+/// Bytes that this build cannot take for a state of this federation.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadSnapshot {
+    #[error("the snapshot is damaged, or belongs to another federation")]
+    Damaged,
+    #[error("this release cannot convert the snapshot that the one before it has left")]
+    Inconvertible,
+    #[error(transparent)]
+    Rules(#[from] OtherRules),
+}
 
 impl State {
     /// The state at position 0, with the founding ceremony open.
@@ -283,16 +290,25 @@ impl State {
     }
 
     /// The state in a snapshot of the same federation as `self`. The caller must know the snapshot to be genuine.
+    /// Of the release before this one, it takes only the snapshot that ends its last volume.
     pub fn restore(&self, snapshot: &[u8]) -> Result<Self, BadSnapshot> {
-        let Ok((mut state, [])) = postcard::take_from_bytes::<Self>(snapshot) else {
-            return Err(BadSnapshot);
-        };
-        let fits = (state.rules, state.id) == (self.rules, self.id)
-            && state.accounts.share_opening_of(&self.accounts);
+        let (rules, _) = postcard::take_from_bytes::<Rules>(snapshot).or(Err(BadSnapshot::Damaged))?;
+        if rules.next() != RULES {
+            rules.check()?;
+            return self.decode(snapshot).ok_or(BadSnapshot::Damaged);
+        }
+        let state = self.decode(&crate::rules::convert(snapshot)).ok_or(BadSnapshot::Inconvertible)?;
+        state.volume().rules.check()?;
+        Ok(Self { rules: RULES, ..state })
+    }
+
+    fn decode(&self, snapshot: &[u8]) -> Option<Self> {
+        let Ok((mut state, [])) = postcard::take_from_bytes::<Self>(snapshot) else { return None };
+        let fits = state.id == self.id && state.accounts.share_opening_of(&self.accounts);
         let is_whole = !state.ceremonies.is_empty()
             && !state.volumes.is_empty()
             && state.ceremonies().all(|ceremony| ceremony.is_whole())
             && state.attestations.is_whole(state.position);
-        if fits && is_whole { Ok(state) } else { Err(BadSnapshot) }
+        (fits && is_whole).then_some(state)
     }
 }

@@ -52,6 +52,11 @@ impl Federation {
         Ok(Self { genesis: Arc::new(genesis), cluster, recovery: None, path: path.into() })
     }
 
+    /// The genesis file.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub(crate) fn replica_mut(&mut self, name: &str) -> Result<&mut ReplicaInfo, Error> {
         let found = self.cluster.replicas.iter_mut().find(|replica| replica.name == name);
         found.ok_or_else(|| Error::UnknownReplica(name.into()))

@@ -20,6 +20,7 @@ mod follower;
 mod genesis;
 mod machine;
 mod open;
+mod release;
 pub mod replica;
 pub mod snapshots;
 mod update;
@@ -33,5 +34,6 @@ pub use crate::{
     export::Exported,
     follower::{Follower, Options, Progress},
     genesis::Federation,
+    release::{hand_over, next_release},
     update::Update,
 };

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { drawWaits } from "./chart.js";
-import { duration, h, number, short, show, words } from "./dom.js";
+import { duration, h, number, short, show, spread, words } from "./dom.js";
 import { drawAddress, drawHeld, drawReserves, enableLookup } from "./funds.js";
 import { drawReplicas } from "./replicas.js";
 import { drawEpochs, drawRotation } from "./rotation.js";
@@ -43,7 +43,9 @@ async function poll() {
 }
 
 function draw(data) {
-  show("federation", `${short(data.status.federation_id)} · ${data.status.network} · rules ${data.status.rules}`);
+  const { federation_id, network, volume, rules, params } = data.status;
+  show("federation", `${short(federation_id)} · ${network} · volume ${volume} · rules ${rules}`);
+  show("params", Object.entries(params).map(([name, value]) => spread(h("span.mono", name), h("b", number(value)))));
   drawAlarms(data);
   drawFigures(data);
   drawRotation(data);

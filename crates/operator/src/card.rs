@@ -84,6 +84,17 @@ pub fn replica(name: &str, peer_address: &str, client_address: &str, key: &Repli
     })
 }
 
+/// Reads a replica's card.
+pub fn read_replica(path: &Path) -> Result<Replica> {
+    files::read(path, "a replica's card")
+}
+
+/// A replica's card in one line. It may come from anyone's file, so it cannot begin another.
+pub fn replica_line(Replica { name, key, peer_address, client_address }: &Replica) -> String {
+    let [name, peer, client] = [name, peer_address, client_address].map(|text| text.escape_debug());
+    format!("{name}\t{peer}\t{client}\t{}", hex::encode(key))
+}
+
 /// The key that a replica is known by.
 pub fn replica_public_key(key: &ReplicaKey) -> [u8; 32] {
     bulletin::ReplicaKey::from_bytes(*key.0).public()

@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::Network;
 use federation::genesis::{BalancesFile, Charter, Replica};
+use federation::volume::MIN_REPLICAS;
 use federation::{Amount, Committee, Digest, Genesis, Key, Params, Rules};
 use gateway::api::AccountName;
 use serde::Serialize;
 
 use crate::card::{self, Summary};
 use crate::files::{self, Readers};
-use crate::links::Links;
+use crate::links::{Links, least_phase_ms};
 use crate::words::sat;
 
 /// The defaults of these suit a devnet, whose blocks are quick and cheap, and would do harm on a real network.
@@ -24,9 +25,6 @@ const CHOSEN_OFF_REGTEST: [&str; 6] = [
     "withdrawal_fee",
     "min_deposit",
 ];
-
-/// With fewer replicas, losing any one of them stops the log for good.
-const MIN_REPLICAS_OFF_REGTEST: usize = 4;
 
 /// The log's budget leaves room for the committee to grow to this size, and for this many gateways and spares.
 const PLANNED_MEMBERS: usize = 64;
@@ -61,9 +59,10 @@ impl Founding {
     pub fn assemble(&self, out: &Path) -> Result<Genesis> {
         let mut members = self.members.iter().map(|path| card::read(path)).collect::<Result<Vec<_>>>()?;
         members.sort_by(|a, b| a.name.cmp(&b.name));
-        let replicas = self.replicas.iter().map(|path| files::read(path, "a replica's card"));
-        let mut replicas: Vec<Replica> = replicas.collect::<Result<_>>()?;
-        put_in_order(&mut replicas, &self.leaders)?;
+        let mut replicas =
+            self.replicas.iter().map(|path| card::read_replica(path)).collect::<Result<Vec<_>>>()?;
+        replicas.sort_by(|a, b| a.name.cmp(&b.name));
+        put_first(&mut replicas, &self.leaders)?;
         let encode =
             |path| Ok::<_, anyhow::Error>(BalancesFile::encode("balances.bin", read_balances(path)?)?);
         let balances = self.balances.as_deref().map(encode).transpose()?;
@@ -79,8 +78,8 @@ impl Founding {
         .to_toml();
         let genesis = Genesis::parse(&text)?;
         ensure!(
-            self.network == Network::Regtest || self.replicas.len() >= MIN_REPLICAS_OFF_REGTEST,
-            "on {} it takes at least {MIN_REPLICAS_OFF_REGTEST} replicas, or losing one stops the log for good; \
+            self.network == Network::Regtest || self.replicas.len() >= MIN_REPLICAS,
+            "on {} it takes at least {MIN_REPLICAS} replicas, or losing one stops the log for good; \
              seven can lose two, and are recommended",
             self.network
         );
@@ -110,17 +109,26 @@ impl Founding {
             replicas: self.replicas.len(),
         };
         let params = Params::recommended(&[&links.settings()[..], &self.settings].concat())?;
-        let least_ms = links.least_phase_ms(params.log_bytes_per_s);
-        ensure!(
-            self.network == Network::Regtest || params.phase_deadline_ms >= least_ms,
-            "on these links `phase_deadline_ms` must be at least {least_ms}, or a busy log could abort a ceremony"
-        );
-        ensure!(
-            self.network == Network::Regtest || params.fee_cover_percent >= 100,
-            "`fee_cover_percent` must be at least 100, or any depositor could drain the reserve"
-        );
+        check_for_real_coins(self.network, &params, links.members)?;
         Ok(params)
     }
+}
+
+/// Fails for parameters that only a test can afford, with a committee of so many members.
+pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: usize) -> Result<()> {
+    if network == Network::Regtest {
+        return Ok(());
+    }
+    let least_ms = least_phase_ms(members, params.log_bytes_per_s);
+    ensure!(
+        params.phase_deadline_ms >= least_ms,
+        "with this `log_bytes_per_s`, `phase_deadline_ms` must be at least {least_ms}, or a busy log could abort a ceremony"
+    );
+    ensure!(
+        params.fee_cover_percent >= 100,
+        "`fee_cover_percent` must be at least 100, or any depositor could drain the reserve"
+    );
+    Ok(())
 }
 
 /// Every parameter with its default, one a line.
@@ -183,16 +191,7 @@ impl fmt::Display for Overview {
         writeln!(f, "Members: {} of {} must sign", self.threshold, self.members.len())?;
         self.members.iter().try_for_each(|member| writeln!(f, "  {member}"))?;
         writeln!(f, "Replicas: {} of {} may fail", (self.replicas.len() - 1) / 3, self.replicas.len())?;
-        for Replica { name, key, peer_address, client_address } in &self.replicas {
-            writeln!(
-                f,
-                "  {}\t{}\t{}\t{}",
-                name.escape_debug(),
-                peer_address,
-                client_address,
-                hex::encode(key)
-            )?;
-        }
+        self.replicas.iter().try_for_each(|replica| writeln!(f, "  {}", card::replica_line(replica)))?;
         writeln!(f, "Parameters, on {} and under version {} of the rules", self.network, self.rules)?;
         for (name, value) in toml::Table::try_from(&self.params).map_err(|_| fmt::Error)? {
             writeln!(f, "  {name}\t{value}")?;
@@ -204,15 +203,15 @@ impl fmt::Display for Overview {
     }
 }
 
-/// The `leaders` first, and otherwise by name.
-fn put_in_order(replicas: &mut [Replica], leaders: &[String]) -> Result<()> {
+/// Moves the `leaders` to the front, and otherwise keeps the order.
+pub(crate) fn put_first(replicas: &mut [Replica], leaders: &[String]) -> Result<()> {
     for name in leaders {
         ensure!(
             replicas.iter().any(|replica| replica.name == *name),
             "--leaders: no replica is called {name}"
         );
     }
-    replicas.sort_by_key(|replica| (!leaders.contains(&replica.name), replica.name.clone()));
+    replicas.sort_by_key(|replica| !leaders.contains(&replica.name));
     Ok(())
 }
 
@@ -228,9 +227,9 @@ mod tests {
             peer_address: String::new(),
             client_address: String::new(),
         };
-        let mut replicas = ["d", "c", "b", "a"].map(replica);
-        assert!(put_in_order(&mut replicas, &["e".into()]).is_err());
-        put_in_order(&mut replicas, &["d".into(), "b".into()]).unwrap();
+        let mut replicas = ["a", "b", "c", "d"].map(replica);
+        assert!(put_first(&mut replicas, &["e".into()]).is_err());
+        put_first(&mut replicas, &["d".into(), "b".into()]).unwrap();
         assert_eq!(replicas.map(|replica| replica.name), ["b", "d", "a", "c"]);
     }
 }

@@ -19,6 +19,7 @@ pub mod lists;
 pub mod log;
 pub mod motion;
 pub mod progress;
+pub mod rehearsal;
 pub mod renewal;
 pub mod status;
 mod words;

@@ -35,7 +35,7 @@ impl Links {
     /// The parameters that suit these links, as `NAME=VALUE` settings for the founders' own to follow.
     pub fn settings(&self) -> [(String, String); 2] {
         let budget = self.log_bytes_per_s();
-        let deadline_ms = self.least_phase_ms(budget).max(Params::default().phase_deadline_ms);
+        let deadline_ms = least_phase_ms(self.members, budget).max(Params::default().phase_deadline_ms);
         [("log_bytes_per_s", budget), ("phase_deadline_ms", deadline_ms)]
             .map(|(name, value)| (name.to_owned(), value.to_string()))
     }
@@ -47,12 +47,12 @@ impl Links {
         let for_proposals = (link_bytes_per_s / LEAST_COPIES).max(SMALL_BYTES_PER_S);
         (link_bytes_per_s / copies).min(for_proposals).min(Params::default().log_bytes_per_s)
     }
+}
 
-    /// How long all dealings can take to enter a log with this budget, while everyone else takes all that they can.
-    pub fn least_phase_ms(&self, log_bytes_per_s: u64) -> u64 {
-        let dealings_bytes = DEALING_BYTES_PER_MEMBER * (self.members as u64).pow(2);
-        dealings_bytes * ASSURED_PARTS * 1_000 / log_bytes_per_s.max(1)
-    }
+/// How long all dealings can take to enter a log with this budget, while everyone else takes all that they can.
+pub(crate) fn least_phase_ms(members: usize, log_bytes_per_s: u64) -> u64 {
+    let dealings_bytes = DEALING_BYTES_PER_MEMBER * (members as u64).pow(2);
+    dealings_bytes * ASSURED_PARTS * 1_000 / log_bytes_per_s.max(1)
 }
 
 #[cfg(test)]

@@ -36,6 +36,11 @@ impl Log {
         &self.state
     }
 
+    /// The federation that it reads.
+    pub(crate) fn federation(&self) -> &Federation {
+        &self.federation
+    }
+
     /// The newest position that the replicas have.
     pub(crate) async fn head(&self) -> Result<Position> {
         Ok(self.federation.live_position().await?)

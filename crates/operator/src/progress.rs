@@ -4,7 +4,6 @@ use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use federation::Epoch;
-use federation::governance::Action;
 use gateway::Client;
 use gateway::api::{Ceremony, CeremonyPhase, Motion, RotationPhase, Status};
 use serde::Serialize;
@@ -104,7 +103,7 @@ impl Progress {
 }
 
 fn vote_step(motions: Vec<Motion>) -> Option<Step> {
-    let rotations = motions.into_iter().filter(|open| matches!(open.motion.action, Action::Rotate { .. }));
+    let rotations = motions.into_iter().filter(|open| open.motion.action.committee().is_some());
     let leading = rotations.max_by_key(|open| open.approvals.len())?;
     let mut step = Step::new("approvals", leading.approvals.len(), leading.threshold.into());
     step.wait_for(&leading.awaited, None);

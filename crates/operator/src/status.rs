@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use federation::Epoch;
 use gateway::Client;
 use gateway::api::{self, Alarm, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff};
@@ -55,7 +55,13 @@ impl fmt::Display for Status {
             None => "; STALE: the gateway is not caught up".to_owned(),
         };
         writeln!(f, "Federation\t{}, rules {}", status.federation_id, status.rules)?;
-        writeln!(f, "Log\tposition {} at {}{stale}", status.position, date(status.time))?;
+        writeln!(
+            f,
+            "Log\tvolume {}, position {} at {}{stale}",
+            status.volume,
+            status.position,
+            date(status.time)
+        )?;
         writeln!(
             f,
             "Ledger\ttip {}, settled {}, {} sat/vB",
@@ -90,6 +96,10 @@ impl fmt::Display for Status {
         self.members.iter().try_for_each(|member| write_member(f, member))?;
         writeln!(f, "\nREPLICA\tADDRESS\tPROBLEM")?;
         replicas.iter().try_for_each(|replica| write_replica(f, replica))?;
+        let params = toml::Table::try_from(&status.params).map_err(|_| fmt::Error)?;
+        let params: Vec<_> = params.iter().map(|(name, value)| format!("{name}={value}")).collect();
+        writeln!(f, "\nPARAMETERS")?;
+        params.chunks(3).try_for_each(|row| writeln!(f, "{}", row.join("\t")))?;
         self.alarms.iter().try_for_each(|Alarm { code, severity, message }| {
             let severity = if *severity == Severity::Critical { "CRITICAL" } else { "warning" };
             writeln!(f, "{severity} ({code}): {message}")
@@ -144,10 +154,14 @@ impl Leave {
             Some(member) if signer_only => (member.signer_switch_off, member.signer_switch_off_reason),
             Some(member) => (member.switch_off, member.switch_off_reason),
             None => {
-                let replica = gateway.replicas().await?.items.into_iter().find(|it| it.name == name);
-                let replica =
-                    replica.with_context(|| format!("there has never been a member or a replica {name}"))?;
-                (replica.switch_off, replica.switch_off_reason)
+                let Replicas { items, former, .. } = gateway.replicas().await?;
+                match items.into_iter().find(|it| it.name == name) {
+                    Some(replica) => (replica.switch_off, replica.switch_off_reason),
+                    None if former.iter().any(|it| it == name) => {
+                        (SwitchOff::ForGood, "An amendment has removed this replica.".into())
+                    }
+                    None => bail!("there has never been a member or a replica {name}"),
+                }
             }
         };
         let may_leave = switch_off == SwitchOff::ForGood || (briefly && switch_off == SwitchOff::Briefly);

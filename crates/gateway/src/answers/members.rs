@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use federation::{Card, Key, State, epochs::EpochRecord, governance::Action};
+use federation::{Card, Key, State, epochs::EpochRecord};
 
 use super::{names, replicas};
 use crate::api::{KeyMargin, Member, Members, Replica, Replicas, SwitchOff};
@@ -128,7 +128,6 @@ fn signer_switch_off(state: &State, member: &Member, keys: &[KeyMargin]) -> (Swi
 }
 
 fn is_proposed(state: &State, identity: &Key) -> bool {
-    state.open_motions().any(|(_, open)| {
-        matches!(&open.motion.action, Action::Rotate { committee, .. } if committee.member(identity).is_some())
-    })
+    let mut proposed = state.open_motions().filter_map(|(_, open)| open.motion.action.committee());
+    proposed.any(|committee| committee.member(identity).is_some())
 }

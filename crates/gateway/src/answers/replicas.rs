@@ -1,8 +1,8 @@
 //! The replicas' health, and whose they are.
 
-use std::net::IpAddr;
+use std::{collections::BTreeSet, net::IpAddr, sync::Arc};
 
-use federation::{Card, State};
+use federation::{Card, State, Volume};
 
 use crate::{
     api::{Replica, Replicas, SwitchOff},
@@ -14,11 +14,24 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     let (voting, needed) = (seen.iter().filter(|seen| seen.voting).count(), seen.len() - watch.max_faulty());
     let margin = voting as i32 - needed as i32;
     let items = seen.iter().map(|seen| replica(seen, margin)).collect();
-    Replicas { position: state.position(), items, voting: voting as u16, needed: needed as u16, margin }
+    // Until the new volume has a block, its replicas may still need the last one's.
+    let is_proven = |volume: &&Arc<Volume>| volume.base < state.position();
+    let mut volumes =
+        state.volumes().filter(is_proven).map(|volume| volume.replicas.iter().map(|it| &it.name));
+    let current: BTreeSet<_> = volumes.next_back().into_iter().flatten().collect();
+    let former = volumes.flatten().collect::<BTreeSet<_>>().difference(&current).copied().cloned().collect();
+    Replicas {
+        position: state.position(),
+        items,
+        former,
+        voting: voting as u16,
+        needed: needed as u16,
+        margin,
+    }
 }
 
-/// The answer for some replicas together, each with whether it votes. The set of replicas cannot be changed, so none
-/// may ever go for good.
+/// The answer for some replicas together, each with whether it votes. None may go for good while the volume
+/// lists it.
 pub(crate) fn switch_off<'a>(
     these: impl Iterator<Item = (&'a str, bool)>,
     margin: i32,
@@ -31,7 +44,9 @@ pub(crate) fn switch_off<'a>(
         }
         left => (
             SwitchOff::Briefly,
-            format!("The replica {names} is needed for good. Without it, the log has a margin of {left}."),
+            format!(
+                "The replica {names} is needed until an amendment removes it. Without it, the log has a margin of {left}."
+            ),
         ),
     }
 }
@@ -49,7 +64,7 @@ fn replica(Seen { card, reachable, voting, idle }: &Seen, margin: i32) -> Replic
     }
 }
 
-/// The replicas of this member's operator. Genesis does not say who runs which, so this goes by any name or host that
+/// The replicas of this member's operator. The log does not say who runs which, so this goes by any name or host that
 /// the operator has had on a card, which errs on the side of staying.
 pub(crate) fn run_by<'a>(state: &State, member: &Card, replicas: &'a Replicas) -> Vec<&'a Replica> {
     let cards = state.ceremonies().flat_map(|ceremony| &ceremony.committee.members);

@@ -52,10 +52,8 @@ fn started_rotation(state: &State) -> Option<Rotation> {
 /// The open proposal with the most approvals.
 fn proposed_rotation(state: &State) -> Option<Rotation> {
     let active = state.active()?;
-    let proposals = state.open_motions().filter_map(|(_, open)| match &open.motion.action {
-        Action::Rotate { committee, .. } => Some((open, committee)),
-        _ => None,
-    });
+    let proposals =
+        state.open_motions().filter_map(|(_, open)| Some((open, open.motion.action.committee()?)));
     let (open, committee) = proposals.max_by_key(|(open, _)| open.approvals.len())?;
     Some(Rotation {
         epoch: active.epoch + 1,
@@ -166,16 +164,17 @@ pub(crate) fn motions(state: &State) -> Vec<Motion> {
 }
 
 fn summary(action: &Action, today: &Committee) -> String {
+    let rotation = |committee: &Committee| {
+        let only_in = |this: &Committee, other: &Committee| {
+            let only = names(this, |member| other.member(&this.card(member).identity).is_none());
+            if only.is_empty() { "nobody".into() } else { only.join(", ") }
+        };
+        let (threshold, size) = (committee.threshold, committee.members.len());
+        let (added, removed) = (only_in(committee, today), only_in(today, committee));
+        format!("Rotate to {threshold} of {size}, adding {added} and removing {removed}")
+    };
     match action {
-        Action::Rotate { committee, .. } => {
-            let only_in = |this: &Committee, other: &Committee| {
-                let only = names(this, |member| other.member(&this.card(member).identity).is_none());
-                if only.is_empty() { "nobody".into() } else { only.join(", ") }
-            };
-            let (threshold, size) = (committee.threshold, committee.members.len());
-            let (added, removed) = (only_in(committee, today), only_in(today, committee));
-            format!("Rotate to {threshold} of {size}, adding {added} and removing {removed}")
-        }
+        Action::Rotate { committee, .. } => rotation(committee),
         Action::Abort => "Abort the running ceremony".into(),
         Action::Resume { height } => format!("Resume from block {height}"),
         Action::Release { deposit, account } => {
@@ -183,6 +182,13 @@ fn summary(action: &Action, today: &Committee) -> String {
         }
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
-        Action::Amend(amendment) => format!("End volume {}, and amend the federation", amendment.volume),
+        Action::Amend(amendment) => {
+            let replicas: Vec<_> = amendment.replicas.iter().map(|replica| &*replica.name).collect();
+            let params: String =
+                amendment.params.iter().map(|(name, value)| format!(", {name}={value}")).collect();
+            let rotation = amendment.committee.as_deref().map(|new| format!(". {}", rotation(new)));
+            let (rules, rotation) = (amendment.rules, rotation.unwrap_or_default());
+            format!("Amend to the replicas {}, rules {rules}{params}{rotation}", replicas.join(" "))
+        }
     }
 }

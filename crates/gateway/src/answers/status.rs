@@ -10,6 +10,7 @@ pub(crate) fn status(view: &View, caught_up: bool, log_stalled_for: Option<Durat
     Status {
         federation_id: *state.id(),
         rules: state.rules(),
+        volume: state.volume().number,
         position: state.position(),
         time: state.now(),
         history_after: view.index.start().position,

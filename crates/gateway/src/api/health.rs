@@ -17,6 +17,8 @@ pub struct Status {
     pub federation_id: Digest,
     /// The version of the rules that the log runs under.
     pub rules: Rules,
+    /// The log's current volume. Each amendment opens the next.
+    pub volume: u64,
     /// The log position that this answer reflects.
     pub position: Position,
     /// The time of that position.
@@ -58,7 +60,7 @@ pub struct Status {
     pub rotation: Option<Rotation>,
     /// The old epochs that have not retired, oldest first.
     pub sweeps: Vec<Sweep>,
-    /// The genesis parameters.
+    /// The parameters, as amended.
     #[schema(value_type = Object)]
     pub params: Params,
 }
@@ -151,8 +153,10 @@ pub struct KeyMargin {
 pub struct Replicas {
     /// This gateway's position. The rest is as of now.
     pub position: Position,
-    /// Every replica of the genesis file.
+    /// Every replica of the current volume, leaders first.
     pub items: Vec<Replica>,
+    /// The names of those that amendments have removed. They may be switched off for good.
+    pub former: Vec<String>,
     /// How many are voting.
     pub voting: u16,
     /// How many must, for the log to grow.
@@ -164,7 +168,7 @@ pub struct Replicas {
 /// One replica of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Replica {
-    /// Its name in the genesis file.
+    /// The name on its card.
     pub name: String,
     /// Its client address there.
     pub address: String,

@@ -7,6 +7,8 @@ use bitcoin::{OutPoint, Txid};
 use federation::governance::{Action, Objection};
 use federation::{Card, Committee, Height, Key, State};
 
+const NOT_FOUNDED: &str = "the founding ceremony has not finished";
+
 /// A change to today's committee.
 pub struct Rotation {
     /// The names of the members that leave.
@@ -22,7 +24,12 @@ pub struct Rotation {
 impl Rotation {
     /// The action that makes this change to the active committee.
     pub fn action(self, state: &State) -> Result<Action> {
-        let active = state.active().context("the founding ceremony has not finished")?;
+        let parent = state.active().context(NOT_FOUNDED)?.epoch;
+        Ok(Action::Rotate { parent, committee: self.committee(state)? })
+    }
+
+    pub(super) fn committee(self, state: &State) -> Result<Arc<Committee>> {
+        let active = state.active().context(NOT_FOUNDED)?;
         let mut members = active.committee.members.clone();
         for name in &self.remove {
             let seat = members.iter().position(|card| card.name == *name);
@@ -37,8 +44,7 @@ impl Rotation {
         // Founders who chose more than the least threshold must not lose it by leaving out an option.
         let same_size = members.len() == active.committee.members.len();
         let threshold = self.threshold.or(same_size.then_some(active.committee.threshold));
-        let committee = Arc::new(Committee::new(members, threshold, self.min_ready));
-        Ok(Action::Rotate { parent: active.epoch, committee })
+        Ok(Arc::new(Committee::new(members, threshold, self.min_ready)))
     }
 }
 

@@ -6,6 +6,7 @@
 //! 4. Anyone can [`submit()`] the approvals.
 
 mod actions;
+mod amendment;
 mod approval;
 mod preflight;
 mod proposal;
@@ -13,6 +14,7 @@ mod review;
 mod submit;
 
 pub use self::actions::{Rotation, abandon, last_common_block, release};
+pub use self::amendment::Changes;
 pub use self::approval::{Approval, Vote};
 pub use self::preflight::preflight;
 pub use self::proposal::Proposal;

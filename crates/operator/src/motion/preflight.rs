@@ -1,48 +1,114 @@
 //! Would this motion work, if it were carried now?
 
-use anyhow::{Context, Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bulletin::{ReplicaInfo, Sighting};
 use federation::governance::{Action, Motion};
-use federation::{Card, Committee, State};
+use federation::{Amendment, Card, Rules, State, genesis::Replica};
 use futures::future::join_all;
+use tokio::{net::TcpStream, time::timeout};
 
 use crate::checks::Checks;
+use crate::log::Log;
 use crate::words::sat;
+use crate::{founding, rehearsal};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Checks that the motion still applies. For a rotation it also calls every proposed member, and prices the sweep.
-/// To pass a payout, there must be members who can sign those after it.
-pub async fn preflight(state: &State, motion: &Motion) -> Checks {
-    let mut checks = Checks::new();
-    checks.require(
-        "motion",
-        state.check_motion(motion).map(|()| "it can be carried".into()).map_err(Into::into),
-    );
+/// For an amendment it calls every replica, and rehearses an upgrade. To pass a payout, there must be members who can
+/// sign those after it.
+pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
+    let (state, mut checks) = (log.state(), Checks::new());
+    let applies = state.check_motion(motion);
+    checks.require("motion", applies.clone().map(|()| "it can be carried".into()).map_err(Into::into));
+    let rules = if let Action::Amend(amendment) = &motion.action { amendment.rules } else { state.rules() };
     match &motion.action {
-        Action::Rotate { committee, .. } => {
-            call_members(state, committee, &mut checks).await;
-            checks.require("old key", active_key_can_sign(state, "the sweep"));
-            checks.require("reserve", reserve_covers_sweep(state));
-        }
+        Action::Amend(amendment) if applies.is_ok() => check_amendment(log, amendment, &mut checks).await,
         // While nobody can sign, to pass a payout only lets in more requests that cannot be paid.
         Action::Pass { .. } => checks.require("active key", active_key_can_sign(state, "later payouts")),
         _ => {}
     }
-    checks
-}
-
-async fn call_members(state: &State, committee: &Committee, checks: &mut Checks) {
-    let answers = join_all(committee.members.iter().map(|card| call(state, card))).await;
-    let (ready, needed) = (answers.iter().filter(|answer| answer.is_ok()).count(), committee.min_ready);
-    for (card, answer) in committee.members.iter().zip(answers) {
-        // A member that is down today is no reason not to rotate, but nobody should bring in one that is down.
-        let is_new = state.active().is_none_or(|active| !active.committee.members.contains(card));
-        if is_new { checks.require(&card.name, answer) } else { checks.advise(&card.name, answer) }
+    if let Some(committee) = motion.action.committee() {
+        let callees = committee.members.iter().map(|card| member(state, card, rules));
+        call_all("members", callees, committee.min_ready.into(), &mut checks).await;
+        checks.require("old key", active_key_can_sign(state, "the sweep"));
+        checks.require("reserve", reserve_covers_sweep(state));
     }
-    let count = format!("{ready} of {} are ready, and the key needs {needed}", committee.members.len());
     checks
-        .require("members", if ready >= needed.into() { Ok(count) } else { Err(anyhow::Error::msg(count)) });
 }
 
-async fn call(state: &State, card: &Card) -> Result<String> {
+async fn check_amendment(log: &Log, amendment: &Amendment, checks: &mut Checks) {
+    let (state, next) = (log.state(), log.state().amended(amendment));
+    let members = state.serving_committees().chain(&amendment.committee).map(|it| it.members.len()).max();
+    let sound = founding::check_for_real_coins(state.network(), next.params(), members.unwrap_or(0));
+    checks.require("parameters", sound.map(|()| "all are within their ranges".into()));
+
+    let (replicas, today) = (&amendment.replicas, &state.volume().replicas);
+    let callees = replicas.iter().map(|card| Callee {
+        name: format!("replica {}", card.name),
+        is_new: !today.contains(card),
+        answer: call_replica(log, card),
+    });
+    call_all("replicas", callees, replicas.len() - (replicas.len() - 1) / 3, checks).await;
+
+    if amendment.rules != state.rules() {
+        checks.require("release", rehearsal::ask(log.federation().path(), state, amendment));
+        for record in state.unretired_epochs() {
+            let callees = record.committee.members.iter().map(|card| member(state, card, amendment.rules));
+            call_all(&format!("epoch {}", record.epoch), callees, record.committee.threshold(), checks).await;
+        }
+    }
+}
+
+/// A node that the motion relies on.
+struct Callee<F> {
+    name: String,
+    is_new: bool,
+    answer: F,
+}
+
+/// A node that is down today is no reason to hold the motion up, but nobody should bring in one that is down.
+async fn call_all(
+    group: &str,
+    callees: impl Iterator<Item = Callee<impl Future<Output = Result<String>>>>,
+    needed: usize,
+    checks: &mut Checks,
+) {
+    let called = join_all(callees.map(async |it| (it.name, it.is_new, it.answer.await))).await;
+    let ready = called.iter().filter(|(.., answer)| answer.is_ok()).count();
+    let count = format!("{ready} of {} are ready, and it takes {needed}", called.len());
+    for (name, is_new, answer) in called {
+        if is_new { checks.require(&name, answer) } else { checks.advise(&name, answer) }
+    }
+    checks.require(group, if ready >= needed { Ok(count) } else { Err(anyhow::Error::msg(count)) });
+}
+
+fn member<'a>(
+    state: &'a State,
+    card: &'a Card,
+    rules: Rules,
+) -> Callee<impl Future<Output = Result<String>>> {
+    let is_new = !state.serving_committees().any(|committee| committee.members.contains(card));
+    Callee { name: card.name.clone(), is_new, answer: call_member(state, card, rules) }
+}
+
+async fn call_replica(log: &Log, card: &Replica) -> Result<String> {
+    let Replica { name, key, peer_address, client_address } = card.clone();
+    let replica = ReplicaInfo { name, key, peer_address, client_address };
+    match log.federation().cluster.sight(&replica).await {
+        Sighting::Ours => {}
+        Sighting::Foreign => bail!("what listens at {} keeps another log", card.client_address),
+        Sighting::Silent => bail!("nothing at {} answers with this card's key", card.client_address),
+    }
+    let peer_port =
+        async { anyhow::Ok(timeout(CONNECT_TIMEOUT, TcpStream::connect(&card.peer_address)).await??) };
+    peer_port.await.with_context(|| format!("its peer address, {}", card.peer_address))?;
+    Ok("reachable at both addresses, and holds its key".into())
+}
+
+async fn call_member(state: &State, card: &Card, rules: Rules) -> Result<String> {
     let health = signer::checkup::call(card).await.with_context(|| card.endpoint.clone())?;
     ensure!(
         health.federation == *state.id(),
@@ -54,6 +120,8 @@ async fn call(state: &State, card: &Card) -> Result<String> {
         "it has not loaded this card's encryption key: restart it with its newest key file"
     );
     ensure!(health.caught_up, "it is still reading the log, at {} of {}", health.position, state.position());
+    let has_release = rules == state.rules() || health.next_release == Some(rules);
+    ensure!(has_release, "it has no `{}` on its path", rules.release());
     let tip = health.tip.context("it cannot reach its ledger node")?;
     ensure!(tip >= state.settled_height(), "its ledger node is behind, at {tip} of {}", state.tip());
     Ok(format!("reachable, caught up, ledger at {tip}"))

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use federation::governance::{Action, Motion};
-use federation::{Basis, Digest, State, Statement};
+use federation::{Basis, Committee, Digest, State, Statement};
 use gateway::api::AccountName;
 use keys::CustodianKey;
 use serde::{Deserialize, Serialize};
 
 use super::Approval;
-use crate::card::Summary;
+use crate::card::{Summary, replica_line};
 use crate::files::{self, check_federation};
 use crate::words::date;
 
@@ -50,7 +50,7 @@ impl Proposal {
     pub fn read(path: &Path, federation: &Digest) -> Result<Self> {
         let proposal: Self = files::read(path, "a motion")?;
         check_federation(path, &proposal.federation, federation)?;
-        if let Action::Rotate { committee, .. } = &proposal.motion.action {
+        if let Some(committee) = proposal.motion.action.committee() {
             committee.check().with_context(|| path.display().to_string())?;
         }
         Ok(proposal)
@@ -72,7 +72,14 @@ impl Proposal {
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", describe(&self.motion))?;
-        if let Action::Rotate { committee, .. } = &self.motion.action {
+        if let Action::Amend(amendment) = &self.motion.action {
+            writeln!(f, "  rules {}", amendment.rules)?;
+            amendment.replicas.iter().try_for_each(|card| writeln!(f, "  replica {}", replica_line(card)))?;
+            for (name, value) in &amendment.params {
+                writeln!(f, "  {} = {value}", name.escape_debug())?;
+            }
+        }
+        if let Some(committee) = self.motion.action.committee() {
             committee.members.iter().try_for_each(|card| writeln!(f, "  {}", Summary::of(card)))?;
             writeln!(f, "The key activates once {} members have proven their shares.", committee.min_ready)?;
         }
@@ -85,12 +92,21 @@ impl fmt::Display for Proposal {
 
 /// A motion in one sentence.
 pub(super) fn describe(motion: &Motion) -> String {
+    let successor =
+        |new: &Committee| format!("a new committee of {}-of-{}", new.threshold, new.members.len());
     match &motion.action {
         Action::Rotate { parent, committee } => {
-            let (threshold, size) = (committee.threshold, committee.members.len());
-            format!("Hand all coins from epoch {parent} to a new committee of {threshold}-of-{size}")
+            format!("Hand all coins from epoch {parent} to {}", successor(committee))
         }
-        Action::Amend(amendment) => format!("End volume {}, and amend the federation", amendment.volume),
+        Action::Amend(amendment) => {
+            let rotation =
+                amendment.committee.as_ref().map(|new| format!(", and hand all coins to {}", successor(new)));
+            format!(
+                "End volume {} of the log, amend the next{}",
+                amendment.volume,
+                rotation.unwrap_or_default()
+            )
+        }
         Action::Abort => format!("Abort ceremony {}", motion.ceremony),
         Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
         Action::Release { deposit, account } => {

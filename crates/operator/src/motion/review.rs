@@ -19,7 +19,7 @@ pub struct Review {
     /// Why it can no longer be carried.
     objection: Option<String>,
     difference: Option<Difference>,
-    /// What the log says of the deposit, block or payout that it names.
+    /// What the log says of the volume, deposit, block or payout that it names.
     facts: Vec<String>,
     approvals_needed: u16,
     pub(crate) approved_by: Vec<String>,
@@ -60,10 +60,7 @@ impl Review {
             description: describe(motion),
             expires: motion.expires,
             objection: state.check_motion(motion).err().map(|objection| objection.to_string()),
-            difference: match &motion.action {
-                Action::Rotate { committee, .. } => Some(Difference::between(today, committee)),
-                _ => None,
-            },
+            difference: motion.action.committee().map(|committee| Difference::between(today, committee)),
             facts: facts(state, &motion.action).unwrap_or_default(),
             approvals_needed: today.threshold,
             approved_by: voters(true),
@@ -74,7 +71,8 @@ impl Review {
 
 fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
     Some(match action {
-        Action::Rotate { .. } | Action::Abort | Action::Amend(_) => Vec::new(),
+        Action::Rotate { .. } | Action::Abort => Vec::new(),
+        Action::Amend(amendment) => super::amendment::difference(state, amendment),
         Action::Resume { height } => vec![
             match state.settled_hash(*height) {
                 Some(hash) => format!("Block {height} must be {hash} on your own ledger node."),

@@ -7,7 +7,7 @@
 use std::io::{self, ErrorKind};
 
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{Card, Digest, Height, Key, Position};
+use federation::{Card, Digest, Height, Key, Position, Rules};
 use serde::{Deserialize, Serialize};
 use threshold::Secret;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -33,6 +33,8 @@ pub struct Health {
     pub tip: Option<Height>,
     /// The encryption keys that it has loaded.
     pub encryption: Vec<Key>,
+    /// The next version of the rules, if the release for it is installed.
+    pub next_release: Option<Rules>,
 }
 
 impl Health {
@@ -68,6 +70,7 @@ pub(crate) async fn answer(mut socket: TcpStream, health: Health, identity: &Sec
     let mut question = [0; 33];
     socket.read_exact(&mut question).await?;
     let [_, challenge @ ..] = question;
+    let health = Health { next_release: follower::next_release(), ..health };
     let signature = identity.sign(&health.message(&challenge).0);
     socket.write_all(&postcard::to_stdvec(&(health, signature)).map_err(io::Error::other)?).await
 }

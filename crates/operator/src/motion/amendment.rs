@@ -1,0 +1,76 @@
+//! Amendments: from the changes that an operator asks for, and back to the changes that custodians read.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use federation::governance::Action;
+use federation::{Amendment, Rules, State, genesis::Replica};
+
+use super::Rotation;
+use crate::card;
+use crate::founding::put_first;
+use crate::words::names;
+
+/// Changes to today's volume.
+pub struct Changes {
+    /// The names of the replicas that leave.
+    pub remove: Vec<String>,
+    /// The cards of those that join.
+    pub add: Vec<Replica>,
+    /// The names of those to list first.
+    pub leaders: Vec<String>,
+    /// The parameters that change.
+    pub settings: Vec<(String, String)>,
+    /// The next version of the rules, if it changes.
+    pub rules: Option<Rules>,
+    /// A rotation that the same vote starts.
+    pub rotation: Option<Rotation>,
+}
+
+impl Changes {
+    /// The action that makes these changes. The state machine judges it.
+    pub fn action(self, state: &State) -> Result<Action> {
+        let Amendment { volume, rules, mut replicas, mut params, .. } = state.amendment();
+        for name in &self.remove {
+            let place = replicas.iter().position(|replica| replica.name == *name);
+            replicas.remove(place.with_context(|| format!("volume {volume} has no replica {name}"))?);
+        }
+        for card in self.add {
+            let name = &card.name;
+            let taken = replicas.iter().any(|replica| replica.name == *name);
+            ensure!(!taken, "{name} is a replica already; to replace it, also give --remove-replica {name}");
+            replicas.push(card);
+        }
+        put_first(&mut replicas, &self.leaders)?;
+        for (name, text) in self.settings {
+            let value =
+                text.parse().with_context(|| format!("`{name}` must be a whole number, not {text:?}"))?;
+            params.insert(name, value);
+        }
+        let committee = self.rotation.map(|rotation| rotation.committee(state)).transpose()?;
+        let rules = self.rules.unwrap_or(rules);
+        Ok(Action::Amend(Arc::new(Amendment { volume, rules, replicas, params, committee })))
+    }
+}
+
+/// How the next volume would differ from the current one, in lines.
+pub(super) fn difference(state: &State, amendment: &Amendment) -> Vec<String> {
+    let (before, after) = (&state.volume().replicas, &amendment.replicas);
+    let only_in = |sign: char, one: &[Replica], other: &[Replica]| -> Vec<String> {
+        let only = one.iter().filter(|replica| !other.contains(replica));
+        only.map(|replica| format!("{sign} replica {}", card::replica_line(replica))).collect()
+    };
+    let mut lines = [only_in('-', before, after), only_in('+', after, before)].concat();
+    let order: Vec<_> = after.iter().map(|replica| replica.name.clone()).collect();
+    let [old, new] = [before, after].map(|replicas| replicas.len().saturating_sub(1) / 3);
+    lines.push(format!("Replicas, leaders first: {}; {old} -> {new} may fail", names(&order)));
+    let today = toml::Table::try_from(state.params()).expect("the parameters are plain numbers");
+    for (name, value) in &amendment.params {
+        lines.push(format!("{name}: {} -> {value}", today.get(name).map_or("?".into(), ToString::to_string)));
+    }
+    if amendment.rules != state.rules() {
+        let (old, new) = (state.rules(), amendment.rules);
+        lines.push(format!("Rules: {old} -> {new}. A node that lacks `{}` will stop.", new.release()));
+    }
+    lines
+}

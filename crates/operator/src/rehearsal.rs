@@ -1,0 +1,41 @@
+//! An upgrade, tried before the vote. This release makes the snapshot that the amendment would end the volume with, and
+//! [asks](ask) the next release to take it over. That one [answers](answer) with its books.
+//!
+//! The two are different builds, so the command and the answer's form never change.
+
+use std::io::{Seek, Write};
+use std::path::Path;
+use std::process::{Command, Output};
+
+use anyhow::{Context, Result, ensure};
+use federation::{Amendment, State};
+use follower::Federation;
+
+/// Runs the release that the amendment names, which must be on the path.
+pub(crate) fn ask(genesis: &Path, state: &State, amendment: &Amendment) -> Result<String> {
+    let (release, last) = (amendment.rules.release(), state.amended(amendment));
+    let mut snapshot = tempfile::tempfile()?;
+    snapshot.write_all(&last.snapshot())?;
+    snapshot.rewind()?;
+    let output = Command::new(&release).arg("rehearse").arg(genesis).stdin(snapshot).output();
+    let Output { status, stdout, stderr } = output.with_context(|| format!("cannot run `{release}`"))?;
+    let complaint = String::from_utf8_lossy(&stderr);
+    ensure!(status.success(), "`{release}` cannot take the state over: {}", complaint.trim());
+    let (ours, theirs) = (books(&last), String::from_utf8_lossy(&stdout));
+    ensure!(theirs.trim() == ours, "`{release}` turns the books {ours} into {}", theirs.trim());
+    Ok(format!("`{release}` converts today's state, and finds the same books"))
+}
+
+/// Takes the snapshot over as a node would, and gives its books.
+pub fn answer(federation: &Federation, snapshot: &[u8]) -> Result<String> {
+    let state = federation.opening_state()?.restore(snapshot)?;
+    state.volume().rules.check()?;
+    ensure!(state.recount(), "the converted books differ from a recount of accounts and coins");
+    Ok(books(&state))
+}
+
+fn books(state: &State) -> String {
+    let books = state.books();
+    let sums = [books.assets(), books.balances, books.liabilities()].map(|sum| sum.to_sat());
+    format!("{sums:?} after withdrawal {}", state.next_sequence())
+}
