@@ -7,7 +7,7 @@ use bitcoin::{OutPoint, Txid};
 use federation::{Epoch, Height, governance::Action};
 use harness::{
     Devnet, Options, Rotation,
-    devnet::{Carried, Manifest, expand_names},
+    devnet::{Amendment, Carried, Manifest, expand_names, expand_replicas},
 };
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -83,6 +83,20 @@ enum Command {
         #[arg(long, value_name = "EPOCH")]
         parent: Option<u64>,
     },
+    /// End the log's volume with an amendment, and approve it with the devnet's custodian keys.
+    Amend {
+        #[command(flatten)]
+        folder: Folder,
+        /// All the replicas of the next volume, such as b2-b5 [default: today's].
+        #[arg(long, value_name = "LIST")]
+        replicas: Option<String>,
+        /// Change a parameter of the federation.
+        #[arg(long, value_name = "NAME=VALUE", value_parser = whole_setting)]
+        set: Vec<(String, u64)>,
+        /// Rotate to these members with the same vote, such as s1-s6,s9.
+        #[arg(long, value_name = "LIST")]
+        members: Option<String>,
+    },
     /// Give signers that have been rotated out new keys and cards, and restart them.
     Renew {
         #[command(flatten)]
@@ -148,6 +162,11 @@ impl From<Motion> for Action {
     }
 }
 
+fn whole_setting(text: &str) -> Result<(String, u64), &'static str> {
+    let (name, value) = cli::options::setting(text)?;
+    Ok((name, value.parse().or(Err("the value must be a whole number"))?))
+}
+
 pub fn run(Args { command, format }: Args) -> Result<()> {
     let (text, value) = drive_devnet(Runtime::new()?, execute(command))?;
     println!("{}", if format.json { serde_json::to_string_pretty(&value)? } else { text });
@@ -195,6 +214,16 @@ async fn execute(command: Command) -> Result<(String, serde_json::Value)> {
             };
             let vote = open(&folder.dir)?.rotate(&rotation).await?;
             carried(format!("ceremony {} has started, for epoch {}", vote.ceremony, vote.epoch), &vote)
+        }
+        Command::Amend { folder, replicas, set, members } => {
+            let (devnet, rotation) = (open(&folder.dir)?, members.as_deref().map(Rotation::to).transpose()?);
+            let amendment = Amendment {
+                replicas: replicas.as_deref().map(expand_replicas).transpose()?,
+                params: set.into_iter().collect(),
+                committee: rotation.map(|rotation| devnet.committee(&rotation)).transpose()?,
+            };
+            let vote = devnet.amend(amendment).await?;
+            carried(format!("volume {} is open", vote.volume), &vote)
         }
         Command::Renew { folder, members } => {
             let cards = open(&folder.dir)?.renew(&expand_names(&members)?).await?;

@@ -9,6 +9,7 @@ use federation::{
     deposits::{Deposit, HoldReason},
 };
 
+use super::amendments::Terms;
 use crate::History;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,19 +47,19 @@ struct Log<'a> {
     halted: bool,
 }
 
-pub(super) fn check(history: &History) -> Vec<String> {
+pub(super) fn check(history: &History, terms: &Terms) -> Vec<String> {
     let mut found = Vec::new();
-    let log = read_log(history, &mut found);
+    let log = read_log(history, terms, &mut found);
     check_depth(history, &mut found);
-    check_chain(history, &log, &mut found);
+    check_chain(history, terms, &log, &mut found);
     check_listings(history, &log, &mut found);
     found
 }
 
-fn read_log<'a>(history: &'a History, found: &mut Vec<String>) -> Log<'a> {
+fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) -> Log<'a> {
     let (mut log, mut scripts) = (Log::default(), Vec::new());
-    let params = &history.genesis.charter.params;
     for (place, (block, event)) in history.events().enumerate() {
+        let params = terms.at(block.position);
         let mut claim = |deposit: &'a Deposit, fate| {
             if log
                 .claims
@@ -140,7 +141,7 @@ fn check_depth(history: &History, found: &mut Vec<String>) {
     }
 }
 
-fn check_chain(history: &History, log: &Log, found: &mut Vec<String>) {
+fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<String>) {
     let mut on_chain = HashSet::new();
     for (&height, &(place, hash)) in &log.settled {
         let Some(block) = history.chain.get(height.0 as usize) else { break };
@@ -173,7 +174,7 @@ fn check_chain(history: &History, log: &Log, found: &mut Vec<String>) {
                     decided_at,
                     claim.place,
                     window,
-                    history.genesis.charter.params.min_deposit,
+                    terms.at(claim.position).min_deposit,
                 );
                 if log.own.contains(&coin) {
                     found.push(format!("our own output {coin} is taken for a deposit"));

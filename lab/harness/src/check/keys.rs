@@ -29,7 +29,7 @@ pub(super) struct Activation<'a> {
     activated: Position,
 }
 
-fn proposals(history: &History) -> HashMap<Digest, &Motion> {
+pub(super) fn proposals(history: &History) -> HashMap<Digest, &Motion> {
     statements(&history.log)
         .filter_map(
             |(_, said)| {
@@ -56,9 +56,9 @@ pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
                 fixed = block.position;
             }
             &Event::Activated { epoch, group_key: key, .. } => {
-                let committee = match motion.map(|motion| &motion.action) {
-                    Some(Action::Rotate { committee, .. }) => Some(&**committee),
-                    _ => all.is_empty().then_some(&history.genesis.charter.committee),
+                let committee = match motion.and_then(|motion| motion.action.committee()) {
+                    Some(committee) => Some(&**committee),
+                    None => all.is_empty().then_some(&history.genesis.charter.committee),
                 };
                 let (dealers, activated) = (std::mem::take(&mut dealers), block.position);
                 all.push(Activation {
@@ -101,9 +101,7 @@ fn false_blame(history: &History) -> Vec<String> {
     for (_, event) in history.events() {
         match event {
             Event::MotionCarried { motion } => {
-                if let Some(Action::Rotate { committee: next, .. }) =
-                    proposals.get(motion).map(|it| &it.action)
-                {
+                if let Some(next) = proposals.get(motion).and_then(|it| it.action.committee()) {
                     committee = next;
                 }
             }
@@ -128,17 +126,27 @@ fn require(holds: bool, problem: &'static str) -> Verdict {
 }
 
 fn check_authority(history: &History, activation: &Activation, parent: &Activation) -> Verdict {
-    let (Some(motion), Some(custodians)) = (activation.motion, parent.committee) else { return Ok(()) };
-    let names_parent = matches!(motion.action, Action::Rotate { parent: named, .. } if named == parent.epoch);
-    require(names_parent && motion.ceremony + 1 == activation.ceremony, "its motion was stale")?;
-    let id = motion.id();
-    let approvals: BTreeSet<MemberIndex> = statements(between(history, parent.activated, activation.started))
+    let (Some(motion), Some(_)) = (activation.motion, parent.committee) else { return Ok(()) };
+    // An amendment names no parent. Its ceremony, and whose approvals count, say the same.
+    let names_another =
+        matches!(motion.action, Action::Rotate { parent: named, .. } if named != parent.epoch);
+    require(!names_another && motion.ceremony + 1 == activation.ceremony, "its motion was stale")?;
+    require(
+        is_approved(history, motion, parent, activation.started),
+        "too few custodians approved its motion",
+    )
+}
+
+/// Whether a threshold of this epoch's custodians approved the motion, between its activation and `until`.
+pub(super) fn is_approved(history: &History, motion: &Motion, epoch: &Activation, until: Position) -> bool {
+    let (id, Some(custodians)) = (motion.id(), epoch.committee) else { return false };
+    let approvals: BTreeSet<MemberIndex> = statements(between(history, epoch.activated, until))
         .filter(|(_, said)| {
             **said == Statement::Approve(id) || matches!(said, Statement::Propose(put) if put == motion)
         })
         .filter_map(|(author, _)| custodians.custodian(author))
         .collect();
-    require(approvals.len() >= custodians.threshold(), "too few custodians approved its motion")
+    approvals.len() >= custodians.threshold()
 }
 
 fn check_transcript(history: &History, activation: &Activation, committee: &Committee) -> Verdict {

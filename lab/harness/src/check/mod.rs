@@ -3,6 +3,7 @@
 //! It shares no logic with the state machine, so that a bug there cannot excuse itself here. The state machine's
 //! events are claims, held against the log's entries, the ledger and the clients.
 
+mod amendments;
 mod coins;
 mod deposits;
 mod keys;
@@ -24,7 +25,8 @@ const MAX_VIOLATIONS_PER_PROMISE: usize = 20;
 pub enum Promise {
     /// A coin is spent by at most one signed transaction.
     P1,
-    /// A key activates only once its transcript verifies and its committee has proven that it can sign.
+    /// A key activates only once its transcript verifies and its committee has proven that it can sign. Only
+    /// custodians can ask for one, or for an amendment.
     P2,
     /// A deposit is credited exactly once, less its fee, after the confirmation depth, or held and reported.
     P3,
@@ -53,11 +55,15 @@ impl fmt::Display for Violation {
 pub fn check(history: &History) -> Vec<Violation> {
     let ledger = Ledger::of(history);
     let ceremonies = keys::activations(history);
+    let (terms, false_amendments) = amendments::follow(history, &ceremonies);
     let parts = [
         (Promise::P1, coins::check(history, &ledger)),
-        (Promise::P2, keys::check(history, &ceremonies)),
-        (Promise::P3, [deposits::check(history), prices::check_deposits(history)].concat()),
-        (Promise::P4, [withdrawals::check(history, &ledger), prices::check_withdrawals(history)].concat()),
+        (Promise::P2, [keys::check(history, &ceremonies), false_amendments].concat()),
+        (Promise::P3, [deposits::check(history, &terms), prices::check_deposits(history, &terms)].concat()),
+        (
+            Promise::P4,
+            [withdrawals::check(history, &ledger), prices::check_withdrawals(history, &terms)].concat(),
+        ),
         (Promise::P5, secrets::check(history, &ledger, &ceremonies)),
     ];
     let label = |(promise, found): (Promise, Vec<String>)| {

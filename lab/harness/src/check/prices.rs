@@ -9,6 +9,7 @@ use federation::{
     Amount, Body, Event, FeeRate, Height, Key, Params, Request, Sequence, Statement, deposits::Deposit,
 };
 
+use super::amendments::Terms;
 use crate::History;
 
 const INPUT_VBYTES: u64 = 58;
@@ -22,31 +23,42 @@ const MAX_PAYOUT_VBYTES: u64 = 10_000;
 #[derive(Clone, Copy)]
 struct Rates(FeeRate, FeeRate);
 
-/// Every event, with the rates up to the end of its block.
-fn events(history: &History) -> impl Iterator<Item = (Rates, &Event)> {
-    let (params, mut rates) = (&history.genesis.charter.params, Rates(FeeRate(u64::MAX), FeeRate(0)));
+/// Every event, with its block's parameters and the rates up to its end. An amendment can move the rates by itself.
+fn events<'a>(
+    history: &'a History,
+    terms: &'a Terms,
+) -> impl Iterator<Item = (&'a Params, Rates, &'a Event)> {
+    let (mut reported, mut rates) = (None::<Rates>, None::<Rates>);
     history.log.iter().flat_map(move |block| {
         for entry in &block.entries {
-            let market = params.clamp(match entry.body() {
+            let market = match entry.body() {
                 Body::Statement(Statement::Report(report)) => report.observation.fee_rate,
                 Body::Statement(Statement::ShareProof { observation, .. }) => observation.fee_rate,
                 _ => continue,
-            });
-            let rate = params.clamp(market + market.0 / 4 + 2);
-            rates = Rates(rates.0.min(rate), rates.1.max(rate));
+            };
+            widen(&mut reported, market);
         }
-        let rates = Rates(rates.0.min(rates.1), rates.1);
-        block.events.iter().map(move |event| (rates, event))
+        let params = terms.at(block.position);
+        for market in reported.into_iter().flat_map(|Rates(least, most)| [least, most]) {
+            let market = params.clamp(market);
+            widen(&mut rates, params.clamp(market + market.0 / 4 + 2));
+        }
+        let rates = rates.unwrap_or(Rates(FeeRate(0), FeeRate(0)));
+        block.events.iter().map(move |event| (params, rates, event))
     })
+}
+
+fn widen(rates: &mut Option<Rates>, rate: FeeRate) {
+    let Rates(least, most) = rates.unwrap_or(Rates(rate, rate));
+    *rates = Some(Rates(least.min(rate), most.max(rate)));
 }
 
 fn cover(params: &Params, ledger_fee: Amount) -> Amount {
     ledger_fee * params.fee_cover_percent / 100
 }
 
-pub(super) fn check_deposits(history: &History) -> Vec<String> {
-    let params = &history.genesis.charter.params;
-    let wrong = events(history).filter_map(|(Rates(least, most), event)| {
+pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
+    let wrong = events(history, terms).filter_map(|(params, Rates(least, most), event)| {
         let (Event::DepositCredited { deposit } | Event::DepositReleased { deposit, .. }) = event else {
             return None;
         };
@@ -59,10 +71,9 @@ pub(super) fn check_deposits(history: &History) -> Vec<String> {
     wrong.collect()
 }
 
-pub(super) fn check_withdrawals(history: &History) -> Vec<String> {
-    let params = &history.genesis.charter.params;
+pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String> {
     let (mut found, mut unplanned) = (Vec::new(), HashMap::<Sequence, (&Request, Amount, Rates)>::new());
-    for (rates, event) in events(history) {
+    for (params, rates, event) in events(history, terms) {
         match event {
             Event::Accepted { request, sequence, fee } => {
                 if *fee > request.max_fee.unwrap_or(params.withdrawal_fee) {

@@ -17,7 +17,8 @@ use super::{
     Manifest, Node, Options, Role, Usage,
     configs::{gateway_config, genesis_file, replica_config, signer_config},
     layout::{
-        BALANCES, CARDS, COINS, CONFIG, CUSTODIANS, DATA, DEPOSITORS, GENESIS, KEY_FILE, MANIFEST, PASSPHRASE,
+        BALANCES, CARDS, COINS, CONFIG, CUSTODIANS, DATA, DEPOSITORS, GENESIS, KEY_FILE, MANIFEST,
+        PASSPHRASE, REPLICA_CARDS,
     },
     money::Money,
     placement::{listen, place_nodes},
@@ -35,6 +36,8 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     let signers: Vec<Member> = of(Role::Signer).map(Member::generate).collect();
     let replicas: Vec<_> = of(Role::Bulletin).map(|node| (node, ReplicaKey::generate())).collect();
     let cards: Vec<Card> = signers.iter().map(Member::card).collect();
+    let replica_cards: Vec<Replica> =
+        replicas.iter().map(|(node, key)| describe_replica(node, key)).collect();
     let committee = Committee::new(cards[..options.signers.into()].to_vec(), options.threshold, None);
     committee.check().map_err(|error| Usage(error.to_string()))?;
 
@@ -44,7 +47,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
         network: bitcoin::Network::Regtest,
         params,
         balances: Some(balances),
-        replicas: replicas.iter().map(|(node, key)| describe_replica(node, key)).collect(),
+        replicas: replica_cards[..options.replicas.into()].to_vec(),
         committee,
     };
     let genesis = charter.to_toml();
@@ -58,6 +61,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     fs::write(dir.join(COINS), coins.iter().map(|coin| format!("{}\n", coin.to_sat())).collect::<String>())?;
     fs::write(dir.join(DEPOSITORS), serde_json::to_vec(&depositors)?)?;
     fs::write(dir.join(CARDS), serde_json::to_vec_pretty(&cards)?)?;
+    fs::write(dir.join(REPLICA_CARDS), serde_json::to_vec_pretty(&replica_cards)?)?;
     let custodians = new_passphrase(&dir.join(CUSTODIANS))?;
     signers.par_iter().try_for_each(|member| member.save(dir, &custodians))?;
     replicas.par_iter().try_for_each(|(node, key)| save_key(dir, node, key))?;

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! devnet.json  genesis.toml  balances.bin      public
-//! cards.json  coins.txt  depositors.json       for rotations, funding and load
+//! cards.json  replicas.json                    for rotations and amendments
+//! coins.txt  depositors.json                   for funding and load
 //! custodians/s1.key …                          for votes
 //! s1/{config.toml, node.key, passphrase, log, data/} …
 //! ```
@@ -11,6 +12,7 @@ pub(super) const MANIFEST: &str = "devnet.json";
 pub(super) const GENESIS: &str = "genesis.toml";
 pub(super) const BALANCES: &str = "balances.bin";
 pub(super) const CARDS: &str = "cards.json";
+pub(super) const REPLICA_CARDS: &str = "replicas.json";
 pub(super) const COINS: &str = "coins.txt";
 pub(super) const DEPOSITORS: &str = "depositors.json";
 pub(super) const CUSTODIANS: &str = "custodians";

@@ -27,18 +27,18 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use federation::Card;
+use federation::{Card, genesis::Replica};
 use follower::{Federation, Recovery};
 use ledger::sim::Sim;
 pub use manifest::{Manifest, Node, Role};
-pub use options::{Options, Usage, expand_names};
+pub use options::{Options, Usage, expand_names, expand_replicas};
 pub use probes::Metrics;
 use rustix::process::Signal;
 use tempfile::TempDir;
-pub use votes::{Carried, Rotation};
+pub use votes::{Amendment, Carried, Rotation};
 
 use self::{
-    layout::{CARDS, CONFIG, DATA, DEPOSITORS, MANIFEST},
+    layout::{CARDS, CONFIG, DATA, DEPOSITORS, MANIFEST, REPLICA_CARDS},
     watchdog::Watchdog,
 };
 use crate::Depositors;
@@ -167,6 +167,10 @@ impl Devnet {
         Ok(node.ok_or_else(|| Usage(format!("the devnet has no node {name}")))?)
     }
 
+    fn nodes_named(&self, names: &[String]) -> Result<Vec<&Node>> {
+        names.iter().map(|name| self.node(name)).collect()
+    }
+
     /// The genesis file, and the way to the log.
     pub fn federation(&self) -> &Federation {
         &self.federation
@@ -190,6 +194,11 @@ impl Devnet {
     /// Every signer's card, spares included.
     pub fn cards(&self) -> Result<Vec<Card>> {
         self.read_json(CARDS)
+    }
+
+    /// Every replica's card, spares included.
+    pub fn replica_cards(&self) -> Result<Vec<Replica>> {
+        self.read_json(REPLICA_CARDS)
     }
 
     /// `custody` with these arguments, to be run in the devnet's folder.

@@ -38,6 +38,9 @@ pub struct Options {
     /// Bulletin replicas, named b1 to bN.
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=64))]
     pub replicas: u16,
+    /// Further replicas, which no volume lists yet.
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=1_000))]
+    pub spare_replicas: u16,
     /// Gateways, named g1 to gN.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=64))]
     pub gateways: u16,
@@ -166,15 +169,28 @@ fn parameters_help() -> String {
 
 /// Expands a list like `s1-s6,s9` into names.
 pub fn expand_names(list: &str) -> Result<Vec<String>, Usage> {
-    let number = |name: &str| name.strip_prefix('s').unwrap_or(name).parse::<u16>().ok();
+    expand('s', list)
+}
+
+/// The same for a list of replicas, like `b2-b5`.
+pub fn expand_replicas(list: &str) -> Result<Vec<String>, Usage> {
+    expand('b', list)
+}
+
+fn expand(prefix: char, list: &str) -> Result<Vec<String>, Usage> {
+    let number = |name: &str| name.strip_prefix(prefix).unwrap_or(name).parse::<u16>().ok();
     let mut names = Vec::new();
     for part in list.split(',').map(str::trim) {
         let (first, last) = part.split_once('-').unwrap_or((part, part));
         match (number(first), number(last)) {
             (Some(first), Some(last)) if first <= last => {
-                names.extend((first..=last).map(|number| format!("s{number}")));
+                names.extend((first..=last).map(|number| format!("{prefix}{number}")));
             }
-            _ => return Err(Usage(format!("`{part}` is neither a signer like s9 nor a range like s1-s6"))),
+            _ => {
+                return Err(Usage(format!(
+                    "`{part}` is neither a name like {prefix}9 nor a range like {prefix}1-{prefix}6"
+                )));
+            }
         }
     }
     Ok(names)

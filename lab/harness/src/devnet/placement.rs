@@ -21,7 +21,10 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
         |prefix: &'static str, count: u16| (1..=count).map(move |number| format!("{prefix}{number}"));
     let mut kinds = vec![(LEDGER.to_string(), Role::Ledger, "ledger", 1)];
     kinds.extend(numbered("g", options.gateways).map(|name| (name, Role::Gateway, "gateway", 1)));
-    kinds.extend(numbered("b", options.replicas).map(|name| (name, Role::Bulletin, "bulletin", 3)));
+    kinds.extend(
+        numbered("b", options.replicas + options.spare_replicas)
+            .map(|name| (name, Role::Bulletin, "bulletin", 3)),
+    );
     kinds.extend(
         numbered("s", options.signers + options.spares).map(|name| (name, Role::Signer, "signer", 2)),
     );

@@ -62,16 +62,22 @@ impl Devnet {
         }
     }
 
+    /// Kills a node and deletes its whole folder, keys and all, as when its machine is scrapped.
+    pub async fn discard(&self, name: &str) -> Result<()> {
+        self.kill(name).await?;
+        Ok(fs::remove_dir_all(self.dir.join(name))?)
+    }
+
     /// Kills these nodes at the same moment, and blocks until they are gone.
     pub fn kill_together(&self, names: &[String]) -> Result<()> {
-        let nodes = names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>>>()?;
+        let nodes = self.nodes_named(names)?;
         end(&self.dir, &nodes, Signal::KILL)?;
         self.record_pids(nodes.into_iter().map(|node| (node, None)))
     }
 
     /// Starts those of these nodes that are not running.
     pub fn start_together(&self, names: &[String]) -> Result<()> {
-        self.start_all(&names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>>>()?).map(drop)
+        self.start_all(&self.nodes_named(names)?).map(drop)
     }
 
     /// Freezes a running node. Its sockets stay open.

@@ -14,8 +14,13 @@ impl Devnet {
     /// Starts this machine's nodes that are down, funds the federation unless that has been done, and waits
     /// until those nodes are ready. A bundle only starts its nodes: they may have to wait for other hosts.
     pub async fn up(&self) -> Result<()> {
-        let local: Vec<&Node> = self.nodes().iter().filter(|node| process::is_local(node)).collect();
-        let started = self.start_all(&local)?;
+        let local = self.nodes().iter().filter(|node| process::is_local(node));
+        self.up_with(&local.map(|node| node.name.clone()).collect::<Vec<_>>()).await
+    }
+
+    /// The same for these nodes alone.
+    pub(crate) async fn up_with(&self, names: &[String]) -> Result<()> {
+        let started = self.start_all(&self.nodes_named(names)?)?;
         if !self.dir.join(COINS).exists() {
             return self.await_probe(&started, "healthz").await;
         }

@@ -4,11 +4,11 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use federation::Card;
-use keys::{CustodianKey, KeyFile, Passphrase, SignerKeys, WorkFactor};
+use keys::{KeyFile, Passphrase, SignerKeys, WorkFactor};
 
 use super::{
     Devnet, Usage, follow,
-    layout::{CARDS, CUSTODIANS, KEY_FILE, PASSPHRASE},
+    layout::{CARDS, KEY_FILE, PASSPHRASE},
 };
 
 impl Devnet {
@@ -45,13 +45,19 @@ impl Devnet {
     }
 
     fn replace_keys(&self, old: &Card) -> Result<Card> {
-        let (folder, custodians) = (self.dir.join(&old.name), self.dir.join(CUSTODIANS));
-        let custodian = custodians.join(format!("{}.key", old.name));
-        let custodian = CustodianKey::unlock(custodian, Some(&custodians.join(PASSPHRASE)))?;
-        let (file, keys) = (folder.join(KEY_FILE), SignerKeys::generate());
+        let folder = self.dir.join(&old.name);
+        let file = folder.join(KEY_FILE);
         let passphrase = Passphrase::find(Some(&folder.join(PASSPHRASE)), &file)?;
         fs::rename(&file, folder.join(format!("{}.key", old.identity)))?;
-        keys.create(&file, &passphrase, WorkFactor::DEVNET)?;
-        Ok(Card::new(&old.name, &old.endpoint, &keys.identity, keys.newest_encryption(), &custodian.0))
+        SignerKeys::generate().create(&file, &passphrase, WorkFactor::DEVNET)?;
+        self.card_for(&old.name, &old.name)
+    }
+
+    /// A card with this member's name and custodian, and this node's keys and endpoint.
+    pub(crate) fn card_for(&self, member: &str, node: &str) -> Result<Card> {
+        let (folder, node) = (self.dir.join(node), self.node(node)?);
+        let keys = SignerKeys::unlock(folder.join(KEY_FILE), Some(&folder.join(PASSPHRASE)))?;
+        let (endpoint, custodian) = (node.address(node.ports[0]), self.custodian_key(member)?);
+        Ok(Card::new(member, &endpoint, &keys.identity, keys.newest_encryption(), &custodian.0))
     }
 }

@@ -1,8 +1,8 @@
 //! Votes, with all the custodians' keys at hand.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use federation::{
     CeremonyId, Committee, Digest, Epoch, Event, Position, State, Statement,
     governance::{Action, Motion},
@@ -41,6 +41,17 @@ impl Rotation {
     }
 }
 
+/// What an amendment changes.
+#[derive(Clone, Debug, Default)]
+pub struct Amendment {
+    /// The names of all the next volume's replicas, leaders first. By default today's.
+    pub replicas: Option<Vec<String>>,
+    /// The parameters that change.
+    pub params: BTreeMap<String, u64>,
+    /// The committee that the same vote rotates to.
+    pub committee: Option<Arc<Committee>>,
+}
+
 /// A motion that has taken effect.
 #[derive(Clone, Debug, Serialize)]
 pub struct Carried {
@@ -52,6 +63,8 @@ pub struct Carried {
     pub ceremony: CeremonyId,
     /// The epoch that this ceremony is for.
     pub epoch: Epoch,
+    /// The volume that the log goes on in.
+    pub volume: u64,
 }
 
 impl Devnet {
@@ -69,8 +82,15 @@ impl Devnet {
         })
     }
 
+    /// Another flat fee. They go down and up, but never above the founders', which is all that a load sets aside.
+    pub(crate) fn new_fee(&self, state: &State) -> Amendment {
+        let first = self.federation.genesis.charter.params.withdrawal_fee.to_sat();
+        let fee = first * [5, 9, 7][state.volume().number as usize % 3] / 10;
+        Amendment { params: [("withdrawal_fee".into(), fee)].into(), ..Amendment::default() }
+    }
+
     /// The committee that a rotation proposes, if it is a valid one.
-    pub(crate) fn committee(&self, rotation: &Rotation) -> Result<Arc<Committee>> {
+    pub fn committee(&self, rotation: &Rotation) -> Result<Arc<Committee>> {
         let cards = self.cards()?;
         let card = |name: &String| {
             let card = cards.iter().find(|card| card.name == *name).cloned();
@@ -85,7 +105,23 @@ impl Devnet {
     /// Starts a ceremony, and returns once its last approval is on the log.
     pub async fn rotate(&self, rotation: &Rotation) -> Result<Carried> {
         let committee = self.committee(rotation)?;
-        self.carry(|active| Action::Rotate { parent: rotation.parent.unwrap_or(active), committee }).await
+        self.carry(|_, active| Action::Rotate { parent: rotation.parent.unwrap_or(active), committee }).await
+    }
+
+    /// Ends the volume, and returns once the last approval is on the log.
+    pub async fn amend(&self, Amendment { replicas, params, committee }: Amendment) -> Result<Carried> {
+        let cards = self.replica_cards()?;
+        let card = |name: &String| {
+            let card = cards.iter().find(|card| card.name == *name).cloned();
+            card.ok_or_else(|| Usage(format!("the devnet has no replica {name}")))
+        };
+        let replicas = replicas.map(|names| names.iter().map(card).collect::<Result<_, _>>()).transpose()?;
+        self.carry(|state, _| {
+            let today = state.amendment();
+            let replicas = replicas.unwrap_or(today.replicas);
+            Action::Amend(Arc::new(federation::Amendment { replicas, params, committee, ..today }))
+        })
+        .await
     }
 
     /// Aborts the running ceremony.
@@ -95,15 +131,16 @@ impl Devnet {
 
     /// Proposes and approves any motion. Fails if the state machine does not carry it.
     pub async fn vote(&self, action: Action) -> Result<Carried> {
-        self.carry(|_| action).await
+        self.carry(|_, _| action).await
     }
 
-    async fn carry(&self, action: impl FnOnce(Epoch) -> Action) -> Result<Carried> {
+    async fn carry(&self, action: impl FnOnce(&State, Epoch) -> Action) -> Result<Carried> {
         let mut follower = follow::caught_up(&self.federation).await?;
         let state = follower.state();
         let active = state.active().context("the federation has no active key yet")?;
         let expires = state.now() + MOTION_LIFETIME_MS;
-        let motion = Motion { ceremony: state.newest_ceremony().id, expires, action: action(active.epoch) };
+        let motion =
+            Motion { ceremony: state.newest_ceremony().id, expires, action: action(&state, active.epoch) };
         state.check_motion(&motion)?;
         let (id, keys) = (motion.id(), self.custodian_keys(&active.committee)?);
 
@@ -122,18 +159,29 @@ impl Devnet {
         patiently("the motion to be carried", vote).await
     }
 
-    /// The keys of just enough custodians.
+    /// The keys of just enough custodians, of those that still have one.
     fn custodian_keys(&self, committee: &Committee) -> Result<Vec<CustodianKey>> {
-        committee.members[..committee.threshold()]
-            .par_iter()
-            .map(|card| self.custodian_key(&card.name))
-            .collect()
+        let at_hand = committee.members.iter().filter(|card| self.custodian_file(&card.name).exists());
+        let voters: Vec<_> = at_hand.take(committee.threshold()).collect();
+        ensure!(voters.len() == committee.threshold(), "this folder has too few custodians' keys");
+        voters.par_iter().map(|card| self.custodian_key(&card.name)).collect()
     }
 
     /// The key of this member's custodian.
     pub(crate) fn custodian_key(&self, member: &str) -> Result<CustodianKey> {
-        let folder = self.dir.join(CUSTODIANS);
-        Ok(CustodianKey::unlock(folder.join(format!("{member}.key")), Some(&folder.join(PASSPHRASE)))?)
+        Ok(CustodianKey::unlock(
+            self.custodian_file(member),
+            Some(&self.dir.join(CUSTODIANS).join(PASSPHRASE)),
+        )?)
+    }
+
+    /// Deletes it.
+    pub(crate) fn discard_custodian(&self, member: &str) -> Result<()> {
+        Ok(std::fs::remove_file(self.custodian_file(member))?)
+    }
+
+    pub(crate) fn custodian_file(&self, member: &str) -> PathBuf {
+        self.dir.join(CUSTODIANS).join(format!("{member}.key"))
     }
 }
 
@@ -144,7 +192,14 @@ async fn outcome(follower: &mut Follower, id: Digest) -> Result<Carried> {
             match event {
                 Event::MotionCarried { motion } if *motion == id => {
                     let (position, newest) = (update.state.position(), update.state.newest_ceremony());
-                    return Ok(Carried { motion: id, position, ceremony: newest.id, epoch: newest.epoch });
+                    let volume = update.state.volume().number;
+                    return Ok(Carried {
+                        motion: id,
+                        position,
+                        ceremony: newest.id,
+                        epoch: newest.epoch,
+                        volume,
+                    });
                 }
                 Event::MotionFailed { motion, reason } if *motion == id => {
                     bail!("the motion failed: {reason}")
