@@ -66,6 +66,7 @@ fn main() -> ExitCode {
             (None, FaultProfile::HostileLedger) => Scenario::hostile_ledger(seed),
             (None, FaultProfile::PatientLedger) => Scenario::patient_ledger(seed),
             (None, FaultProfile::Priced) => Scenario::priced(seed),
+            (None, FaultProfile::Amendments) => Scenario::amendments(seed),
             (None, FaultProfile::Greedy) => Scenario::greedy(seed),
         };
         let outcome = simulator::run(scenario, trace);

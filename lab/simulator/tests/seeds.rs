@@ -66,6 +66,11 @@ fn a_greedy_member_is_voted_out_and_a_greedy_account_gets_nobody_refused() {
     (0..6).into_par_iter().map(Scenario::greedy).for_each(passes);
 }
 
+#[test]
+fn the_first_seeds_with_amendments_keep_every_promise() {
+    (0..16).into_par_iter().map(Scenario::amendments).for_each(passes);
+}
+
 fn passes(scenario: Scenario) {
     let seed = scenario.seed;
     let failures = run(scenario, Trace::Off).failures;

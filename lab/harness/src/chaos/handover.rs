@@ -7,10 +7,15 @@ use federation::{CeremonyId, Epoch, State, ceremony};
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    Blow, World,
-    script::{Fault, Kind, Phase},
+    Blow, Plan, World,
+    script::{Fault, FaultProfile, Kind, Phase},
 };
-use crate::{Role, lock, network::Effect};
+use crate::{
+    Role, Rotation,
+    devnet::{Amendment, Carried},
+    lock,
+    network::Effect,
+};
 
 /// Healthy members end a phase sooner than a process can be killed. During a ceremony their entries therefore
 /// take this much longer to reach the log.
@@ -25,28 +30,30 @@ pub(super) struct Handover {
 
 impl Handover {
     /// Returns once the old key has retired and every fault has ended.
-    pub(super) async fn run(
-        world: &Arc<World>,
-        old: Epoch,
-        faults: Vec<Fault>,
-        replace: usize,
-    ) -> Result<()> {
+    pub(super) async fn run(world: &Arc<World>, old: Epoch, faults: Vec<Fault>, plan: &Plan) -> Result<()> {
         let rolled_back = faults.iter().filter(|fault| fault.kind == Kind::RollBack);
         let rolled_back: Vec<String> = rolled_back.flat_map(|fault| fault.nodes.clone()).collect();
         world.machines.hands().await.back_up(&rolled_back)?;
 
         let mut this =
             Self { world: Arc::clone(world), old, waiting: faults.into(), running: JoinSet::new() };
-        while !this.try_ceremony(replace).await? {}
+        let amends = plan.profile == FaultProfile::Amendments;
+        let mut is_active = this.try_ceremony(plan.replace.into(), amends).await?;
+        while !is_active {
+            is_active = this.try_ceremony(plan.replace.into(), false).await?;
+        }
         for phase in [Phase::Grace, Phase::Sweeping, Phase::Retired] {
             this.await_state(&format!("the phase {phase:?}"), |state| Phase::of(state, old) >= phase).await?;
             this.let_loose(phase);
+            if amends && phase == Phase::Grace {
+                world.amend(None).await?;
+            }
         }
         this.await_calm().await
     }
 
     /// Says whether the key was activated. Faults may abort a ceremony, but one that meets none must succeed.
-    async fn try_ceremony(&mut self, replace: usize) -> Result<bool> {
+    async fn try_ceremony(&mut self, replace: usize, amends: bool) -> Result<bool> {
         let (world, faults_before) = (Arc::clone(&self.world), self.waiting.len());
         let (devnet, state) = (&world.machines.devnet, world.recorder.catch_up().await?);
         let id = CeremonyId(state.newest_ceremony().id.0 + 1);
@@ -54,7 +61,10 @@ impl Handover {
         let _lag = world.network.impose(&signers, &replicas, Effect::Delay(CEREMONY_LAG))?;
         self.let_loose(Phase::Voting);
         let rotation = devnet.replacement(&state, replace)?;
-        let (_, state) = tokio::try_join!(devnet.rotate(&rotation), self.accompany(id))?;
+        let vote = async {
+            if amends { world.amend(Some(&rotation)).await } else { devnet.rotate(&rotation).await }
+        };
+        let (_, state) = tokio::try_join!(vote, self.accompany(id))?;
 
         let Some(ceremony::Phase::Aborted { reason, failed }) = state.ceremony(id).map(|it| &it.phase) else {
             return Ok(true);
@@ -113,6 +123,18 @@ impl Handover {
 }
 
 impl World {
+    /// Changes the fee. With a rotation, a spare also takes the place of the first replica, which leads.
+    async fn amend(&self, rotation: Option<&Rotation>) -> Result<Carried> {
+        let (devnet, state) = (&self.machines.devnet, self.recorder.state());
+        let (all, today) = (devnet.names(Role::Bulletin), &state.volume().replicas);
+        let next = all.into_iter().skip_while(|name| *name != today[0].name).skip(1).take(today.len());
+        let committee = rotation.map(|rotation| devnet.committee(rotation)).transpose()?;
+        let replicas = rotation.map(|_| next.collect());
+        let carried = devnet.amend(Amendment { replicas, committee, ..devnet.new_fee(&state) }).await?;
+        (self.say)(format!("volume {} is open", carried.volume));
+        Ok(carried)
+    }
+
     fn note(&self, fault: &Fault, old: Epoch) {
         let state = self.recorder.state();
         let (hit, Fault { kind, nodes, duration_ms, .. }) = (Phase::of(&state, old), fault);

@@ -157,6 +157,12 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
         let options = Options { regions: true, link_mbit: greedy::SHAPE.link_mbit, ..options.clone() };
         return (options, Plan { lies: Vec::new(), ..plan });
     }
+    if plan.profile == FaultProfile::Amendments {
+        return (
+            Options { spare_replicas: options.spare_replicas.max(plan.handovers), ..options.clone() },
+            plan,
+        );
+    }
     if !plan.profile.is_hostile_ledger() {
         let regions = options.regions || plan.profile == FaultProfile::ThinLinks;
         let link_mbit = thin_links(options).link_mbit.filter(|_| plan.profile == FaultProfile::ThinLinks);
@@ -203,7 +209,7 @@ impl World {
         let load = self.recorder.load_with(profile, Habits { on_503, ..Habits::default() }).await?;
         tokio::time::sleep(WARM_UP).await;
         for old in (0..plan.handovers.into()).map(Epoch) {
-            Handover::run(self, old, script.handover(), plan.replace.into()).await?;
+            Handover::run(self, old, script.handover(), plan).await?;
             self.await_health().await?;
             (self.say)(format!("epoch {old} has retired, and every node is ready"));
         }

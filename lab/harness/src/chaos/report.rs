@@ -40,6 +40,8 @@ pub struct Report {
     pub failures: Vec<String>,
     /// Handovers that completed.
     pub handovers: usize,
+    /// Amendments that were carried.
+    pub amendments: usize,
     /// Ceremonies that faults aborted. Each was tried again.
     pub aborted_ceremonies: usize,
     /// Requests.
@@ -84,6 +86,7 @@ impl Report {
     fn count(&mut self, history: &History) {
         let count = |test: fn(&Event) -> bool| history.events().filter(|(_, event)| test(event)).count();
         self.handovers = count(|event| matches!(event, Event::Retired { .. }));
+        self.amendments = count(|event| matches!(event, Event::VolumeOpened { .. }));
         self.aborted_ceremonies = count(|event| matches!(event, Event::CeremonyAborted { .. }));
         let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted(_));
         self.accepted = history.exchanges.iter().filter(|it| it.answers.iter().any(is_accepted)).count();

@@ -79,6 +79,8 @@ pub enum FaultProfile {
     Priced,
     /// One member, replica, gateway, account and outsider each take all that they can, in four regions at 100 Mbit/s.
     Greedy,
+    /// The classic faults, while each handover's vote also replaces a replica and changes the fee.
+    Amendments,
 }
 
 /// What can go wrong.
@@ -150,7 +152,7 @@ impl FaultProfile {
     /// The kinds that it draws from.
     pub(super) fn kinds(self) -> Vec<Kind> {
         match self {
-            Self::Classic | Self::ThinLinks => {
+            Self::Classic | Self::ThinLinks | Self::Amendments => {
                 let all = <Kind as clap::ValueEnum>::value_variants().iter().copied();
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }
@@ -205,10 +207,10 @@ pub(super) struct Script {
 impl Script {
     pub(super) fn new(devnet: &Devnet, mut rng: ChaCha8Rng, kinds: &[Kind]) -> Self {
         let (replicas, charter) = (devnet.names(Role::Bulletin), &devnet.federation().genesis.charter);
-        let signers = devnet.names(Role::Signer);
+        let (signers, may_fail) = (devnet.names(Role::Signer), (charter.replicas.len() - 1) / 3);
         Self {
             exposed: signers.choose_multiple(&mut rng, MAX_EXPOSED_SIGNERS).cloned().collect(),
-            unreliable: replicas.choose_multiple(&mut rng, (replicas.len() - 1) / 3).cloned().collect(),
+            unreliable: replicas.choose_multiple(&mut rng, may_fail).cloned().collect(),
             kinds: kinds.to_vec(),
             signers,
             gateways: devnet.names(Role::Gateway),
@@ -282,7 +284,7 @@ impl Script {
             Kind::Partition | Kind::Mute | Kind::Deaf | Kind::Lag | Kind::LostReplies => &self.exposed,
             _ => &self.signers,
         };
-        let spare = [self.committee.max_faulty(), (self.replicas.len() - 1) / 3, self.gateways.len() - 1];
+        let spare = [self.committee.max_faulty(), self.unreliable.len(), self.gateways.len() - 1];
         let mut nodes = Vec::new();
         while nodes.is_empty() {
             for (role, spare) in [signers, replicas, &self.gateways].into_iter().zip(spare) {

@@ -157,6 +157,7 @@ impl World {
             (self.is_settled_on_chain(state), "the settled block is not on the chain"),
             (settled > self.people.last_order_tip, "blocks do not settle"),
             (self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
+            (self.has_amended(state), "an amendment has not been carried"),
             (self.people.undecided.is_empty(), "a request is undecided"),
             (stuck.count() == 0, "a planned transaction has not settled"),
         ];
@@ -184,7 +185,9 @@ impl World {
                 harness::hostile::judge(&history, &self.findings.upsets_us).iter().map(ToString::to_string),
             );
         }
-        if self.scenario.params.fee_cover_percent > 0 {
+        if self.scenario.params.fee_cover_percent > 0
+            || self.faults.forked_at.is_none() && !self.scenario.amendments.is_empty()
+        {
             failures.extend(self.audit().err().map(|failure| format!("Audit is broken: {failure}")));
         }
         if self.findings.signed_without_mandate {
@@ -199,6 +202,7 @@ impl World {
         if !self.replays_alike() {
             failures.push("a replay from genesis gives another state than going on from snapshots".into());
         }
+        self.count_fork_near_amendment();
         failures.append(&mut self.findings.failures);
         let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
@@ -332,6 +336,7 @@ fn milestone(event: &Event) -> Option<&'static str> {
         Event::DepositHeld { .. } => "deposits held",
         Event::DepositReleased { .. } => "deposits released",
         Event::Retired { .. } => "handovers completed",
+        Event::VolumeOpened { .. } => "amendments carried",
         Event::CeremonyAborted { .. } => "ceremonies aborted",
         Event::DealerExcluded { reason: Exclusion::Silent, .. } => "dealers excluded: silent",
         Event::DealerExcluded { reason: Exclusion::InvalidDealing, .. } => {

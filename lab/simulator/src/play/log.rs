@@ -97,6 +97,9 @@ impl World {
         branch.blocks.push(Arc::clone(&block));
         branch.is_hurried = false;
 
+        if block.state.volume() != before.volume() {
+            self.change_volume();
+        }
         for event in &block.record.events {
             self.note_event(index, block.record.position, event);
         }

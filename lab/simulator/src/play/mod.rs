@@ -1,6 +1,7 @@
 //! What happens. Each file adds to [`World`] the methods for one of its parts, and `happen` gives each thing on the
 //! agenda to one of them, until the judge says that the run is over.
 
+mod amendments;
 mod capacity;
 mod chain;
 mod faults;
@@ -58,6 +59,7 @@ impl World {
             Due::TipTimeout(number) => self.time_out_tip(number),
             Due::Mine => self.mine(),
             Due::Order(order) => self.carry_out(*order),
+            Due::Amend(amendment) => self.send_amendment(amendment),
             Due::Round => {
                 self.look_after_money();
                 self.govern();

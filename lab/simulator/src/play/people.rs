@@ -90,7 +90,10 @@ impl World {
     pub fn carry_out(&mut self, order: Order) {
         let state = self.log.state();
         let is_forked = self.log.branches.len() > 1;
-        if !is_forked && (self.has_handed_over(&state) || self.people.orders >= self.scenario.max_orders) {
+        if !is_forked
+            && (self.has_handed_over(&state) && self.has_amended(&state)
+                || self.people.orders >= self.scenario.max_orders)
+        {
             return;
         }
         self.people.orders += 1;
@@ -155,10 +158,11 @@ impl World {
             return;
         }
         let action = if state.is_halted() { Some(self.resumption(&state)) } else { self.rotation(&state) };
-        if let Some(action) = action {
+        if state.is_halted() || !self.amend_instead(&state, action.as_ref().and_then(Action::committee)) {
+            let Some(action) = action else { return };
             self.vote(&state, action);
-            self.people.next_vote = self.now + ms(1_500) + self.up_to(ms(3_000));
         }
+        self.people.next_vote = self.now + ms(1_500) + self.up_to(ms(3_000));
     }
 
     fn resumption(&self, state: &State) -> Action {
@@ -188,6 +192,10 @@ impl World {
 
     /// Custodians' keys are cold, so a threshold of them can vote whatever has become of the signers.
     pub fn vote(&mut self, state: &State, action: Action) {
+        self.vote_on(0, state, action);
+    }
+
+    pub fn vote_on(&mut self, branch: usize, state: &State, action: Action) {
         let Some(committee) = state.active().map(|active| &active.committee) else { return };
         let motion = Motion {
             ceremony: state.newest_ceremony().id,
@@ -199,7 +207,7 @@ impl World {
                 if index == 0 { Statement::Propose(motion.clone()) } else { Statement::Approve(motion.id()) };
             let entry =
                 statement.seal(state, &self.people.operators[self.people.member(&card.identity)].custodian);
-            self.after(ms(10) * index as u32, Due::Append(0, entry));
+            self.after(ms(10) * index as u32, Due::Append(branch, entry));
         }
     }
 

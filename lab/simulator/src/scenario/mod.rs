@@ -1,5 +1,6 @@
 //! All that a seed fixes before a run starts.
 
+mod amendments;
 mod faults;
 mod greedy;
 mod hostile;
@@ -43,6 +44,8 @@ pub struct Scenario {
     pub(crate) plot: Vec<Lie>,
     /// Each strikes when its phase is entered for the time given, from 0.
     pub(crate) faults: Vec<(Phase, usize, Fault)>,
+    /// For each amendment, the faults that strike around its first vote.
+    pub(crate) amendments: Vec<Vec<Fault>>,
     /// How long a [`Fault::Absence`] lasts.
     pub(crate) absence: Duration,
     /// Whether signers are switched off as soon as the federation no longer needs them.
@@ -82,12 +85,17 @@ pub(crate) struct Lineup {
 impl Scenario {
     /// The scenario of a seed.
     pub fn draw(seed: u64) -> Self {
+        Self::draw_in(seed, |drawn| drawn)
+    }
+
+    /// The same, in a climate that may be chosen.
+    fn draw_in(seed: u64, choose: impl FnOnce(Climate) -> Climate) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let climate = match rng.gen_range(0..10) {
+        let climate = choose(match rng.gen_range(0..10) {
             0..4 => Climate::Tolerable,
             4..9 => Climate::Severe,
             _ => Climate::Forked,
-        };
+        });
         let committees = draw_committees(rng);
         let faults = draw_faults(climate, committees.len() - 1, rng);
         let goes_deep = faults.iter().any(|(.., fault)| *fault == Fault::DeepReorg);
@@ -100,6 +108,7 @@ impl Scenario {
             plot: Vec::new(),
             committees,
             faults,
+            amendments: Vec::new(),
             absence: Duration::ZERO,
             // A retired key's sweep must be signed again if a deep reorganisation undoes it.
             operators_leave: !goes_deep && rng.gen_bool(0.7),

@@ -1,5 +1,8 @@
 //! All that can be scheduled.
 
+use std::sync::Arc;
+
+use federation::Amendment;
 use harness::load::Order;
 use signer::{Input, LinkId, ledger::Question};
 
@@ -33,6 +36,8 @@ pub(crate) enum Due {
     TipTimeout(u64),
     Mine,
     Order(Box<Order>),
+    /// Custodians send their votes for this.
+    Amend(Arc<Amendment>),
     /// Depositors and custodians look at the log, and the judge at all of them.
     Round,
     Strike(Fault),
