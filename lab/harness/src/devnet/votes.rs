@@ -175,8 +175,8 @@ impl Devnet {
         )?)
     }
 
-    /// Deletes it.
-    pub(crate) fn discard_custodian(&self, member: &str) -> Result<()> {
+    /// Deletes the key of this member's custodian.
+    pub fn discard_custodian(&self, member: &str) -> Result<()> {
         Ok(std::fs::remove_file(self.custodian_file(member))?)
     }
 
