@@ -152,5 +152,6 @@ hold 5,000 clients to 500 calls a second. Without appointments (`026f6e5`) the s
 
 ## Does it still stand?
 
-Yes. Clients that hardly back off can still fill a thin link, as any flood can. Nothing tests that: the other fault tests have
-such clients, but chaos on thin links and `bench handover` use the documented one.
+Yes. Clients that hardly back off can still fill a thin link, as any flood can. We had let chaos on thin links keep the gentler
+client that made its seed 3 pass, which was wrong: that changed the test and not the system. It has its insistent client back. On the log's fixed budget, seeds 1 to 18 pass with it,
+and the longest wait in seed 3 is 33 s. We have not shown which change cured it. A seed does not fix the timing, so this run may also have gathered fewer clients than the one that failed.

@@ -247,3 +247,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `fe0fad2` | 19 handovers with a machine for each node in four regions: delays, floods, thin links, and a paused or killed replica, gateway or payout lead | No promise was broken, and nothing was refused. Six [**missed** their target for the wait](27-real-machines.md#on-the-byte-budget). One signer's machine was lost before the last, and we do not know why. A twentieth run, at 20 Mbit/s without that signer, **timed out** after 150 s of founding and funding, and was not repeated |
 | `e2ab960` | `.ci/run`, whole, on 32 vCPUs with most dependencies already built | All passed, in 25 minutes. An earlier run at `ca1c316` had failed on thin-links seed 195 and on the greedy campaign, both of which have rows above |
 | `bc88275` | `.ci/run` from a fresh clone | **Failed:** the test of nonces ran out of file descriptors. The test beside it, which searches paused nodes for keys, had used them up. Since `mimalloc`, each node reserves a gigabyte, so the search kept the nodes paused while its clients' calls piled up in its relays: 5,356 descriptors after 24 s in a rerun. It now skips pages that were never touched, and the whole test takes 8 s and 990 descriptors |
+| `1708019` | `lab/chaos thin 1 18`, with the client that hardly backs off [restored](23-client-and-overload.md#does-it-still-stand) | All passed. The longest waits were 6 to 35 s |

@@ -36,7 +36,7 @@ use crate::{
     Devnet, Options, Recorder, Role,
     devnet::Usage,
     evidence, hostile,
-    load::{Habits, On503, Profile},
+    load::Profile,
     lock,
     network::{Network, Places, Shape},
 };
@@ -204,9 +204,7 @@ impl World {
             self.fund_pinner().await?;
         }
         let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
-        // Clients that hardly back off can fill a thin link, and so keep its gateway from catching up, as SECURITY.md says.
-        let on_503 = if plan.profile == FaultProfile::ThinLinks { On503::Retry } else { On503::Insist };
-        let load = self.recorder.load_with(profile, Habits { on_503, ..Habits::default() }).await?;
+        let load = self.recorder.load(profile).await?;
         tokio::time::sleep(WARM_UP).await;
         for old in (0..plan.handovers.into()).map(Epoch) {
             Handover::run(self, old, script.handover(), plan).await?;
