@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: "A settled block has left the ledger."
           runbook: docs/runbook.md#deep-reorganisation
+      - alert: CustodyPaused
+        expr: max without (instance) (federation_alarm{code="paused"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The members have paused withdrawals and transfers."
+          runbook: docs/runbook.md#pausing
       - alert: CustodyBooksUnbalanced
         expr: min without (instance) (federation_books_balanced) == 0
         labels: { severity: critical }
@@ -92,6 +98,18 @@ groups:
         annotations:
           summary: "The log cannot stand the failure of another replica."
           runbook: docs/runbook.md#lost-replica-machine
+      - alert: CustodyPauseWanted
+        expr: max without (instance) (federation_alarm{code="pause_wanted"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "A member votes to pause, and waits for others."
+          runbook: docs/runbook.md#pausing
+      - alert: CustodyOutflowHigh
+        expr: max without (instance) (federation_alarm{code="outflow_high"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Withdrawals have used over a third of the outflow limit."
+          runbook: docs/runbook.md#outflow-is-high
       - alert: CustodyLiquidityShort
         expr: max without (instance) (federation_alarm{code="liquidity_short"}) == 1
         labels: { severity: warning }

@@ -138,6 +138,33 @@ tests:
       - { expr: *firing, eval_time: 9m, exp_samples: [] }
       - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyLiquidityShort"}', value: 1 }] }
 
+  - name: CustodyPaused
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="paused",job="custody-x",instance="a"}', values: 0x9 1 0 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyPaused"}', value: 1 }] }
+
+  - name: CustodyPauseWanted
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="pause_wanted",job="custody-x",instance="a"}', values: 0x9 1 0 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyPauseWanted"}', value: 1 }] }
+
+  - name: CustodyOutflowHigh
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="outflow_high",job="custody-x",instance="a"}', values: 0x9 1 0 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyOutflowHigh"}', value: 1 }] }
+
   - name: CustodyReserveShort
     interval: 1m
     input_series:

@@ -16,6 +16,7 @@ mod may_leave;
 mod motion;
 pub mod node;
 pub mod options;
+mod pause;
 pub mod print;
 mod rehearse;
 pub mod runtime;
@@ -57,6 +58,8 @@ pub enum Command {
     Config(config::Args),
     /// Propose, review and approve a rotation, an amendment, or another vote.
     Motion(motion::Args),
+    /// In an emergency: vote to pause withdrawals and transfers.
+    Pause(pause::Args),
     /// Show the federation's keys, members, books and alarms.
     Status(status::Args),
     /// Watch a rotation, live.
@@ -91,6 +94,7 @@ impl Command {
             Self::Genesis(args) => genesis::run(args),
             Self::Config(args) => config::run(args),
             Self::Motion(args) => motion::run(args),
+            Self::Pause(args) => pause::run(args),
             Self::Status(args) => status::run(args),
             Self::Watch(args) => watch::run(args),
             Self::List(args) => list::run(args),

@@ -123,11 +123,15 @@ enum NewAction {
         #[arg(long)]
         height: Option<u64>,
     },
-    /// Credit a held deposit.
+    /// Credit held deposits, up to 500 with one motion.
     Release {
-        #[arg(value_name = "TXID:VOUT")]
-        deposit: OutPoint,
-        /// The account to credit, as `ll1…` [default: the one in its memo].
+        /// The deposits. One may have an account of its own, as TXID:VOUT=ll1….
+        #[arg(value_name = "TXID:VOUT", required_unless_present = "all", value_parser = held_deposit)]
+        deposits: Vec<(OutPoint, Option<Key>)>,
+        /// All that can go to the accounts in their memos now, dust aside.
+        #[arg(long, conflicts_with_all = ["deposits", "account"])]
+        all: bool,
+        /// The account to credit, as `ll1…` [default: the one in each memo].
         #[arg(long, value_parser = crate::options::payee)]
         account: Option<Key>,
     },
@@ -164,6 +168,13 @@ impl NewCommittee {
     }
 }
 
+fn held_deposit(text: &str) -> Result<(OutPoint, Option<Key>)> {
+    Ok(match text.split_once('=') {
+        Some((deposit, account)) => (deposit.parse()?, Some(crate::options::payee(account)?)),
+        None => (text.parse()?, None),
+    })
+}
+
 impl NewAction {
     async fn resolve(self, state: &State) -> Result<Action> {
         Ok(match self {
@@ -179,7 +190,10 @@ impl NewAction {
                 let ledger = chain::Client::new(&ledger.unwrap_or_default())?;
                 Action::Resume { height: motion::last_common_block(state, &ledger).await? }
             }
-            Self::Release { deposit, account } => motion::release(state, deposit, account)?,
+            Self::Release { all: true, .. } => motion::release_all(state)?,
+            Self::Release { deposits, account, .. } => {
+                motion::release(state, deposits.into_iter().map(|(deposit, own)| (deposit, own.or(account))))?
+            }
             Self::Pass { txid } => Action::Pass { txid },
             Self::Abandon { txid } => motion::abandon(state, txid)?,
         })

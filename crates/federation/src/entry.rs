@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use threshold::{Claim, Hints, Secret, keygen::Complaint};
 
 use crate::{
-    CeremonyId, Checkpoint, Digest, Key, PlanNumber, Request, State,
+    CeremonyId, Checkpoint, Digest, Key, PlanNumber, Position, Request, State,
     ceremony::Findings,
     governance::Motion,
     settlement::{Chunk, Observation, Report},
@@ -87,6 +87,8 @@ pub enum Statement {
     Escrow { ceremony: CeremonyId, escrow: Vec<u8> },
     /// The signatures of the child with this number, from a member that lacks its parent's.
     Signed { number: PlanNumber, signatures: Vec<Signature> },
+    /// A member that has seen the log up to `position` votes to pause, or withdraws that vote.
+    Pause { position: Position, pause: bool },
 }
 
 impl Statement {

@@ -177,6 +177,7 @@ impl State {
         self.held.reconsider_all();
         self.planner.request_review();
         self.emit(Event::Activated { epoch: ceremony.epoch, group_key, last_grace_height });
+        self.hand_over_pause();
     }
 
     /// The flights that an epoch cannot retire without, oldest first.

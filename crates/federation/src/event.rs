@@ -83,6 +83,13 @@ pub enum Event {
     /// The custodians rewound settlement to this height.
     Resumed { height: Height },
 
+    /// A member now votes to pause, or no longer does.
+    PauseVoted { member: String, pause: bool },
+    /// Alarm: enough members vote to pause, so no request is accepted.
+    Paused,
+    /// Too few members vote to pause now.
+    Unpaused,
+
     /// A withdrawal is accepted, for good, and its account has paid `fee` on top of the amount.
     Accepted {
         request: Request,

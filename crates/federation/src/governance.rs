@@ -18,6 +18,8 @@ use crate::{
 
 /// A motion may stay open for 30 days.
 pub const MAX_MOTION_LIFETIME_MS: u64 = 30 * 86_400_000;
+/// The most deposits that one motion releases, which keeps it about as long as the largest rotation.
+pub const MAX_RELEASES: usize = 500;
 const MAX_OPEN_PER_CUSTODIAN: usize = 16;
 
 /// What custodians vote on. Their signatures bind it to the federation.
@@ -42,8 +44,8 @@ pub enum Action {
     Abort,
     /// Ends a halt. `height` is the last settled block that is still on the ledger.
     Resume { height: Height },
-    /// Credits a held deposit to an account.
-    Release { deposit: OutPoint, account: Key },
+    /// Credits each of these held deposits to its account: all of them, or none.
+    Release(Vec<(OutPoint, Key)>),
     /// Lets later payouts pass one that cannot be signed or mined: P4's one exception.
     Pass { txid: Txid },
     /// Stops waiting for a deposit that a deep reorganisation took away, and for all of ours that descends from it.
@@ -139,10 +141,12 @@ pub enum Objection {
     NotHalted,
     #[error("block {0} is not among the settled blocks that are still remembered")]
     Forgotten(Height),
-    #[error("no such deposit is held")]
-    NotHeld,
-    #[error("the held coin is not yet settled and spendable under the active key")]
-    NotMoved,
+    #[error("a motion releases from 1 to {MAX_RELEASES} deposits, and each only once")]
+    ReleaseCount,
+    #[error("no deposit {0} is held")]
+    NotHeld(OutPoint),
+    #[error("the coin of held deposit {0} is not yet settled and spendable under the active key")]
+    NotMoved(OutPoint),
     #[error("no such payout is in flight")]
     NoPayout,
     #[error("no such deposit is lost and still waited for")]
@@ -220,9 +224,17 @@ impl State {
                 require(self.is_halted(), Objection::NotHalted)?;
                 require(self.can_rewind_to(*height), Objection::Forgotten(*height))
             }
-            Action::Release { deposit, .. } => {
-                let held = self.held.get(deposit).ok_or(Objection::NotHeld)?;
-                require(self.is_releasable(held), Objection::NotMoved)
+            Action::Release(releases) => {
+                let deposits: BTreeSet<_> = releases.iter().map(|(deposit, _)| *deposit).collect();
+                let count = deposits.len();
+                require(
+                    count == releases.len() && (1..=MAX_RELEASES).contains(&count),
+                    Objection::ReleaseCount,
+                )?;
+                deposits.into_iter().try_for_each(|deposit| {
+                    let held = self.held.get(&deposit).ok_or(Objection::NotHeld(deposit))?;
+                    require(self.is_releasable(held), Objection::NotMoved(deposit))
+                })
             }
             Action::Pass { txid } => {
                 let flight = self.vault.flight_of(txid);
@@ -299,7 +311,7 @@ impl State {
             Action::Rotate { committee, .. } => self.start_ceremony(committee),
             Action::Abort => self.abort_ceremony(AbortReason::Vote),
             Action::Resume { height } => self.resume(height),
-            Action::Release { deposit, account } => self.release(&deposit, account),
+            Action::Release(releases) => releases.iter().for_each(|(deposit, to)| self.release(deposit, *to)),
             Action::Pass { txid } => self.pass(txid),
             Action::Abandon { txid } => self.abandon(txid),
             Action::Amend(amendment) => {

@@ -62,6 +62,10 @@ pub struct Params {
     pub fee_cover_percent: u64,
     /// Withdrawals are refused rather than take the reserve below this.
     pub reserve_floor: Amount,
+    /// The most that withdrawals may take at once, and in each `outflow_window_s`. With 0 there is no limit.
+    pub outflow_limit: Amount,
+    /// The time in which the outflow limit is renewed.
+    pub outflow_window_s: u64,
     /// The lowest fee rate that we pay.
     pub min_fee_rate: FeeRate,
     /// The highest fee rate that we pay.
@@ -108,6 +112,8 @@ impl Default for Params {
             withdrawal_fee: Amount::from_sat(1_000),
             fee_cover_percent: 0,
             reserve_floor: Amount::ZERO,
+            outflow_limit: Amount::ZERO,
+            outflow_window_s: DAY_MS / 1_000,
             min_fee_rate: FeeRate(1),
             max_fee_rate: FeeRate(500),
             fee_patience_blocks: 12,
@@ -215,6 +221,8 @@ impl Params {
             ("withdrawal_fee", self.withdrawal_fee.to_sat(), 0, coin),
             ("fee_cover_percent", self.fee_cover_percent, 0, MAX_FEE_COVER_PERCENT),
             ("reserve_floor", self.reserve_floor.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
+            ("outflow_limit", self.outflow_limit.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
+            ("outflow_window_s", self.outflow_window_s, 1, 30 * DAY_MS / 1_000),
             ("min_fee_rate", self.min_fee_rate.0, 1, 100_000),
             ("max_fee_rate", self.max_fee_rate.0, self.min_fee_rate.0, 100_000),
             ("min_deposit", self.min_deposit.to_sat(), self.least_min_deposit().to_sat(), coin),

@@ -22,6 +22,8 @@ pub enum Refusal {
     FeeTooLow,
     #[error("the account's balance is not all available yet, since its latest deposits are still young")]
     NotAvailable,
+    #[error("no withdrawal may be more than a quarter of the outflow limit")]
+    OverLimit,
 }
 
 /// Why a request is left undecided.
@@ -41,6 +43,10 @@ pub enum Deferral {
     FutureId,
     #[error("the coins that could fund the amount have not settled or seasoned yet")]
     CoinsInFlight,
+    #[error("the members have voted to pause withdrawals and transfers")]
+    Paused,
+    #[error("the outflow limit leaves this account too little for now")]
+    Limited,
 }
 
 /// Why a deposit was not credited.

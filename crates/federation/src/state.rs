@@ -10,8 +10,9 @@ use crate::{
     Amendment, Body, Digest, Entry, Event, FeeRate, Genesis, Key, Params, Position, RULES, Rules, Sequence,
     Statement, Timestamp, Uptime, Volume, accounts::Accounts, attestation::Attestations, basis::RecentBlocks,
     books::signed, ceremony::Ceremony, checkpoints::Checkpoints, deposits::HeldDeposits, drain::Highs,
-    entry::Kind, epochs::Epochs, governance::Motions, planner::Planner, rules::OtherRules,
-    seasoning::YoungCoins, settlement::Settlement, sheets::Sheets, vault::Vault, withdrawals::Withdrawals,
+    entry::Kind, epochs::Epochs, governance::Motions, outflow::Outflow, pause::Pause, planner::Planner,
+    rules::OtherRules, seasoning::YoungCoins, settlement::Settlement, sheets::Sheets, vault::Vault,
+    withdrawals::Withdrawals,
 };
 
 /// The most that one block can add to [`Uptime`].
@@ -41,6 +42,8 @@ pub struct State {
     pub(crate) young: YoungCoins,
     pub(crate) withdrawals: Withdrawals,
     pub(crate) next_transfer: Sequence,
+    pub(crate) outflow: Outflow,
+    pub(crate) pause: Pause,
     pub(crate) vault: Vault,
     pub(crate) planner: Planner,
     pub(crate) checkpoints: Checkpoints,
@@ -98,6 +101,8 @@ impl State {
             young: YoungCoins::default(),
             withdrawals: Withdrawals::default(),
             next_transfer: Sequence(0),
+            outflow: Outflow::default(),
+            pause: Pause::default(),
             vault: Vault::default(),
             planner: Planner::new(&charter.params),
             checkpoints: Checkpoints::default(),
@@ -125,6 +130,7 @@ impl State {
         self.name_first_ceremony();
         self.forget_expired_requests();
         self.forget_expired_motions();
+        self.forget_old_outflow();
         let mut count = 0;
         for entry in entries {
             count += 1;
@@ -173,6 +179,7 @@ impl State {
             Statement::Chunk(chunk) => self.take_chunk(chunk),
             Statement::Checkpoint(checkpoint) => self.take_checkpoint(author, *checkpoint),
             Statement::Signed { number, signatures } => self.take_signatures(author, *number, signatures),
+            Statement::Pause { position, pause } => self.take_pause_vote(author, *position, *pause),
         }
     }
 
@@ -269,6 +276,7 @@ impl State {
             Body::Statement(Statement::Signed { number, .. }) => {
                 *number < self.vault.next_number() && !self.takes_signatures(author, *number)
             }
+            Body::Statement(Statement::Pause { position, .. }) => self.is_stale_pause_vote(author, *position),
             Body::Statement(statement) => self.is_stale_in_ceremony(author, statement),
         }
     }

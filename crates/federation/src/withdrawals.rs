@@ -81,6 +81,8 @@ impl State {
             Some(Deferral::Halted)
         } else if self.is_short() {
             Some(Deferral::Short)
+        } else if self.is_paused() {
+            Some(Deferral::Paused)
         } else {
             self.withdrawals.backlogged.then_some(Deferral::Overloaded)
         }
@@ -142,6 +144,12 @@ impl State {
         }
         // The price depends on the coins, and nobody may keep us looking for coins that they cannot pay for.
         self.check_funds(request, self.params.withdrawal_fee)?;
+        if self.params.max_withdrawal().is_some_and(|most| request.amount > most) {
+            return Err(Refusal::OverLimit.into());
+        }
+        if self.outflow_room(&request.account).is_some_and(|room| request.amount > room) {
+            return Err(Rejection::Deferred(Deferral::Limited));
+        }
         // Until the opening balances are covered, the reserve is far below zero.
         if !self.can_afford(Amount::ZERO) {
             return Err(Refusal::ReserveLow.into());
@@ -216,6 +224,7 @@ impl State {
         withdrawals.next_sequence = sequence + 1;
         withdrawals.unsettled += request.amount;
         withdrawals.unsettled_count += 1;
+        self.count_outflow(&request.account, request.amount);
         self.join_batch(&request, sequence, funding);
         self.emit(Event::Accepted { request, sequence, fee });
     }

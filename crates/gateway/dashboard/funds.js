@@ -1,7 +1,7 @@
-// The books, the deposit address, held deposits, and the withdrawal look-up.
+// The books, the outflow limit and the pause, the deposit address, held deposits, and the withdrawal look-up.
 
 import { get } from "./api.js";
-import { bar, coins, count, empty, h, legend, number, pill, short, show, spread, words } from "./dom.js";
+import { bar, coins, count, duration, empty, h, legend, number, pill, short, show, spread, words } from "./dom.js";
 
 const STATUS_TONES = { accepted: "warn", broadcast: "busy", settled: "good", refused: "bad" };
 
@@ -30,6 +30,21 @@ export function drawReserves({ reserves }) {
     bar(scale, ...owed.slice(0, 3)),
     h("div.lines", owed.map(([amount, tone, label]) => spread(legend(tone, label), h("span.amount", coins(amount))))),
     verdict,
+  );
+}
+
+export function drawBrake({ status }) {
+  const { outflow_left: left, pause, params } = status;
+  const limit = [
+    spread(h("h3", "Left to withdraw"), h("b.amount", coins(left ?? 0))),
+    bar(params.outflow_limit, [left, "good"]),
+    h("p.note", `The limit is ${coins(params.outflow_limit)} in ${duration(1000 * params.outflow_window_s)}.`),
+  ];
+  show(
+    "brake",
+    left === null ? empty("There is no outflow limit.") : limit,
+    spread(h("h3", "Withdrawals and transfers"), pause.paused ? pill("bad", "Paused") : pill("good", "Not paused")),
+    pause.votes_needed && h("p.note", `It takes ${count(pause.votes_needed, "vote")} to pause. Voting now: ${pause.votes.join(", ") || "nobody"}.`),
   );
 }
 

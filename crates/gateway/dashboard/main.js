@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { drawWaits } from "./chart.js";
 import { duration, h, number, short, show, spread, words } from "./dom.js";
-import { drawAddress, drawHeld, drawReserves, enableLookup } from "./funds.js";
+import { drawAddress, drawBrake, drawHeld, drawReserves, enableLookup } from "./funds.js";
 import { drawReplicas } from "./replicas.js";
 import { drawEpochs, drawRotation } from "./rotation.js";
 import { drawSigners } from "./signers.js";
@@ -54,6 +54,7 @@ function draw(data) {
   drawEpochs(data);
   drawSigners(data);
   drawReplicas(data);
+  drawBrake(data);
   drawHeld(data);
 }
 

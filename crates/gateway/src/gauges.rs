@@ -48,6 +48,7 @@ pub(crate) fn render(gateway: &Gateway) -> String {
         if view.started {
             let (books, replicas) = (view.state.books(), gateway.replicas());
             record_progress(&view.state);
+            record_brake(&view.state);
             record_rotation(&view.state);
             record_books(&view.state, &books);
             record_members(&view.state, &replicas);
@@ -112,6 +113,15 @@ fn record_progress(state: &State) {
     );
     describe_counter!("federation_withdrawals_accepted_total", "Withdrawals accepted since genesis.");
     counter!("federation_withdrawals_accepted_total").absolute(state.next_sequence().0);
+    describe_counter!("federation_transfers_accepted_total", "Transfers accepted since genesis.");
+    counter!("federation_transfers_accepted_total").absolute(state.next_transfer().0);
+}
+
+fn record_brake(state: &State) {
+    let (limit, left) = (state.params().outflow_limit, state.outflow_left().unwrap_or_default());
+    set("federation_pause_votes", "Members that vote to pause.", state.pause_voters().count() as f64);
+    set("federation_outflow_limit_sats", "The outflow limit, or 0 for none.", limit.to_sat() as f64);
+    set("federation_outflow_left_sats", "How much of it is left.", left.to_sat() as f64);
 }
 
 fn record_rotation(state: &State) {

@@ -17,13 +17,14 @@ use crate::links::{Links, least_phase_ms};
 use crate::words::sat;
 
 /// The defaults of these suit a devnet, whose blocks are quick and cheap, and would do harm on a real network.
-const CHOSEN_OFF_REGTEST: [&str; 6] = [
+const CHOSEN_OFF_REGTEST: [&str; 7] = [
     "start_height",
     "block_interval_ms",
     "grace_blocks",
     "phase_deadline_ms",
     "withdrawal_fee",
     "min_deposit",
+    "outflow_limit",
 ];
 
 /// The log's budget leaves room for the committee to grow to this size, and for this many gateways and spares.

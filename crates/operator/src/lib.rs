@@ -18,6 +18,7 @@ pub mod links;
 pub mod lists;
 pub mod log;
 pub mod motion;
+pub mod pause;
 pub mod progress;
 pub mod rehearsal;
 pub mod renewal;

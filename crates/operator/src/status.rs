@@ -75,6 +75,15 @@ impl fmt::Display for Status {
             Some(reason) => writeln!(f, "Withdrawals\t{accepted}; TURNED AWAY: {reason}")?,
             None => writeln!(f, "Withdrawals\t{accepted}")?,
         }
+        writeln!(f, "Pause\t{}", status.pause)?;
+        match status.outflow_left {
+            Some(left) => {
+                let (limit, window) =
+                    (status.params.outflow_limit, span(status.params.outflow_window_s * 1_000));
+                writeln!(f, "Outflow\t{} left, of {} in {window}", sat(left.to_sat()), sat(limit.to_sat()))?;
+            }
+            None => writeln!(f, "Outflow\tno limit")?,
+        }
         let (assets, owed) = (sat(reserves.assets.to_sat()), sat(reserves.liabilities.to_sat()));
         writeln!(f, "Books\tcoins {assets}, owed {owed}, reserve {}", sat(reserves.reserve.to_sat()))?;
         if reserves.young.count > 0 {

@@ -156,7 +156,7 @@ impl From<Motion> for Action {
     fn from(motion: Motion) -> Self {
         match motion {
             Motion::Resume { height } => Action::Resume { height: Height(height) },
-            Motion::Release { deposit, account } => Action::Release { deposit, account: account.0 },
+            Motion::Release { deposit, account } => Action::Release(vec![(deposit, account.0)]),
             Motion::Pass { txid } => Action::Pass { txid },
         }
     }

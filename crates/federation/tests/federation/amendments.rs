@@ -146,7 +146,7 @@ fn the_succession_finds_the_same_volumes_without_the_money() {
     let deposit = world.pay(&world.address(0), &[50_000], None);
     world.settle();
     for account in (0..16).map(|byte| federation::Key([byte; 32])) {
-        world.custodian_says(0, Statement::Propose(world.motion(Action::Release { deposit, account })));
+        world.custodian_says(0, Statement::Propose(world.motion(Action::Release(vec![(deposit, account)]))));
     }
     world.step();
     assert_eq!(world.state.open_motions().count(), 16);

@@ -48,7 +48,7 @@ fn no_held_deposit_is_released_while_halted() {
     world.advance(7);
     world.reorganise(7);
     world.advance(8);
-    world.vote(Action::Release { deposit, account: world.account() });
+    world.vote(Action::Release(vec![(deposit, world.account())]));
     assert_eq!(world.count(|event| matches!(event, Event::DepositReleased { .. })), 0);
 }
 

@@ -220,7 +220,7 @@ impl Chaos {
             _ => state
                 .held_deposits()
                 .choose(rng)
-                .map(|h| Action::Release { deposit: h.deposit.outpoint, account }),
+                .map(|h| Action::Release(vec![(h.deposit.outpoint, account)])),
         };
         if let Some(action) = action {
             self.world.vote(action);

@@ -122,7 +122,7 @@ fn a_stuck_held_deposit_gets_a_child_and_can_be_released() {
         assert_eq!(world.count(|event| matches!(event, Event::HeldMoved { .. })), usize::from(is_late));
 
         let before = world.balance(world.account());
-        world.vote(Action::Release { deposit, account: world.account() });
+        world.vote(Action::Release(vec![(deposit, world.account())]));
         assert_eq!(world.balance(world.account()), before + amount);
     }
 }

@@ -207,7 +207,7 @@ fn held_deposits_are_moved_once_and_can_still_be_released() {
     assert!(world.is_retired(2) && inputs < 60, "the last handover spent {inputs} coins");
     let before = world.balance(world.account());
     for deposit in [late, nameless, late] {
-        world.vote(Action::Release { deposit, account: world.account() });
+        world.vote(Action::Release(vec![(deposit, world.account())]));
     }
     assert_eq!(world.balance(world.account()), before + 200_000);
 }

@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, TxIn, TxOut};
 use federation::{
     Epoch, Event, FeeRate, Height, Key, Statement,
     deposits::HoldReason,
-    governance::{Action, Objection},
+    governance::{Action, MAX_RELEASES, Objection},
     settlement::Memo,
 };
 
@@ -100,10 +100,10 @@ fn chainflip_5291_a_deposit_two_keys_old_is_held_moved_and_then_released_once() 
         world.rotate(0..4);
         world.advance(30);
     }
-    let release = Action::Release { deposit: deposit(&mut world, 0, 40_000), account: BOB };
+    let release = Action::Release(vec![(deposit(&mut world, 0, 40_000), BOB)]);
     world.settle();
     assert_eq!(held(&world), [(40_000, HoldReason::Late)]);
-    assert_eq!(world.state.check_motion(&world.motion(release.clone())), Err(Objection::NotMoved));
+    assert!(matches!(world.state.check_motion(&world.motion(release.clone())), Err(Objection::NotMoved(_))));
     world.settle();
     world.vote(release.clone());
     world.vote(release);
@@ -216,4 +216,28 @@ fn a_rewind_that_stops_short_of_the_fork_halts_again() {
     world.vote(Action::Resume { height: fork + 1 });
     world.advance(1);
     assert!(world.state.is_halted());
+}
+
+#[test]
+fn one_motion_releases_many_deposits_or_none() {
+    let mut world = World::small();
+    let txid = world.pay(&world.address(0), &[40_000; MAX_RELEASES + 1], None).txid;
+    world.settle();
+    let payees = [BOB, world.stranger().1];
+    let release = |vouts: &mut dyn Iterator<Item = usize>| {
+        Action::Release(vouts.map(|vout| (OutPoint::new(txid, vout as u32), payees[vout % 2])).collect())
+    };
+    let unknown = MAX_RELEASES + 1;
+    for bad in [
+        release(&mut (0..0)),
+        release(&mut (0..=MAX_RELEASES)),
+        release(&mut [0, 1, 0].into_iter()),
+        release(&mut [0, unknown].into_iter()),
+    ] {
+        world.vote(bad);
+        assert_eq!(world.state.books().held.count, MAX_RELEASES as u64 + 1);
+    }
+    world.vote(release(&mut (0..MAX_RELEASES)));
+    assert_eq!(payees.map(|payee| world.balance(payee)), [40_000 * MAX_RELEASES as u64 / 2; 2]);
+    assert_eq!(world.state.books().held.count, 1);
 }

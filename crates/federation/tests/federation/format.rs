@@ -20,7 +20,7 @@ fn statements_are_encoded_as_documented() {
     let run = |byte: &str, count| byte.repeat(count);
     let outpoint = OutPoint::new(Txid::from_byte_array([0xaa; 32]), 300);
     let observation = Observation { tip: Height(128), fee_rate: FeeRate(2) };
-    let action = Action::Release { deposit: outpoint, account: Key([0xbb; 32]) };
+    let action = Action::Release(vec![(outpoint, Key([0xbb; 32]))]);
     let memo = Some(Memo::Account(Key([0xbb; 32])));
     let output = Output { outpoint, amount: sats(1_000), key: KeyId(1), memo, coinbase: false };
     let hash = BlockHash::from_byte_array([0xcc; 32]);
@@ -41,7 +41,7 @@ fn statements_are_encoded_as_documented() {
     let cases = [
         (
             Statement::Propose(Motion { ceremony: CeremonyId(1), expires: Timestamp(2), action }),
-            format!("00 01 02 03 20{aa} ac02 {bb}"),
+            format!("00 01 02 03 01 20{aa} ac02 {bb}"),
         ),
         (
             Statement::ShareProof { ceremony: CeremonyId(1), observation, proof },
@@ -54,6 +54,7 @@ fn statements_are_encoded_as_documented() {
                 run("ee", 16)
             ),
         ),
+        (Statement::Pause { position: Position(5), pause: true }, "0b 05 01".into()),
         (Statement::Signed { number: PlanNumber(4), signatures: vec![proof] }, format!("0a 04 01 40{ee}")),
         (
             Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),

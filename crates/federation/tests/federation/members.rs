@@ -43,6 +43,14 @@ impl World {
         self.outbox.push(statement.seal(&self.state, &self.members[member].identity));
     }
 
+    /// These members vote to pause, or withdraw their votes.
+    pub fn vote_to_pause(&mut self, members: impl IntoIterator<Item = usize>, pause: bool) {
+        for member in members {
+            self.say(member, Statement::Pause { position: self.state.position(), pause });
+        }
+        self.step();
+    }
+
     pub fn custodian_says(&mut self, member: usize, statement: Statement) {
         self.outbox.push(statement.seal(&self.state, &self.members[member].custodian));
     }

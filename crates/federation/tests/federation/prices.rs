@@ -97,7 +97,7 @@ fn a_deposit_pays_for_its_input_whether_credited_at_once_or_released() {
     let deposit = world.pay(&world.address(0), &[60_000], None);
     world.settle();
     assert_eq!(world.balance(account), 50_000 - fee);
-    world.vote(Action::Release { deposit, account });
+    world.vote(Action::Release(vec![(deposit, account)]));
     assert_eq!(world.balance(account), 110_000 - 2 * fee);
     assert_eq!(reserve(&world) - before, SignedAmount::from_sat(2 * fee as i64));
 }

@@ -89,6 +89,8 @@ fn a_short_life() -> World {
         fee_cover_percent: 125,
         min_deposit: sats(40_000),
         snapshot_interval: 200,
+        outflow_limit: sats(24 * BTC),
+        outflow_window_s: 10,
         ..Params::default()
     };
     let coins: Vec<_> = (1..=120).map(|size| 20_000 + 1_000 * size * size).chain([5 * BTC]).collect();
@@ -115,13 +117,17 @@ fn a_short_life() -> World {
     let report = Statement::Report(world.honest_report());
     world.outbox.push(report.seal_on(world.state.id(), &Basis(vec![0; 16]), &world.members[0].identity));
     world.vote(Action::Abort);
+    // The pause outlasts a voter's seat.
+    world.vote_to_pause([0, 1], true);
     world.rotate(1..6);
+    world.withdraw(10_000);
+    world.vote_to_pause(1..5, false);
     pay_for_a_while(&mut world, 2);
     while !world.is_retired(0) {
         assert!(world.tip() < Height(100), "the old epoch does not retire");
         world.advance(1);
     }
-    world.vote(Action::Release { deposit: held, account: world.account() });
+    world.vote(Action::Release(vec![(held, world.account())]));
     world.pay(&old, &[500_000, 600_000], memo);
     world.advance(1);
     world.withdraw(1);

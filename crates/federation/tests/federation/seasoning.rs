@@ -182,18 +182,17 @@ fn a_deposit_that_settles_again_waits_afresh_and_a_held_one_is_not_released_befo
     let mut world = seasoned(MEMORY, &[150_000; 40]);
     let fork = world.tip();
     world.pay(&world.address(0), &[50_000], Some(Memo::Reserve));
-    let release =
-        Action::Release { deposit: world.pay(&world.address(0), &[40_000], None), account: world.account() };
+    let release = Action::Release(vec![(world.pay(&world.address(0), &[40_000], None), world.account())]);
     let waits = |world: &World| {
         (world.state.young_coins().count(), world.state.check_motion(&world.motion(release.clone())).err())
     };
     world.settle();
-    assert_eq!(waits(&world), (2, Some(Objection::NotMoved)));
+    assert!(matches!(waits(&world), (2, Some(Objection::NotMoved(_)))));
     let deposits = rewind(&mut world, fork);
     world.advance(2 * MEMORY);
     world.mine_these(deposits);
     world.advance(5 + MEMORY - 1);
-    assert_eq!(waits(&world), (2, Some(Objection::NotMoved)));
+    assert!(matches!(waits(&world), (2, Some(Objection::NotMoved(_)))));
     world.advance(1);
     assert_eq!(waits(&world), (0, None));
 }

@@ -12,7 +12,7 @@ use federation::{
 
 use super::{members, names, stalls};
 use crate::api::{
-    Alarm, KeyMargin, Replicas,
+    Alarm, KeyMargin, Pause, Replicas,
     Severity::{self, Critical, Warning},
 };
 
@@ -39,6 +39,8 @@ pub(crate) fn check(
         (state.vault().orphans().count(), settlement_lag_blocks(state), books.held.count);
     let behind = state.deferral() == Some(Deferral::Overloaded);
     let is_short = state.deferral() == Some(Deferral::Short);
+    let pause = Pause::of(state);
+    let is_limited = state.outflow_left().is_some_and(|left| left < state.params().outflow_limit * 2 / 3);
     let sweep_cost = state.sweep_cost();
     let short = format!("The reserve cannot pay for a handover, about {} sat today.", sweep_cost.to_sat());
     vec![
@@ -56,6 +58,7 @@ pub(crate) fn check(
             Critical,
             when(!books.is_balanced(), "The coins do not equal the liabilities and the reserve."),
         ),
+        ("paused", Critical, when(pause.paused, &pause.to_string())),
         ("state_differs", Critical, differing(state)),
         ("key_frozen", Critical, each_key(|key| key.margin < 0, "cannot sign: it lacks")),
         ("false_complaint", Critical, false_complaints(state)),
@@ -87,6 +90,12 @@ pub(crate) fn check(
                     }
                 ),
             ),
+        ),
+        ("pause_wanted", Warning, when(!pause.paused && !pause.votes.is_empty(), &pause.to_string())),
+        (
+            "outflow_high",
+            Warning,
+            when(is_limited, "Withdrawals have used over a third of the outflow limit."),
         ),
         ("transaction_stuck", Warning, stalls::stuck_transactions(state)),
         ("retirement_stalled", Warning, sentences(stalls::stalled_retirements(state))),

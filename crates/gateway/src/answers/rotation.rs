@@ -177,9 +177,10 @@ fn summary(action: &Action, today: &Committee) -> String {
         Action::Rotate { committee, .. } => rotation(committee),
         Action::Abort => "Abort the running ceremony".into(),
         Action::Resume { height } => format!("Resume from block {height}"),
-        Action::Release { deposit, account } => {
-            format!("Credit the held deposit {deposit} to {}", AccountName(*account))
-        }
+        Action::Release(releases) => match releases[..] {
+            [(deposit, account)] => format!("Credit the held deposit {deposit} to {}", AccountName(account)),
+            _ => format!("Credit {} held deposits", releases.len()),
+        },
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
         Action::Amend(amendment) => {

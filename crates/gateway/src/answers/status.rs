@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use super::rotation;
-use crate::{api::Status, view::View};
+use crate::{
+    api::{Pause, Status},
+    view::View,
+};
 
 pub(crate) fn status(view: &View, caught_up: bool, log_stalled_for: Option<Duration>) -> Status {
     let state = &view.state;
@@ -26,6 +29,8 @@ pub(crate) fn status(view: &View, caught_up: bool, log_stalled_for: Option<Durat
         deposit_fee: state.deposit_fee(state.params().min_deposit),
         halted: state.is_halted(),
         deferral: state.deferral(),
+        pause: Pause::of(state),
+        outflow_left: state.outflow_left(),
         next_sequence: state.next_sequence(),
         ceremony: state.newest_ceremony().id,
         rotation: rotation::rotation(state),

@@ -25,6 +25,9 @@ pub struct Account {
     /// What it may withdraw now, fees included. A deposit counts once `seasoning_blocks` more blocks have settled.
     #[schema(value_type = u64)]
     pub available: Amount,
+    /// The largest withdrawal that the outflow limit allows it now. Null if there is no limit.
+    #[schema(value_type = Option<u64>)]
+    pub outflow_room: Option<Amount>,
 }
 
 /// What became of a deposit.

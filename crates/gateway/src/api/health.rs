@@ -52,6 +52,11 @@ pub struct Status {
     pub halted: bool,
     /// Why no request is being accepted just now.
     pub deferral: Option<Deferral>,
+    /// The members' votes to pause withdrawals and transfers.
+    pub pause: Pause,
+    /// How much of `params.outflow_limit` is left. Null if there is no limit.
+    #[schema(value_type = Option<u64>)]
+    pub outflow_left: Option<Amount>,
     /// How many withdrawals have been accepted.
     pub next_sequence: Sequence,
     /// The newest ceremony, which a motion must name.
@@ -63,6 +68,37 @@ pub struct Status {
     /// The parameters, as amended.
     #[schema(value_type = Object)]
     pub params: Params,
+}
+
+/// How the vote to pause stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Pause {
+    /// Whether withdrawals and transfers are paused.
+    pub paused: bool,
+    /// The members that vote for it.
+    pub votes: Vec<String>,
+    /// How many it takes. Null until the founding ceremony has ended.
+    pub votes_needed: Option<usize>,
+}
+
+impl Pause {
+    /// As this state has it.
+    pub fn of(state: &federation::State) -> Self {
+        let votes = state.pause_voters().map(|card| card.name.clone()).collect();
+        Self { paused: state.is_paused(), votes, votes_needed: state.votes_to_pause() }
+    }
+}
+
+impl std::fmt::Display for Pause {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let state = if self.paused { "Withdrawals and transfers are PAUSED" } else { "Not paused" };
+        let votes = if self.votes.is_empty() { "none".into() } else { self.votes.join(", ") };
+        write!(
+            f,
+            "{state}. Votes to pause, of which it takes {}: {votes}.",
+            self.votes_needed.unwrap_or_default()
+        )
+    }
 }
 
 /// The signers, and the keys that depend on them.

@@ -21,9 +21,9 @@ pub struct Problem {
     /// - 404 and 405: `not_found`, `method_not_allowed`
     /// - 409: `id_conflict`
     /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `not_available`, `fee_too_low`,
-    ///   `insufficient_liquidity`, `reserve_low`, `expired`
+    ///   `insufficient_liquidity`, `reserve_low`, `over_limit`, `expired`
     /// - 503: `catching_up`, `busy`, `undecided`, `archived`, `founding`, `halted`, `short`,
-    ///   `overloaded`, `future_id`, `coins_in_flight`
+    ///   `overloaded`, `paused`, `future_id`, `coins_in_flight`, `limited`
     pub code: String,
     /// The same for people. Its wording may change.
     pub detail: String,
@@ -43,6 +43,6 @@ impl Problem {
 
     /// Whether this one request must wait, while others may be accepted.
     pub fn is_premature(&self) -> bool {
-        matches!(&*self.code, "future_id" | "coins_in_flight")
+        matches!(&*self.code, "future_id" | "coins_in_flight" | "limited")
     }
 }

@@ -53,6 +53,7 @@ pub(super) async fn account(
         account,
         balance,
         available: view.state.available(&account),
+        outflow_room: view.state.outflow_room(&account),
     })
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{OutPoint, Txid};
-use federation::governance::{Action, Objection};
+use federation::governance::{Action, MAX_RELEASES, Objection};
 use federation::{Card, Committee, Height, Key, State};
 
 const NOT_FOUNDED: &str = "the founding ceremony has not finished";
@@ -48,13 +48,26 @@ impl Rotation {
     }
 }
 
-/// Releases a held deposit to `account`, or else to the account in its memo.
-pub fn release(state: &State, deposit: OutPoint, account: Option<Key>) -> Result<Action> {
-    let held =
-        state.held_deposits().find(|held| held.deposit.outpoint == deposit).ok_or(Objection::NotHeld)?;
-    let account = account.or(held.deposit.account).context("its memo names no account: give --account")?;
-    ensure!(account.point().is_some(), "{account} is not a public key, so it could never withdraw");
-    Ok(Action::Release { deposit, account })
+/// Releases each held deposit to the account beside it, or else to the account in its memo.
+pub fn release(state: &State, deposits: impl IntoIterator<Item = (OutPoint, Option<Key>)>) -> Result<Action> {
+    let resolve = |(deposit, account): (OutPoint, Option<Key>)| {
+        let named = state.held_deposit(&deposit).ok_or(Objection::NotHeld(deposit))?.deposit.account;
+        let account = account.or(named).with_context(|| format!("{deposit} has no memo: give --account"))?;
+        ensure!(account.point().is_some(), "{account} is not a public key, so it could never withdraw");
+        Ok((deposit, account))
+    };
+    Ok(Action::Release(deposits.into_iter().map(resolve).collect::<Result<_>>()?))
+}
+
+/// Releases as many deposits as a motion holds, of those that can go to the accounts in their memos. It leaves out
+/// dust, with which anyone could otherwise open accounts for next to nothing.
+pub fn release_all(state: &State) -> Result<Action> {
+    let held = state.held_deposits().filter(|held| held.deposit.amount >= state.params().min_deposit);
+    let ready = held.filter(|held| state.is_releasable(held)).map(|held| &held.deposit);
+    let named = ready.filter_map(|it| Some((it.outpoint, it.account.filter(|key| key.point().is_some())?)));
+    let releases: Vec<_> = named.take(MAX_RELEASES).collect();
+    ensure!(!releases.is_empty(), "no held deposit with a memo can be released now, dust aside");
+    Ok(Action::Release(releases))
 }
 
 /// Abandons this lost deposit, or else the only one.

@@ -83,6 +83,11 @@ impl fmt::Display for Proposal {
             committee.members.iter().try_for_each(|card| writeln!(f, "  {}", Summary::of(card)))?;
             writeln!(f, "The key activates once {} members have proven their shares.", committee.min_ready)?;
         }
+        if let Action::Release(releases) = &self.motion.action {
+            for (deposit, account) in releases {
+                writeln!(f, "  {deposit} to account {}", AccountName(*account))?;
+            }
+        }
         writeln!(f, "Federation\t{}", self.federation)?;
         let Motion { expires, ceremony, .. } = &self.motion;
         writeln!(f, "Valid\tuntil {}, or until ceremony {} starts", date(*expires), *ceremony + 1)?;
@@ -109,9 +114,7 @@ pub(super) fn describe(motion: &Motion) -> String {
         }
         Action::Abort => format!("Abort ceremony {}", motion.ceremony),
         Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
-        Action::Release { deposit, account } => {
-            format!("Credit held deposit {deposit} to account {}", AccountName(*account))
-        }
+        Action::Release(releases) => format!("Credit held deposits: {}", releases.len()),
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
         Action::Abandon { txid } => {
             format!("Stop waiting for lost deposit {txid}, and for all that spends it")

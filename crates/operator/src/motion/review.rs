@@ -2,8 +2,10 @@
 
 use std::fmt;
 
+use bitcoin::OutPoint;
 use federation::governance::{Action, Motion};
-use federation::{Card, Committee, Digest, State, Timestamp};
+use federation::{Card, Committee, Digest, Key, State, Timestamp};
+use gateway::api::AccountName;
 use serde::Serialize;
 
 use super::proposal::describe;
@@ -83,19 +85,8 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
                 state.settled_height().since(*height)
             ),
         ],
-        Action::Release { deposit, account } => {
-            let held = state.held_deposits().find(|held| held.deposit.outpoint == *deposit)?;
-            let memo = match held.deposit.account {
-                Some(named) if named == *account => "Its memo names this account.".into(),
-                Some(named) => {
-                    format!("WARNING: its memo names ANOTHER account, {}.", gateway::api::AccountName(named))
-                }
-                None => "Its memo names no account: make sure who paid it.".into(),
-            };
-            vec![
-                format!("It is {}, held as `{}`.", sat(held.deposit.amount.to_sat()), word(&held.reason)),
-                memo,
-            ]
+        Action::Release(releases) => {
+            releases.iter().map(|(deposit, account)| release(state, deposit, *account)).collect()
         }
         Action::Pass { txid } => {
             let payout = &state.vault().flight_of(txid)?.planned;
@@ -117,6 +108,17 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
             ]
         }
     })
+}
+
+fn release(state: &State, deposit: &OutPoint, account: Key) -> String {
+    let Some(held) = state.held_deposit(deposit) else { return format!("{deposit} is not held.") };
+    let memo = match held.deposit.account {
+        Some(named) if named == account => "Its memo names this account.".into(),
+        Some(named) => format!("WARNING: its memo names ANOTHER account, {}.", AccountName(named)),
+        None => "Its memo names no account: make sure who paid it.".into(),
+    };
+    let (amount, reason) = (sat(held.deposit.amount.to_sat()), word(&held.reason));
+    format!("{deposit} is {amount}, held as `{reason}`, and goes to {}. {memo}", AccountName(account))
 }
 
 impl Difference {

@@ -67,7 +67,7 @@ async fn a_request_from_before_the_bookmark_is_never_called_expired_or_paid_agai
     assert_archived(&[&paid, &ahead, &refused]).await;
     let (fresh, late) = (early(MAX_CLOCK_LEAD_MS + 1), early(MAX_CLOCK_LEAD_MS + 1));
     let fresh_answer = bank.ask(1, &fresh).await?;
-    bank.devnet.vote(Action::Release { deposit: held, account }).await?;
+    bank.devnet.vote(Action::Release(vec![(held, account)])).await?;
 
     // What the state has forgotten too, and after a restart.
     bank.recorder

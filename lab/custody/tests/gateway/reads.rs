@@ -165,7 +165,7 @@ async fn a_released_deposit_keeps_its_place(bank: &Bank) -> Result<()> {
     assert_eq!(one_by_one(gateway, within(held.txid)).await?, [held]);
     assert_eq!(one_by_one(gateway, DepositQuery { txid: Some(held.txid), ..of(account) }).await?, []);
 
-    bank.devnet.vote(Action::Release { deposit: held, account }).await?;
+    bank.devnet.vote(Action::Release(vec![(held, account)])).await?;
     let gateway = bank.level(1).await?;
     assert_eq!(one_by_one(gateway, of(account)).await?, [held, credited]);
     assert_eq!(one_by_one(gateway, with(DepositStatus::Held)).await?, []);

@@ -163,6 +163,8 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
     let chosen = "start_height=1 block_interval_ms=600000 grace_blocks=144 phase_deadline_ms=600000 \
                   withdrawal_fee=5000 min_deposit=100000";
     let real = format!("{assemble} --network bitcoin --members alice.card $(printf -- '--set %s ' {chosen})");
+    machine.assert_fails(&real, "choose them with --set: outflow_limit").await;
+    let real = format!("{real} --set outflow_limit=10000000000");
     machine.assert_fails(&real, "at least 4 replicas").await;
     machine.assert_fails(&format!("{real} --set fee_cover_percent=0"), "could drain the reserve").await;
     let overview = machine

@@ -100,6 +100,40 @@ async fn a_lost_replica_returns_at_another_address() {
 }
 
 #[tokio::test]
+async fn operators_see_a_high_outflow_and_pause_until_they_withdraw_their_votes() {
+    let mut founders = Founders::found_with("--set outflow_limit=600000").await;
+    founders.assert_pays().await;
+    let withdraw = |name: &str, amount: u64| {
+        format!("custody account withdraw --to {RECIPIENT} --amount {amount} --request {name}")
+    };
+    let refusal =
+        async |depositor: &Machine, command: &str| depositor.run(&format!("! {command} 2>&1")).await;
+    assert!(
+        refusal(&founders.depositor, &withdraw("large.request", 150_001)).await.contains("422 over_limit")
+    );
+    founders.depositor.run(&withdraw("second.request", 140_000)).await;
+    let third = withdraw("third.request", 140_000) + " --patience 1s";
+    let is_limited =
+        async || refusal(&founders.depositor, &third).await.contains("503 limited").then_some(());
+    eventually("the limit to defer it", is_limited).await;
+    let seen = founders.alice().step("outflow").await;
+    assert!(seen.contains("(outflow_high)") && seen.contains("left, of 600,000 sat"), "{seen}");
+
+    assert!(founders.alice().step("pause").await.starts_with("Not paused"));
+    founders.alice().await_json("status", "/pause/votes", ["alice"]).await;
+    assert!(founders.alice().step("status").await.contains("warning (pause_wanted)"));
+    founders.operators[BOB].hot.kill("signer").await;
+    assert!(founders.operators[BOB].hot.step("pause").await.contains("PAUSED"));
+    founders.alice().await_json("status", "/deferral", "paused").await;
+    assert!(founders.alice().step("status").await.contains("CRITICAL (paused)"));
+    let small = withdraw("small.request", 1_000);
+    assert!(refusal(&founders.depositor, &format!("{small} --patience 1s")).await.contains("503 paused"));
+
+    assert!(founders.alice().step("unpause").await.ends_with(": bob.\n"));
+    founders.depositor.run(&small).await;
+}
+
+#[tokio::test]
 async fn a_deep_reorganisation_halts_until_the_custodians_resume() {
     let mut founders = Founders::found().await;
     founders.alice().assert_fails(step("propose-resume"), "not halted").await;

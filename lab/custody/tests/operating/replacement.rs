@@ -42,6 +42,9 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     let deposit = listed.lines().nth(1).unwrap().split(' ').next().unwrap();
     assert_eq!(deposit.parse::<OutPoint>().unwrap(), late);
     founders.await_balance(FIRST_BALANCE - 150_000 - PRICE).await;
+    let all = founders.alice().run("custody motion new release --all --out all.motion").await;
+    assert!(all.contains(&format!("{late} is 70,000 sat, held as `late`")), "{all}");
+    founders.alice().assert_fails(&format!("custody motion new release {late} {late}"), "only once").await;
     founders.operators[0].hot.set("DEPOSIT", deposit).step("propose-release").await;
     founders.vote([0, BOB, ERIN]).await;
     founders.await_balance(FIRST_BALANCE - 150_000 - PRICE + 70_000 - 3 * (58 + 70) * 125 / 100).await;

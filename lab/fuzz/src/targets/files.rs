@@ -34,7 +34,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let mut seeds =
         vec![tagged(0, charter.to_toml()), tagged(1, list), tagged(2, toml::to_string(&cards[0]).unwrap())];
-    let release = Action::Release { deposit: Default::default(), account: world.account() };
+    let release = Action::Release(vec![(Default::default(), world.account())]);
     let custodian = CustodianKey(threshold::Secret::generate(&mut rng()));
     for action in [world.rotation(1..3), Action::Abort, Action::Resume { height: Height(3) }, release] {
         let proposal = Proposal::of(&world.state, world.motion(action));

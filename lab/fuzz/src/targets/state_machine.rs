@@ -142,7 +142,7 @@ fn play(world: &mut World, step: Step) -> Option<()> {
         }
         Step::Release(index) => {
             let deposit = pick(world.state.held_deposits().map(|held| held.deposit.outpoint), index)?;
-            world.vote(Action::Release { deposit, account: world.account() });
+            world.vote(Action::Release(vec![(deposit, world.account())]));
         }
         Step::Pass(index) => {
             let txid = pick(world.state.vault().flights().map(|flight| flight.planned.txid), index)?;

@@ -152,7 +152,7 @@ impl World {
             state.held_deposits().find(|held| state.is_releasable(held)).filter(|_| self.rng.gen_ratio(1, 20))
         {
             let account = self.people.depositors.account(0);
-            self.vote(&state, Action::Release { deposit: held.deposit.outpoint, account });
+            self.vote(&state, Action::Release(vec![(held.deposit.outpoint, account)]));
         }
         if self.now < self.people.next_vote {
             return;
