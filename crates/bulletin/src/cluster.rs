@@ -27,6 +27,9 @@ pub struct Cluster {
     pub replicas: Vec<ReplicaInfo>,
     /// The log's budget: the most that its entries add up to, whoever writes and whoever leads.
     pub bytes_per_s: NonZeroU32,
+    /// Other client addresses that may have a copy of the log, for when the replicas are gone. They are not trusted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<String>,
 }
 
 /// One replica's public key and addresses. An address is `host:port`; the host may be a DNS name.
@@ -64,6 +67,11 @@ impl Cluster {
         self.replicas.len().saturating_sub(1) / 3
     }
 
+    /// Where blocks can be had: the replicas' client addresses, and then the mirrors.
+    pub(crate) fn sources(&self) -> impl Iterator<Item = &String> {
+        self.replicas.iter().map(|replica| &replica.client_address).chain(&self.mirrors)
+    }
+
     /// What the budget has room for in this time.
     pub(crate) fn bytes_in(&self, time: Duration) -> usize {
         (time * self.bytes_per_s.get()).as_secs() as usize
@@ -82,11 +90,7 @@ impl Cluster {
     /// Checks the number of replicas, their keys and the form of their addresses.
     pub fn validate(&self) -> Result<(), InvalidCluster> {
         self.public_keys()?;
-        for replica in &self.replicas {
-            split_address(&replica.peer_address)?;
-            split_address(&replica.client_address)?;
-        }
-        Ok(())
+        check_addresses(self.sources().chain(self.replicas.iter().map(|replica| &replica.peer_address)))
     }
 
     /// The keys, in the order of `replicas`.
@@ -103,6 +107,11 @@ impl Cluster {
         };
         self.replicas.iter().map(parse).collect()
     }
+}
+
+/// Checks that each is `host:port`.
+pub fn check_addresses<'a>(addresses: impl IntoIterator<Item = &'a String>) -> Result<(), InvalidCluster> {
+    addresses.into_iter().try_for_each(|address| split_address(address).map(drop))
 }
 
 pub(crate) fn split_address(address: &str) -> Result<(&str, u16), InvalidCluster> {

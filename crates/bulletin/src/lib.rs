@@ -27,11 +27,11 @@ mod writer;
 pub use admission::{Admission, AdmitAll, Admitted, Class, Refusal};
 pub use block::{Block, Hash, MAX_ENTRY_BYTES};
 pub use chain::Fork;
-pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey};
+pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};
 pub use reader::{Progress, Reader, block_at};
-pub use replica::{Config, Leaders, Limits, Preset, Replica, ReplicaError, Status, Timing};
+pub use replica::{Config, Leaders, Limits, Preset, Replica, ReplicaError, Status, Timing, Volume};
 pub use survey::Sighting;
-pub use writer::{Refused, Writer};
+pub use writer::{LINGER, Refused, Writer};
 
 /// Locks a mutex. A panic elsewhere is a broken invariant, so it spreads.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

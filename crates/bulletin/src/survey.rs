@@ -27,21 +27,28 @@ pub enum Sighting {
 }
 
 impl Cluster {
-    /// Asks this replica for its head, on a connection of its own.
+    /// Asks this replica for its head, on a connection of its own. The answer is this replica's, and was given after the
+    /// call began. Its certificate is not checked.
     pub(crate) async fn head_of(&self, replica: &ReplicaInfo) -> io::Result<Head> {
-        self.ask_head(replica, &mut wire::connect(&replica.client_address, self.namespace).await?).await
+        let mut link = wire::connect(&replica.client_address, self.namespace).await?;
+        match self.ask_head(Some(replica), &mut link).await? {
+            (head, true) => Ok(head),
+            _ => Err(Malformed("a head that is not this replica's answer to this question").into()),
+        }
     }
 
-    /// The answer is this replica's, and was given after the call began. Its certificate is not checked.
-    pub(crate) async fn ask_head(&self, replica: &ReplicaInfo, link: &mut Connection) -> io::Result<Head> {
+    /// The head of whoever is at the other end, and whether `replica` has signed it as the answer to this question.
+    pub(crate) async fn ask_head(
+        &self,
+        replica: Option<&ReplicaInfo>,
+        link: &mut Connection,
+    ) -> io::Result<(Head, bool)> {
         let ((frames, write), challenge) = (link, rand::random());
         write.write_all(&Request::Head { challenge }.frame()).await?;
         match wire::receive(frames).await? {
-            Response::Head { head, signature } if head.is_signed(self, replica, &challenge, &signature) => {
-                Ok(*head)
-            }
-            Response::Head { .. } => {
-                Err(Malformed("a head that is not this replica's answer to this question").into())
+            Response::Head { head, signature } => {
+                let is_signed = replica.is_some_and(|it| head.is_signed(self, it, &challenge, &signature));
+                Ok((*head, is_signed))
             }
             other => Err(other.unexpected()),
         }
@@ -111,9 +118,14 @@ mod tests {
                 client_address: address,
             });
         }
-        Cluster { namespace: [0; 32], replicas, bytes_per_s: std::num::NonZero::<u32>::MAX }
-            .is_foreign()
-            .await
+        Cluster {
+            namespace: [0; 32],
+            replicas,
+            mirrors: Vec::new(),
+            bytes_per_s: std::num::NonZero::<u32>::MAX,
+        }
+        .is_foreign()
+        .await
     }
 
     #[tokio::test]

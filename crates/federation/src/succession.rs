@@ -25,6 +25,11 @@ impl Succession {
         self.0.apply(hash, time, &opened);
     }
 
+    /// See [`State::volume`].
+    pub fn volume(&self) -> &Arc<Volume> {
+        self.0.volume()
+    }
+
     /// See [`State::volumes`].
     pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Arc<Volume>> {
         self.0.volumes()

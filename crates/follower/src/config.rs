@@ -15,7 +15,7 @@ use crate::{Error, Federation};
 pub struct Config {
     /// The genesis file. The opening balances lie beside it.
     pub genesis: PathBuf,
-    /// Client addresses by replica name, where this node must use others than the genesis file's.
+    /// Client addresses by replica name, where this node must use others than a volume lists.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub replicas: BTreeMap<String, String>,
     /// Without this, a node that has no snapshot of its own replays from the newest bookmark, or from genesis.
@@ -39,10 +39,8 @@ impl Config {
     /// Reads the genesis file. A relative path starts at the folder of `config_file`.
     pub fn load(&self, config_file: impl AsRef<Path>) -> Result<Federation, Error> {
         let mut federation = Federation::load(service::config::resolve(config_file, &self.genesis))?;
-        for (name, address) in &self.replicas {
-            federation.replica_mut(name)?.client_address.clone_from(address);
-        }
-        federation.cluster.validate()?;
+        bulletin::check_addresses(self.replicas.values())?;
+        federation.client_addresses.clone_from(&self.replicas);
         federation.recovery.clone_from(&self.recovery);
         Ok(federation)
     }

@@ -3,7 +3,7 @@
 use std::{fmt::Display, io, path::PathBuf};
 
 use bulletin::Fork;
-use federation::{Checkpoint, Digest, Position};
+use federation::{Checkpoint, Digest, Position, rules::OtherRules};
 
 /// Every one of these ends the node.
 #[derive(Debug, thiserror::Error)]
@@ -11,8 +11,8 @@ use federation::{Checkpoint, Digest, Position};
 pub enum Error {
     #[error("{}: {problem}", file.display())]
     File { file: PathBuf, problem: String },
-    #[error("the genesis file lists no replica named {0:?}")]
-    UnknownReplica(String),
+    #[error(transparent)]
+    Rules(#[from] OtherRules),
     #[error(transparent)]
     Cluster(#[from] bulletin::InvalidCluster),
     #[error(transparent)]

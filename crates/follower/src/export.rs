@@ -27,7 +27,7 @@ impl Federation {
         if end < position {
             return Err(Error::NotYetFinal { wanted: position, end });
         }
-        match export::write(&self.cluster, 1..=position.0, path, PATIENCE).await {
+        match export::write(&self.cluster(), 1..=position.0, path, PATIENCE).await {
             Ok(()) => Ok(Exported { position, growing }),
             Err(export::Error::Fork(fork)) => Err(fork.into()),
             Err(error) => Err(Error::file(path, error)),
@@ -38,7 +38,7 @@ impl Federation {
     async fn end(&self) -> Result<(Position, bool), Error> {
         let as_it_stands = async {
             tokio::time::sleep(STANDS_STILL_AFTER).await;
-            self.cluster.certified_height().await
+            self.cluster().certified_height().await
         };
         tokio::select! {
             live = self.live_position() => Ok((live?, true)),

@@ -7,19 +7,23 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
+    time::Duration,
 };
 
-use bulletin::Reader;
 use federation::{Position, State};
 use threshold::Secret;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
 use crate::{
-    Error, Federation, Update,
+    Error, Federation, Reader, Update, Writer,
     anchor::{Anchor, AnchorFile, Guard},
     dissent::Dissent,
     genesis::patiently,
     machine::Machine,
+    reader::Sight,
     snapshots::{self, Snapshot, Store, Taker},
 };
 
@@ -44,24 +48,24 @@ pub struct Options {
 /// How far a [`Follower`] is, for other tasks to ask.
 #[derive(Clone, Debug)]
 pub struct Progress {
-    reader: bulletin::Progress,
+    sight: watch::Receiver<Sight>,
     caught_up: Arc<AtomicBool>,
 }
 
 impl Progress {
     /// Whether the last update was the present, and still is. It becomes false by itself when the node is cut off.
     pub fn is_caught_up(&self) -> bool {
-        self.caught_up.load(Ordering::Relaxed) && self.reader.is_caught_up()
+        self.caught_up.load(Ordering::Relaxed) && self.sight.borrow().is_caught_up()
     }
 
     /// For how long no replica has shown a new block, if the log stands still or this node is cut off from it.
-    pub fn stalled_for(&self) -> Option<std::time::Duration> {
-        self.reader.stalled_for()
+    pub fn stalled_for(&self) -> Option<Duration> {
+        self.sight.borrow().stalled_for()
     }
 
     /// How far the log went at some moment after `since`, once the replicas have told.
     pub fn head_after(&self, since: Instant) -> Option<Position> {
-        self.reader.head_after(since).map(Position)
+        self.sight.borrow().head_after(since)
     }
 }
 
@@ -70,6 +74,9 @@ pub struct Follower {
     state: Arc<State>,
     updates: mpsc::Receiver<Result<Update, Error>>,
     progress: Progress,
+    federation: Federation,
+    /// How far the state machine is, which may be ahead of `updates`.
+    applied: watch::Receiver<Position>,
 }
 
 impl Follower {
@@ -89,20 +96,17 @@ impl Follower {
         let anchor = anchor.flatten();
 
         let limit = options.no_later_than.unwrap_or(Position(u64::MAX));
-        let Snapshot { state, hash } = snapshots::starting_point(federation, store.clone(), limit).await?;
-        let position = state.position();
+        let start = snapshots::starting_point(federation, store.clone(), limit).await?;
+        let position = start.state.position();
         if let Some(anchor) = anchor.filter(|anchor| anchor.position <= position) {
-            check_extends(federation, anchor, Anchor { position, hash }).await?;
+            check_extends(federation, anchor, &start).await?;
         }
+        let Snapshot { state, hash } = start;
         tracing::info!(%position, "following the log");
 
-        let (cluster, after) = (federation.cluster.clone(), (position.0, hash));
-        let reader = if options.is_replica {
-            Reader::beside_a_replica(cluster, after)
-        } else {
-            Reader::new(cluster, Some(after))
-        };
-        let progress = Progress { reader: reader.progress(), caught_up: Arc::default() };
+        let reader = Reader::after_on(federation, &state, hash, options.is_replica);
+        let progress = Progress { sight: reader.sight(), caught_up: Arc::default() };
+        let (announce_applied, applied) = watch::channel(position);
         let (output, updates) = mpsc::channel(QUEUED_UPDATES);
         let dissent = Dissent::new(options.identity.as_ref().map(|key| key.public().into()), store.clone());
         let taker = store.map(|store| Taker::start(store, federation, options.identity, output.downgrade()));
@@ -112,10 +116,11 @@ impl Follower {
             anchor: file.map(|file| (Guard::new(anchor), file)),
             taker: taker.transpose()?,
             dissent,
+            applied: announce_applied,
             output,
         };
         thread::Builder::new().name("follower".into()).spawn(|| machine.run())?;
-        Ok(Self { state, updates, progress })
+        Ok(Self { state, updates, progress, federation: federation.clone(), applied })
     }
 
     /// The update for the next block, however long that takes. An error is fatal. Cancel-safe.
@@ -126,7 +131,7 @@ impl Follower {
             self.updates = mpsc::channel(1).1;
         })?;
         // It may have waited in the queue while this process was paused.
-        update.caught_up &= self.progress.reader.is_caught_up();
+        update.caught_up &= self.progress.sight.borrow().is_caught_up();
         self.progress.caught_up.store(update.caught_up, Ordering::Relaxed);
         self.state = Arc::clone(&update.state);
         Ok(update)
@@ -135,6 +140,14 @@ impl Follower {
     /// The state of the last update, or the one that it started from. No events before that are replayed.
     pub fn state(&self) -> Arc<State> {
         Arc::clone(&self.state)
+    }
+
+    /// A writer whose appends this follower confirms. It gives one up at the age of `linger`, if nobody waits for it.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn writer(&self, linger: Duration) -> Writer {
+        Writer::new(&self.federation, linger, Some(self.applied.clone()))
     }
 
     /// A handle for other tasks.
@@ -156,11 +169,20 @@ impl Federation {
     }
 }
 
-/// A fetched snapshot must not carry a signer over its anchor on to another branch.
-async fn check_extends(federation: &Federation, anchor: Anchor, later: Anchor) -> Result<(), Error> {
+/// A fetched snapshot must not carry a signer over its anchor on to another branch. Its state names the block that each
+/// earlier volume ended with, so only the anchor's own volume is read.
+async fn check_extends(federation: &Federation, anchor: Anchor, snapshot: &Snapshot) -> Result<(), Error> {
+    let state = &snapshot.state;
+    let later = match state.volumes().find(|volume| volume.number > 0 && volume.base >= anchor.position) {
+        Some(next) => Anchor { position: next.base, hash: next.parent.0 },
+        None => Anchor { position: state.position(), hash: snapshot.hash },
+    };
     let mut hash = anchor.hash;
     if anchor.position < later.position {
-        let mut reader = Reader::new(federation.cluster.clone(), Some((anchor.position.0, anchor.hash)));
+        state.volumes().for_each(|volume| federation.learn(volume));
+        let volume = state.volumes().rfind(|volume| volume.base <= anchor.position).expect("one starts at 0");
+        let after = (anchor.position.since(volume.base), anchor.hash);
+        let mut reader = bulletin::Reader::new(federation.cluster_of(volume), Some(after));
         for _ in anchor.position.0..later.position.0 {
             hash = reader.next().await?.hash;
         }

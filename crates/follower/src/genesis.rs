@@ -1,6 +1,7 @@
-//! What a genesis file gives a node: the federation's id, its bulletin, and the state at position 0.
+//! What a genesis file gives a node: the federation's id, its first volume, and the state at position 0.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::BufReader,
     path::{Path, PathBuf},
@@ -8,8 +9,8 @@ use std::{
     time::Duration,
 };
 
-use bulletin::{Cluster, Reader, ReplicaInfo, Writer};
-use federation::{Genesis, Position, State, accounts::Accounts, genesis::BadGenesis};
+use federation::{Genesis, State, Volume, accounts::Accounts, genesis::BadGenesis};
+use tokio::sync::watch;
 
 use crate::{Error, Recovery};
 
@@ -17,16 +18,23 @@ use crate::{Error, Recovery};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 /// An empty file in a data folder has this name, followed by the federation's id.
 const MARK: &str = "federation-";
+/// Beside the genesis file, this one may list some of today's replicas, for when those that a node knew are gone.
+/// They are not trusted.
+pub const MIRRORS: &str = "mirrors.txt";
 
 /// A federation, as its genesis file describes it.
 #[derive(Clone, Debug)]
 pub struct Federation {
     /// The file's contents, and the id.
     pub genesis: Arc<Genesis>,
-    /// Its bulletin.
-    pub cluster: Cluster,
     /// Where its snapshots can be had.
     pub recovery: Option<Recovery>,
+    /// The volumes of its log that are known so far, by number. Clones share them.
+    pub(crate) volumes: watch::Sender<Vec<Arc<Volume>>>,
+    pub(crate) mirrors: BTreeSet<String>,
+    /// By replica name, where this node must use other addresses than a volume lists.
+    pub(crate) client_addresses: BTreeMap<String, String>,
+    pub(crate) peer_addresses: BTreeMap<String, String>,
     path: PathBuf,
 }
 
@@ -39,27 +47,22 @@ impl Federation {
             BadGenesis::Rules(rules) => Error::file(path, rules),
             error => Error::file(path, format!("not a genesis file: {error}")),
         })?;
-        let replicas = genesis.charter.replicas.iter().cloned().map(|replica| ReplicaInfo {
-            name: replica.name,
-            key: replica.key,
-            peer_address: replica.peer_address,
-            client_address: replica.client_address,
-        });
-        let bytes_per_s = u32::try_from(genesis.charter.params.log_bytes_per_s).and_then(TryInto::try_into);
-        let bytes_per_s = bytes_per_s.expect("the parameters' ranges have been checked");
-        let cluster = Cluster { namespace: genesis.id.0, replicas: replicas.collect(), bytes_per_s };
-        cluster.validate().map_err(|error| Error::file(path, error))?;
-        Ok(Self { genesis: Arc::new(genesis), cluster, recovery: None, path: path.into() })
+        let federation = Self {
+            volumes: watch::Sender::new(vec![Arc::new(Volume::first(&genesis))]),
+            genesis: Arc::new(genesis),
+            recovery: None,
+            mirrors: read_mirrors(&service::config::resolve(path, MIRRORS))?,
+            client_addresses: BTreeMap::new(),
+            peer_addresses: BTreeMap::new(),
+            path: path.into(),
+        };
+        federation.cluster().validate().map_err(|error| Error::file(path, error))?;
+        Ok(federation)
     }
 
     /// The genesis file.
     pub fn path(&self) -> &Path {
         &self.path
-    }
-
-    pub(crate) fn replica_mut(&mut self, name: &str) -> Result<&mut ReplicaInfo, Error> {
-        let found = self.cluster.replicas.iter_mut().find(|replica| replica.name == name);
-        found.ok_or_else(|| Error::UnknownReplica(name.into()))
     }
 
     /// Marks a data folder as this federation's. With the wrong genesis file it fails, and touches nothing.
@@ -91,7 +94,7 @@ impl Federation {
 
     /// Fails if the replicas say that they serve another federation. It does not wait for those that are down.
     pub async fn check_replicas(&self) -> Result<(), Error> {
-        if self.cluster.is_foreign().await { Err(Error::Foreign(self.genesis.id)) } else { Ok(()) }
+        if self.cluster().is_foreign().await { Err(Error::Foreign(self.genesis.id)) } else { Ok(()) }
     }
 
     /// The state at position 0. It reads the opening balances, and blocks meanwhile.
@@ -109,16 +112,16 @@ impl Federation {
     pub(crate) fn beside_genesis(&self, name: &str) -> PathBuf {
         service::config::resolve(&self.path, name)
     }
+}
 
-    /// Connects to the replicas, for appending.
-    pub fn writer(&self) -> Writer {
-        Writer::new(self.cluster.clone())
-    }
-
-    /// How far the log goes now.
-    pub async fn live_position(&self) -> Result<Position, Error> {
-        patiently(Reader::live_height(self.cluster.clone())).await.map(Position)
-    }
+/// One `host:port` on each line. A `#` starts a comment.
+fn read_mirrors(path: &Path) -> Result<BTreeSet<String>, Error> {
+    let text = if path.exists() { fs::read_to_string(path) } else { Ok(String::new()) };
+    let text = text.map_err(|error| Error::file(path, error))?;
+    let lines = text.lines().filter_map(|line| line.split('#').next()).map(str::trim);
+    let mirrors: BTreeSet<_> = lines.filter(|line| !line.is_empty()).map(String::from).collect();
+    bulletin::check_addresses(&mirrors).map_err(|error| Error::file(path, error))?;
+    Ok(mirrors)
 }
 
 /// Gives up on a bulletin that stays silent.

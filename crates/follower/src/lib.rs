@@ -20,12 +20,15 @@ mod follower;
 mod genesis;
 mod machine;
 mod open;
+mod reader;
 mod release;
 pub mod replica;
 pub mod snapshots;
 mod update;
+mod volumes;
+mod writer;
 
-pub use bulletin::{Fork, Hash, Refused, Writer};
+pub use bulletin::{Cluster, Fork, Hash, LINGER, Refused, ReplicaInfo};
 
 pub use crate::{
     config::{Config, Recovery},
@@ -33,7 +36,9 @@ pub use crate::{
     error::Error,
     export::Exported,
     follower::{Follower, Options, Progress},
-    genesis::Federation,
+    genesis::{Federation, MIRRORS},
+    reader::Reader,
     release::{hand_over, next_release},
     update::Update,
+    writer::Writer,
 };

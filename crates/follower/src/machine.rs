@@ -2,13 +2,13 @@
 
 use std::{pin::pin, sync::Arc, time::Instant};
 
-use bulletin::{Block, Reader};
-use federation::{Entry, State, Timestamp};
+use bulletin::Block;
+use federation::{Entry, Position, State, Timestamp};
 use futures::{FutureExt, executor::block_on, future};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Error, Update,
+    Error, Reader, Update,
     anchor::{AnchorFile, Guard, Step},
     dissent::Dissent,
     open::Run,
@@ -21,6 +21,7 @@ pub(crate) struct Machine {
     pub anchor: Option<(Guard, AnchorFile)>,
     pub taker: Option<Taker>,
     pub dissent: Dissent,
+    pub applied: watch::Sender<Position>,
     pub output: mpsc::Sender<Result<Update, Error>>,
 }
 
@@ -37,15 +38,20 @@ impl Machine {
 
     fn step(&mut self) -> Result<(), Error> {
         let (run, caught_up) = self.read()?;
-        let blocks = run.open(self.state.id()).into_iter().zip(caught_up);
-        let mut updates: Vec<_> =
-            blocks.map(|((block, entries), now)| self.apply(&block, &entries, now)).collect();
+        let mut updates = Vec::new();
+        for ((block, entries), caught_up) in run.open(self.state.id()).into_iter().zip(caught_up) {
+            updates.push(self.apply(&block, &entries, caught_up));
+            if self.reader.turn_to(self.state.volume()) {
+                break;
+            }
+        }
         self.anchor(&mut updates)?;
         for update in updates {
             self.dissent.observe(&update.state)?;
             self.taker.iter().for_each(|taker| taker.observe(&update));
             self.output.blocking_send(Ok(update)).map_err(|_| Error::Stopped)?;
         }
+        self.applied.send_replace(self.state.position());
         metrics::gauge!("follower_position").set(self.state.position().0 as f64);
         Ok(())
     }

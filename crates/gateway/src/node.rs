@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use federation::Position;
-use follower::{Follower, Options, Writer};
+use follower::{Follower, Options};
 use parking_lot::Mutex;
 use service::{DataDir, Probes, http::Limits};
 use tokio::sync::{Semaphore, watch};
@@ -46,7 +46,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
         waiters: Waiters::default(),
         places: Places::new(config.max_in_flight),
         // An append ends with its place, so the places bound what the replicas are sent.
-        writer: Writer::with_linger(federation.cluster.clone(), Duration::ZERO),
+        writer: follower.writer(Duration::ZERO),
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
         progress: follower.progress(),

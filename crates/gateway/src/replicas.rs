@@ -1,11 +1,13 @@
 //! Which replicas are voting. The log does not say, so the gateway keeps asking each for its signed head.
 
 use std::{
+    collections::HashMap,
     convert::Infallible,
     time::{Duration, Instant},
 };
 
-use follower::Federation;
+use federation::genesis::Replica;
+use follower::{Cluster, Federation, ReplicaInfo};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -17,66 +19,78 @@ const ANSWER_HOLDS_FOR: Duration = Duration::from_secs(4);
 /// The replicas, as this gateway last heard from them.
 pub(crate) struct ReplicaWatch {
     federation: Federation,
-    started: Instant,
-    /// In the order of the genesis file.
-    heard: Mutex<Vec<Heard>>,
+    /// Of the current volume's replicas, by key.
+    heard: Mutex<HashMap<[u8; 32], Heard>>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Heard {
+    /// When it was first asked.
+    since: Instant,
     /// When it answered the last question, if it did.
     answered: Option<Instant>,
     /// When it last said that it votes.
     voted: Option<Instant>,
 }
 
+impl Default for Heard {
+    fn default() -> Self {
+        Self { since: Instant::now(), answered: None, voted: None }
+    }
+}
+
 /// One replica, now.
-pub(crate) struct Seen<'a> {
-    pub card: &'a federation::genesis::Replica,
+pub(crate) struct Seen {
+    pub card: Replica,
     pub reachable: bool,
     pub voting: bool,
-    /// How long it has not been seen voting, or this gateway has been running.
+    /// How long it has not been seen voting, or has been watched.
     pub idle: Duration,
 }
 
 impl ReplicaWatch {
     pub fn new(federation: Federation) -> Self {
-        let heard = vec![Heard::default(); federation.cluster.replicas.len()];
-        Self { federation, started: Instant::now(), heard: Mutex::new(heard) }
+        Self { federation, heard: Mutex::default() }
     }
 
     pub async fn run(&self) -> Infallible {
-        join_all((0..self.federation.cluster.replicas.len()).map(|index| self.keep_asking(index))).await[0]
+        loop {
+            let volume = self.federation.volume();
+            let cluster = self.federation.cluster_of(&volume);
+            self.heard.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
+            tokio::select! {
+                _ = join_all(cluster.replicas.iter().map(|replica| self.keep_asking(&cluster, replica))) => {}
+                _ = self.federation.volume_after(&volume) => {}
+            }
+        }
     }
 
-    async fn keep_asking(&self, index: usize) -> Infallible {
-        let cluster = &self.federation.cluster;
+    async fn keep_asking(&self, cluster: &Cluster, replica: &ReplicaInfo) -> Infallible {
+        let mut heard = *self.heard.lock().entry(replica.key).or_default();
         loop {
-            let (live, now) = (cluster.is_live(&cluster.replicas[index]).await, Instant::now());
-            let voted = if live == Some(true) { Some(now) } else { self.heard.lock()[index].voted };
-            self.heard.lock()[index] = Heard { answered: live.map(|_| now), voted };
+            let (live, now) = (cluster.is_live(replica).await, Instant::now());
+            heard.answered = live.map(|_| now);
+            if live == Some(true) {
+                heard.voted = Some(now);
+            }
+            self.heard.lock().insert(replica.key, heard);
             tokio::time::sleep(ASK_EVERY).await;
         }
     }
 
     /// How many replicas may be missing while the log still grows.
     pub fn max_faulty(&self) -> usize {
-        self.federation.cluster.max_faulty()
+        self.federation.cluster().max_faulty()
     }
 
-    pub fn seen(&self) -> Vec<Seen<'_>> {
-        let see = |(card, Heard { answered, voted })| {
+    pub fn seen(&self) -> Vec<Seen> {
+        let see = |card: &Replica| {
+            let Heard { since, answered, voted } =
+                self.heard.lock().get(&card.key).copied().unwrap_or_default();
             let reachable = answered.is_some_and(|at| at.elapsed() < ANSWER_HOLDS_FOR);
-            let idle = voted.unwrap_or(self.started).elapsed();
-            Seen { card, reachable, voting: reachable && voted == answered, idle }
+            let idle = voted.unwrap_or(since).elapsed();
+            Seen { card: card.clone(), reachable, voting: reachable && voted == answered, idle }
         };
-        self.federation
-            .genesis
-            .charter
-            .replicas
-            .iter()
-            .zip(self.heard.lock().iter().copied())
-            .map(see)
-            .collect()
+        self.federation.volume().replicas.iter().map(see).collect()
     }
 }

@@ -16,7 +16,7 @@ use futures::{
 use tokio::{
     io::AsyncWriteExt,
     sync::mpsc,
-    time::{Instant, MissedTickBehavior, interval_at, timeout},
+    time::{Instant, MissedTickBehavior, interval_at, sleep, timeout},
 };
 use tokio_util::io::InspectReader;
 
@@ -85,7 +85,8 @@ pub(super) struct Answer {
     pub head: Head,
 }
 
-/// Asks one replica for its head: at once, and then in its slot.
+/// Asks one of the [sources](Cluster::sources) for its head: at once, and then in its slot. A mirror is asked a moment
+/// later, and only while the reader is behind. Whoever holds no listed key can show blocks, but not that the log is live.
 ///
 /// Each answer costs a signature at both ends, so most slots are let pass while the source is delivering.
 pub(super) async fn poll(
@@ -94,19 +95,28 @@ pub(super) async fn poll(
     progress: Progress,
     answers: mpsc::Sender<Answer>,
 ) {
-    let (info, replicas) = (&cluster.replicas[replica], cluster.replicas.len());
+    let (info, replicas) = (cluster.replicas.get(replica), cluster.replicas.len());
+    let address = cluster.sources().nth(replica).expect("it is one of them");
+    let is_wanted = || info.is_some() || !progress.is_caught_up();
+    if info.is_none() {
+        sleep(POLL_SLOT).await;
+    }
     let first_slot = Instant::now() + POLL_SLOT * (replica as u32 + 1);
     let mut slots = interval_at(first_slot, POLL_SLOT * replicas as u32);
     slots.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut slot = replica;
     loop {
-        if let Ok(mut connection) = wire::connect(&info.client_address, cluster.namespace).await {
-            loop {
+        if is_wanted()
+            && let Ok(mut connection) = wire::connect(address, cluster.namespace).await
+        {
+            while is_wanted() {
                 let asked_at = Instant::now();
-                let Ok(Ok(head)) = timeout(POLL_TIMEOUT, cluster.ask_head(info, &mut connection)).await
+                let Ok(Ok((mut head, is_signed))) =
+                    timeout(POLL_TIMEOUT, cluster.ask_head(info, &mut connection)).await
                 else {
                     break;
                 };
+                head.live &= is_signed;
                 let answer = Answer { replica, asked_at, round_trip: asked_at.elapsed(), head };
                 if answers.send(answer).await.is_err() {
                     return;

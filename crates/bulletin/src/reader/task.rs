@@ -48,7 +48,7 @@ impl Task {
         progress: Progress,
         output: mpsc::Sender<Result<Vec<Record>, Fork>>,
     ) -> Self {
-        let replicas = cluster.replicas.len();
+        let replicas = cluster.sources().count();
         let extension = cluster.time_for_largest_block();
         let sources = Sources::new(replicas, rand::random::<u16>().into(), chain.height(), extension)
             .with_patience(patience);
@@ -67,7 +67,7 @@ impl Task {
         let replicas = self.cluster.replicas.len();
         let (sender, mut answers) = mpsc::channel(replicas);
         let mut polls = JoinSet::new();
-        for replica in 0..replicas {
+        for replica in 0..self.cluster.sources().count() {
             polls.spawn(feed::poll(self.cluster.clone(), replica, self.progress.clone(), sender.clone()));
         }
         let (mut looks, mut announcer) = (interval(LOOK_EVERY), Announcer::default());
@@ -183,7 +183,8 @@ impl Task {
 
     fn leave(&mut self, why: impl Display) {
         if let Some(source) = self.sources.current() {
-            tracing::info!(replica = self.cluster.replicas[source].name, %why, "leaving a bulletin replica");
+            let replica = self.cluster.replicas.get(source).map_or("a mirror", |replica| &replica.name);
+            tracing::info!(replica, %why, "leaving a bulletin replica");
             metrics::counter!("bulletin_reader_switches_total").increment(1);
         }
         self.feed = Feed::none();
@@ -194,7 +195,7 @@ impl Task {
     fn choose_source(&mut self) {
         if let Some(source) = self.sources.choose(Instant::now()) {
             self.chain.take_waiting();
-            let address = self.cluster.replicas[source].client_address.clone();
+            let address = self.cluster.sources().nth(source).expect("it is one of them").clone();
             self.feed = Feed::open(address, self.cluster.namespace, self.chain.height().saturating_add(1));
         }
     }

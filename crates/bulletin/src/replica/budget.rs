@@ -80,8 +80,12 @@ mod tests {
 
     /// What a voter lets one of two leaders put on a log of 100 kB/s in 100 s, if it tries this block 40 times a second.
     fn passed_bytes(entries: usize, entry_bytes: usize) -> usize {
-        let cluster =
-            Cluster { namespace: [0; 32], replicas: Vec::new(), bytes_per_s: 100_000.try_into().unwrap() };
+        let cluster = Cluster {
+            namespace: [0; 32],
+            replicas: Vec::new(),
+            mirrors: Vec::new(),
+            bytes_per_s: 100_000.try_into().unwrap(),
+        };
         let (start, entry) = (Instant::now(), Tagged { tag: 0, entry: vec![0; entry_bytes].into() });
         let mut bucket = Bucket::new(&cluster, 2);
         let passes = |view: &u32| {

@@ -49,6 +49,11 @@ impl Config {
         }
     }
 
+    /// Where the volume with this number keeps its blocks.
+    pub fn log_folder(&self, volume: u64) -> PathBuf {
+        self.data_dir.join(if volume == 0 { "log".into() } else { format!("log-{volume}") })
+    }
+
     /// The timing in force.
     pub fn timing(&self) -> Timing {
         self.timing.unwrap_or(self.preset.timing())

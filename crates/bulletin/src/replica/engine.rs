@@ -2,7 +2,9 @@
 
 use std::{
     convert::Infallible,
+    fs, io,
     net::SocketAddr,
+    path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -20,11 +22,12 @@ use commonware_cryptography::{Digestible, Signer};
 use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
 use commonware_runtime::{
-    Runner, Supervisor,
+    Runner, Spawner, Supervisor,
     buffer::paged::{CacheRef, page_size},
     tokio::{self as runtime, Context as Runtime},
 };
 use commonware_utils::{NZDuration, NZUsize};
+use tokio::{net::TcpListener, time::sleep};
 
 use super::{
     ReplicaError,
@@ -35,6 +38,7 @@ use super::{
     proposer::Proposer,
     rejoin,
     rota::Rota,
+    shelf::Shelf,
     slow_clock::SlowClock,
     slow_runtime::SlowRuntime,
 };
@@ -43,24 +47,89 @@ use crate::{
     certificate::{participants, signing_domain},
 };
 
-/// Takes part in consensus until that fails or `stop` resolves.
+const PORT_RETRY: Duration = Duration::from_millis(2);
+const PORT_TRIES: usize = 5_000;
+
+/// Takes part in consensus, volume after volume, until that fails or `stop` resolves.
+///
+/// One runtime serves them all, since a new one would first flush the whole file system.
 pub(super) fn run(
-    node: Arc<Node>,
+    shelf: &Shelf,
     listen: SocketAddr,
     stop: impl Future<Output = Result<(), ReplicaError>>,
 ) -> Result<(), ReplicaError> {
     let config = runtime::Config::new()
         .with_worker_threads(2)
-        .with_storage_directory(node.config.data_dir.join("engine"))
+        .with_storage_directory(shelf.config.data_dir.join("engine"))
         .with_connect_timeout(Duration::from_secs(1))
         // A link that misses this many pings is dead, and is dialled again.
         .with_read_write_timeout(4 * network::PING_INTERVAL);
     runtime::Runner::new(config).start(async |runtime| {
         tokio::select! {
-            Err(error) = take_part(runtime, node, listen) => Err(error),
+            Err(error) = take_turns(runtime, shelf, listen) => Err(error),
             outcome = stop => outcome,
         }
     })
+}
+
+async fn take_turns(runtime: Runtime, shelf: &Shelf, listen: SocketAddr) -> Result<Infallible, ReplicaError> {
+    let mut number = 0;
+    loop {
+        let port = reclaim(listen).await.map_err(ReplicaError::Listen)?;
+        let node = tokio::select! {
+            node = shelf.next_to_vote_in(number) => node,
+            never = hang_up_on_all(port) => match never {},
+        };
+        let (folder, voter) = (shelf.config.data_dir.join("engine"), node.clone());
+        number = node.number;
+        tokio::task::spawn_blocking(move || forget_votes_before(&folder, number));
+        let task = runtime.child("volume").with_attribute("number", number);
+        let mut task = task.spawn(move |runtime| take_part(runtime, voter, listen));
+        tokio::select! {
+            ended = &mut task => return ended.unwrap_or(Err(ReplicaError::EngineStopped)),
+            () = shelf.is_done_with(&node) => task.abort(),
+        }
+        let _ = task.await;
+        shelf.status.set_voting(false);
+        tracing::info!(volume = number, "this volume has ended, and needs no more votes");
+        number += 1;
+    }
+}
+
+/// The last volume's engine lets go of the peer port a moment after it has been stopped.
+async fn reclaim(listen: SocketAddr) -> io::Result<TcpListener> {
+    for _ in 0..PORT_TRIES {
+        match TcpListener::bind(listen).await {
+            Ok(port) => return Ok(port),
+            Err(_) => sleep(PORT_RETRY).await,
+        }
+    }
+    service::bind(listen)
+}
+
+/// Lets operators test their way to the peer port of a replica that has no vote yet.
+async fn hang_up_on_all(port: TcpListener) -> Infallible {
+    loop {
+        let _ = port.accept().await;
+        sleep(PORT_RETRY).await;
+    }
+}
+
+/// The name under which the engine stores something of this volume.
+pub(super) fn partition(node: &Node, name: &str) -> String {
+    format!("{}-{name}", node.number)
+}
+
+/// What a failure leaves behind goes with the next volume.
+fn forget_votes_before(folder: &Path, number: u64) -> io::Result<()> {
+    for partition in fs::read_dir(folder)? {
+        let partition = partition?;
+        let volume = partition.file_name().to_str().and_then(|name| name.split_once('-')?.0.parse().ok());
+        if volume.is_some_and(|volume: u64| volume < number) {
+            fs::remove_dir_all(partition.path())?;
+        }
+    }
+    Ok(())
 }
 
 async fn take_part(
@@ -104,7 +173,7 @@ async fn take_part(
             relay: inline.clone(),
             reporter: Observer { store: inline, node: node.clone(), proposer, clock: clock.clone() },
             strategy: Sequential,
-            partition: "votes".into(),
+            partition: partition(&node, "votes"),
             mailbox_size: NZUsize!(1024),
             epoch: Epoch::zero(),
             floor,
@@ -125,7 +194,7 @@ async fn take_part(
             forward: ForwardPolicy::Disabled,
             track_historical_votes: false,
         };
-        tracing::info!(height = node.log.height(), "voting");
+        tracing::info!(volume = node.number, height = node.log.height(), "voting");
         node.status.set_voting(true);
         let engine = simplex::Engine::new(SlowRuntime { inner: runtime.child("simplex"), clock }, config);
         let _ = engine.start(votes, certificates, missing_certificates).await;

@@ -25,7 +25,7 @@ use commonware_storage::{archive::prunable, translator::EightCap};
 use commonware_utils::{Acknowledgement, NZDuration, NZU64, NZUsize, acknowledgement::Exact};
 use tokio::{sync::mpsc, time::interval};
 
-use super::{ReplicaError, network::Channel, node::Node, proposer::digested};
+use super::{ReplicaError, engine::partition, network::Channel, node::Node, proposer::digested};
 use crate::{
     block::{RawBlock, Record},
     certificate::Finalization,
@@ -46,7 +46,7 @@ pub(super) struct Marshal {
     finals: mpsc::UnboundedReceiver<(RawBlock, Exact)>,
 }
 
-/// The replica set never changes, so there is one endless epoch.
+/// A volume's replicas never change, so there is one endless epoch.
 pub(super) fn one_epoch() -> FixedEpocher {
     FixedEpocher::new(NZU64!(u64::MAX))
 }
@@ -89,14 +89,17 @@ impl Marshal {
         let (broadcast, buffer) = buffered::Engine::new(runtime.child("broadcast"), broadcast);
         broadcast.start(proposals);
 
-        let certificates = archive("certificates", &cache, scheme.certificate_codec_config());
+        let certificates =
+            archive(&partition(node, "certificates"), &cache, scheme.certificate_codec_config());
         let certificates = prunable::Archive::init(runtime.child("certificates"), certificates).await;
-        let blocks = prunable::Archive::init(runtime.child("blocks"), archive("blocks", &cache, ())).await;
+        let blocks =
+            prunable::Archive::init(runtime.child("blocks"), archive(&partition(node, "blocks"), &cache, ()))
+                .await;
         let config = marshal::Config {
             provider: ConstantProvider::new(scheme),
             epocher: one_epoch(),
             start: marshal::Start::Genesis(digested(RawBlock::genesis(&node.cluster.namespace))),
-            partition_prefix: "marshal".into(),
+            partition_prefix: partition(node, "marshal"),
             mailbox_size: NZUsize!(1024),
             view_retention: ViewDelta::new(256),
             prunable_items_per_section: NZU64!(1024),

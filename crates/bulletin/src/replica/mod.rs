@@ -9,6 +9,8 @@
 //! Final blocks reach the log by whichever way is first, so catching up is nothing special. (Usually
 //! that is the [`observer`]'s short cut past the marshal.) On a restart the replica serves what it has
 //! at once, and [`rejoin`] decides when it votes. A failed write is fatal.
+//!
+//! The [`shelf`] has a pool and a log for each volume. They share the server, and take turns with the engine.
 
 mod archive;
 mod budget;
@@ -27,32 +29,25 @@ mod ration;
 mod rejoin;
 mod rota;
 mod server;
+mod shelf;
 mod slow_clock;
 mod slow_runtime;
 mod status;
 
 use std::{
-    convert::Infallible,
-    io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    sync::{Arc, Mutex},
+    sync::Arc,
     thread,
 };
 
 pub use config::{Config, Leaders, Limits, Preset, Timing};
 pub use error::ReplicaError;
-use log::Log;
-use node::Node;
-use pool::Pool;
+use shelf::Shelf;
+pub use shelf::Volume;
 pub use status::Status;
-use tokio::{net::TcpListener, sync::Notify};
+use tokio::{net::TcpListener, sync::watch};
 
-use crate::{
-    Admission, Cluster, Fork, InvalidCluster, Reader, ReplicaKey,
-    certificate::Verifier,
-    cluster::split_address,
-    reader::{PATIENCE_BESIDE_A_REPLICA, Scrutiny},
-};
+use crate::{Admission, Cluster, ReplicaKey, cluster::split_address};
 
 /// A running replica, on threads of its own. Dropping it stops it.
 pub struct Replica {
@@ -79,13 +74,32 @@ impl Replica {
         key: ReplicaKey,
         admission: Arc<dyn Admission>,
     ) -> Result<Self, ReplicaError> {
-        let node = Arc::new(open(config, cluster, &key, admission)?);
-        let info = &node.cluster.replicas[node.me];
-        let peer_address = listen_address(node.config.peer_listen, &info.peer_address)?;
-        let client_address = listen_address(node.config.client_listen, &info.client_address)?;
+        let volumes = watch::Sender::new(vec![Volume { number: 0, cluster, last: None }]);
+        Self::start_with_volumes(config, volumes.subscribe(), key, admission)
+    }
+
+    /// The same for a series of bulletins, which is never empty. The replica keeps those that `volumes` lists, oldest first,
+    /// and votes in those that list its key. If none does yet, `config` must say where to listen.
+    pub fn start_with_volumes(
+        config: Config,
+        volumes: watch::Receiver<Vec<Volume>>,
+        key: ReplicaKey,
+        admission: Arc<dyn Admission>,
+    ) -> Result<Self, ReplicaError> {
+        if !config.timing().is_valid() {
+            return Err(ReplicaError::Timing);
+        }
+        describe_metrics();
+        let (listed, status, nodes) = (volumes.borrow().clone(), Status::default(), watch::Sender::default());
+        let shelf = Arc::new(Shelf { config, key: key.signer(), admission, status, volumes, nodes });
+        let nodes: Vec<_> = listed.into_iter().map(|volume| shelf.open(volume)).collect::<Result<_, _>>()?;
+        let info = nodes.iter().rev().find_map(|node| node.cluster.replicas.get(node.me?));
+        let peer_address = listen_address(shelf.config.peer_listen, info.map(|it| &*it.peer_address))?;
+        let client_address = listen_address(shelf.config.client_listen, info.map(|it| &*it.client_address))?;
+        shelf.nodes.send_replace(nodes);
         let clients = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
-            .max_blocking_threads(node.config.limits.admission_threads + 8)
+            .max_blocking_threads(shelf.config.limits.admission_threads + 8)
             .thread_name("bulletin-clients")
             .enable_all()
             .build()?;
@@ -101,11 +115,11 @@ impl Replica {
                 return Err(ReplicaError::Listen(error));
             }
         };
-        let status = node.status.clone();
+        let status = shelf.status.clone();
         let thread = thread::Builder::new().name("bulletin".into()).spawn(move || {
-            let (status, serving) = (node.status.clone(), clients.spawn(serve(node.clone(), listener)));
+            let (status, serving) = (shelf.status.clone(), clients.spawn(serve(shelf.clone(), listener)));
             let stop = async { serving.await.unwrap_or(Err(ReplicaError::EngineStopped)) };
-            let outcome = engine::run(node, peer_address, stop);
+            let outcome = engine::run(&shelf, peer_address, stop);
             status.set_voting(false);
             outcome
         })?;
@@ -134,59 +148,17 @@ impl Drop for Replica {
     }
 }
 
-fn open(
-    config: Config,
-    cluster: Cluster,
-    key: &ReplicaKey,
-    admission: Arc<dyn Admission>,
-) -> Result<Node, ReplicaError> {
-    cluster.validate()?;
-    if !config.timing().is_valid() {
-        return Err(ReplicaError::Timing);
-    }
-    let me = cluster.replicas.iter().position(|replica| replica.key == key.public());
-    let me = me.ok_or(ReplicaError::NotInCluster)?;
-    let verifier = Verifier::new(&cluster)?;
-    let log = Arc::new(Log::open(&config.data_dir.join("log"), &cluster.namespace)?);
-    if let Some(record) = log.certified()
-        && !record.certificate.is_some_and(|certificate| verifier.certifies(&certificate, &record.hash))
-    {
-        return Err(io::Error::other("the log is damaged, or is another bulletin's").into());
-    }
-    describe_metrics();
-    let (pool, arrived, status) = (Mutex::new(Pool::new(&cluster)), Notify::new(), Status::default());
-    let key = key.signer();
-    Ok(Node { config, cluster, me, key, verifier, admission, log, pool, arrived, status })
-}
-
 /// All that a replica does apart from consensus.
-async fn serve(node: Arc<Node>, listener: TcpListener) -> Result<(), ReplicaError> {
+async fn serve(shelf: Arc<Shelf>, listener: TcpListener) -> Result<(), ReplicaError> {
     tokio::select! {
-        never = server::serve(node.clone(), listener) => match never {},
-        Err(error) = node.log.clone().keep_flushing() => Err(error.into()),
-        Err(fork) = follow(&node) => Err(fork.into()),
-        () = node.status.stop.cancelled() => Ok(()),
+        never = server::serve(shelf.clone(), listener) => match never {},
+        Err(error) = shelf.clone().keep() => Err(error),
+        () = shelf.status.stop.cancelled() => Ok(()),
     }
 }
 
-/// Fills the log from whichever replica is ahead. Mostly none is, and the reader follows this one.
-async fn follow(node: &Node) -> Result<Infallible, Fork> {
-    let (height, hash) = node.log.last();
-    let mut reader = Reader::start_with(
-        node.cluster.clone(),
-        height,
-        Some(hash),
-        Scrutiny::EveryCertificate,
-        PATIENCE_BESIDE_A_REPLICA,
-    );
-    loop {
-        let record = reader.next_record().await?;
-        node.log.room().await;
-        node.accept(&record)?;
-    }
-}
-
-fn listen_address(chosen: Option<SocketAddr>, public: &str) -> Result<SocketAddr, InvalidCluster> {
+fn listen_address(chosen: Option<SocketAddr>, public: Option<&str>) -> Result<SocketAddr, ReplicaError> {
+    let Some(public) = public else { return chosen.ok_or(ReplicaError::NotInCluster) };
     let (host, port) = split_address(public)?;
     Ok(chosen.unwrap_or(match public.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address,
@@ -198,7 +170,8 @@ fn listen_address(chosen: Option<SocketAddr>, public: &str) -> Result<SocketAddr
 
 fn describe_metrics() {
     use metrics::{describe_counter, describe_gauge};
-    describe_gauge!("bulletin_height", "Height of the last final block.");
+    describe_gauge!("bulletin_height", "Height of the last final block of the newest volume.");
+    describe_gauge!("bulletin_volume", "The number of the newest volume that this replica knows.");
     describe_gauge!("bulletin_voting", "1 once the replica has caught up and takes part in consensus.");
     describe_gauge!("bulletin_timeout_stretch", "What the timeouts are multiplied by; over 1 if they fail.");
     describe_gauge!("bulletin_queued_bytes", "Admitted entries that wait for a block.");

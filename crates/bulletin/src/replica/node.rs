@@ -1,11 +1,11 @@
-//! What a replica's tasks share.
+//! What a replica's tasks share, for one volume.
 
 use std::sync::{Arc, Mutex};
 
 use commonware_cryptography::ed25519;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
-use super::{Config, Status, log::Log, pool::Pool};
+use super::{Config, Status, Volume, log::Log, pool::Pool};
 use crate::{
     Admission, Cluster, Fork,
     block::Record,
@@ -21,8 +21,11 @@ const LIVE_WITHIN_MS: u64 = 2000;
 pub(super) struct Node {
     pub config: Config,
     pub cluster: Cluster,
-    /// This replica's place in the cluster.
-    pub me: usize,
+    pub number: u64,
+    /// What the application says of this volume now.
+    pub volume: watch::Sender<Volume>,
+    /// This replica's place in the cluster, if it has one.
+    pub me: Option<usize>,
     pub key: ed25519::PrivateKey,
     pub verifier: Verifier,
     pub admission: Arc<dyn Admission>,
@@ -40,10 +43,39 @@ impl Node {
         let mut pool = lock(&self.pool);
         if self.log.append(record)? {
             pool.finalize(&record.block);
-            metrics::gauge!("bulletin_height").set(record.height() as f64);
+            if !self.has_ended() {
+                metrics::gauge!("bulletin_height").set(record.height() as f64);
+            }
             metrics::gauge!("bulletin_queued_bytes").set(pool.queued_bytes() as f64);
         }
         Ok(())
+    }
+
+    fn has_ended(&self) -> bool {
+        self.volume.borrow().last.is_some()
+    }
+
+    /// Whether this replica has a part in ordering this volume's entries.
+    pub fn is_ordering(&self) -> bool {
+        self.me.is_some() && !self.has_ended()
+    }
+
+    /// The volume's last height, once it has ended.
+    pub async fn last(&self) -> u64 {
+        let last = self.volume.subscribe().wait_for(|volume| volume.last.is_some()).await.map(|it| it.last);
+        last.ok().flatten().expect("the sender is borrowed")
+    }
+
+    /// Resolves once the archive has the volume's last block, and a certificate that covers it.
+    pub async fn holds_the_end(&self) {
+        let last = self.last().await;
+        loop {
+            let height = self.log.height();
+            if let Some(proof) = self.log.certified().filter(|record| record.height() >= last) {
+                return self.log.persist(proof.height()).await;
+            }
+            self.log.reached(height + 1).await;
+        }
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -53,7 +85,8 @@ impl Node {
     pub fn head(&self, challenge: &Challenge) -> Response {
         let certified = self.log.certified().and_then(|record| Some((record.header, record.certificate?)));
         let age_ms = certified.as_ref().map(|(header, _)| self.now_ms().saturating_sub(header.timestamp_ms));
-        let live = self.status.is_voting() && age_ms.is_some_and(|age| age < LIVE_WITHIN_MS);
+        let live =
+            self.status.is_voting() && self.is_ordering() && age_ms.is_some_and(|age| age < LIVE_WITHIN_MS);
         let head = Box::new(Head { live, certified });
         Response::Head { signature: head.sign(&self.cluster, &self.key, challenge), head }
     }

@@ -225,7 +225,12 @@ mod tests {
     impl Bench {
         fn new() -> Self {
             let bytes_per_s = (10 * EARNED as u32).try_into().unwrap();
-            let pool = Pool::new(&Cluster { namespace: [0; 32], replicas: Vec::new(), bytes_per_s });
+            let pool = Pool::new(&Cluster {
+                namespace: [0; 32],
+                replicas: Vec::new(),
+                mirrors: Vec::new(),
+                bytes_per_s,
+            });
             Self { pool, waiter: mpsc::channel(1).0, offers: 0, saved_bytes: 0 }
         }
 

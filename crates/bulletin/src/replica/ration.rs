@@ -3,7 +3,7 @@
 //! Clients prove no identity. Without a ration, one could take the replica's whole link by reading history many times
 //! over, and its processors by sending forgeries. A client that is over its rate is not refused: it is served later.
 
-use std::{collections::HashMap, io, net::IpAddr, num::NonZeroU32, sync::Mutex, time::Duration};
+use std::{collections::HashMap, io, net::IpAddr, sync::Mutex, time::Duration};
 
 use tokio::{
     net::TcpStream,
@@ -60,24 +60,20 @@ async fn wait_until(time: Instant) {
 }
 
 /// Every address's ration in one direction.
+#[derive(Default)]
 pub(super) struct Ration {
-    pub bytes_per_s: f64,
     meters: Mutex<HashMap<IpAddr, Meter>>,
 }
 
 impl Ration {
-    pub fn new(bytes_per_s: NonZeroU32) -> Self {
-        Self { bytes_per_s: bytes_per_s.get().into(), meters: Mutex::default() }
-    }
-
     /// Waits until this address may move this many bytes more.
-    pub async fn take(&self, address: Option<IpAddr>, bytes: usize) {
+    pub async fn take(&self, address: Option<IpAddr>, bytes: usize, bytes_per_s: f64) {
         if let Some(address) = address {
-            wait_until(self.charge(address, bytes)).await;
+            wait_until(self.charge(address, bytes, bytes_per_s)).await;
         }
     }
 
-    fn charge(&self, address: IpAddr, bytes: usize) -> Instant {
+    fn charge(&self, address: IpAddr, bytes: usize, bytes_per_s: f64) -> Instant {
         let mut meters = lock(&self.meters);
         // Those that owe nothing are forgotten only when the map would have to grow, so each call pays little for it.
         if meters.len() == meters.capacity() {
@@ -86,8 +82,8 @@ impl Ration {
             let left = meters.len();
             meters.reserve(left + 1);
         }
-        let burst = Duration::from_secs_f64(BURST_BYTES as f64 / self.bytes_per_s);
-        meters.entry(address).or_insert_with(Meter::new).charge(bytes, self.bytes_per_s, burst)
+        let burst = Duration::from_secs_f64(BURST_BYTES as f64 / bytes_per_s);
+        meters.entry(address).or_insert_with(Meter::new).charge(bytes, bytes_per_s, burst)
     }
 }
 
@@ -110,14 +106,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_crowd_of_addresses_is_forgotten_and_a_debt_is_not() {
-        let (ration, started) = (Ration::new(1_024.try_into().unwrap()), Instant::now());
+        let (ration, started) = (Ration::default(), Instant::now());
         let address = |number: u32| IpAddr::from(number.to_be_bytes());
-        assert_eq!(ration.charge(address(0), BURST_BYTES), started);
+        assert_eq!(ration.charge(address(0), BURST_BYTES, 1_024.0), started);
         for number in 1..100_000 {
-            ration.charge(address(number), 1);
+            ration.charge(address(number), 1, 1_024.0);
             tokio::time::advance(Duration::from_micros(10)).await;
         }
         assert!(lock(&ration.meters).len() < 1_000);
-        assert_eq!(ration.charge(address(0), 10_240) - started, Duration::from_secs(10));
+        assert_eq!(ration.charge(address(0), 10_240, 1_024.0) - started, Duration::from_secs(10));
     }
 }

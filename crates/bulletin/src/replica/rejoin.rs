@@ -12,15 +12,13 @@
 //! certificates, and show them or hand them out as slowly as it likes. So only fresh blocks that `f + 1` replicas have
 //! count as growth.
 
-use std::{cmp::Reverse, io, time::Duration};
+use std::{cmp::Reverse, io, path::PathBuf, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{node::Node, proposer::MAX_PROPOSAL_AGE_MS};
 
-/// Present once this disk has been voted from.
-const VOTED_FILE: &str = "voted";
 /// For how many view timeouts the log must stand still, for a disk with votes on it.
 const STANDSTILL_VIEWS: u32 = 3;
 /// The same for a new disk.
@@ -51,9 +49,17 @@ struct Survey {
     common: Tip,
 }
 
+/// Present once this disk has been voted from in this volume.
+fn voted_file(node: &Node) -> PathBuf {
+    node.config.log_folder(node.number).join("voted")
+}
+
+pub(super) fn has_voted(node: &Node) -> io::Result<bool> {
+    voted_file(node).try_exists()
+}
+
 pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
-    let voted_file = node.config.data_dir.join(VOTED_FILE);
-    let has_voted = voted_file.try_exists()?;
+    let has_voted = has_voted(node)?;
     let view_timeout = Duration::from_millis(node.config.timing().view_timeout_ms);
 
     let started = Instant::now();
@@ -70,7 +76,7 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
         () = catch_up => {}
         () = standstill(node, others.common, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
     }
-    if has_voted { Ok(()) } else { service::write_atomically(voted_file, []) }
+    if has_voted { Ok(()) } else { service::write_atomically(voted_file(node), []) }
 }
 
 /// Resolves once the log has a certified block that no honest replica can have voted for before we `started`.
@@ -120,7 +126,7 @@ async fn survey_quorum(node: &Node, patience: Duration) -> Survey {
 }
 
 async fn survey(node: &Node, patience: Duration) -> Survey {
-    let others = node.cluster.replicas.iter().enumerate().filter(|&(index, _)| index != node.me);
+    let others = node.cluster.replicas.iter().enumerate().filter(|&(index, _)| Some(index) != node.me);
     let heads = join_all(others.map(|(_, replica)| timeout(patience, node.cluster.head_of(replica)))).await;
     let (mut survey, mut tips) = (Survey::default(), Vec::new());
     for head in heads.into_iter().flatten().flatten() {

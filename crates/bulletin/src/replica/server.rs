@@ -18,6 +18,7 @@ use super::{
     node::Node,
     pool::Waiter,
     ration::{Meter, Ration, remote_address},
+    shelf::Shelf,
 };
 use crate::{
     Admitted, Hash, Refusal,
@@ -27,6 +28,8 @@ use crate::{
 };
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client may hear of a new volume a moment before this replica does. To turn it away would cost it a longer pause.
+const NEW_VOLUME_PATIENCE: Duration = Duration::from_secs(1);
 /// A client that neither sends nor takes anything for this long is dropped. If alive, it reconnects.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests, or about how many bytes of them, a connection has in hand at a time.
@@ -38,8 +41,9 @@ const QUEUED_ANSWERS: usize = 1 << 14;
 /// A feed must outrun the log, and all feeds together must fit the link from which the budget was derived.
 const BUDGETS_PER_FEED: f64 = 1.15;
 
+/// It serves every volume, and an address has one ration for all of them.
 struct Server {
-    node: Arc<Node>,
+    shelf: Arc<Shelf>,
     admission_threads: Semaphore,
     inbound: Ration,
     outbound: Ration,
@@ -48,20 +52,33 @@ struct Server {
 impl Server {
     /// How fast the log is sent to a reader that has it up to `offset`. One that is more than a full block behind may use
     /// its whole ration, or it would hardly gain on a busy log.
-    fn feed_bytes_per_s(&self, offset: u64) -> f64 {
-        match self.node.log.bytes_after(offset) > self.node.cluster.largest_block_bytes() as u64 {
-            true => self.outbound.bytes_per_s,
-            false => f64::from(self.node.cluster.bytes_per_s.get()) * BUDGETS_PER_FEED,
+    fn feed_bytes_per_s(&self, node: &Node, offset: u64) -> f64 {
+        match node.log.bytes_after(offset) > node.cluster.largest_block_bytes() as u64 {
+            true => self.address_bytes_per_s(),
+            false => f64::from(node.cluster.bytes_per_s.get()) * BUDGETS_PER_FEED,
         }
+    }
+
+    /// The volume that a hello names.
+    async fn find(&self, hello: &Request) -> Option<Arc<Node>> {
+        let is_named = |node: &Arc<Node>| *hello == Request::Hello { namespace: node.cluster.namespace };
+        let mut nodes = self.shelf.nodes.subscribe();
+        let nodes = timeout(NEW_VOLUME_PATIENCE, nodes.wait_for(|nodes| nodes.iter().any(is_named))).await;
+        nodes.ok()?.ok()?.iter().find(|node| is_named(node)).cloned()
+    }
+
+    /// An address's ration follows from the newest volume's budget.
+    fn address_bytes_per_s(&self) -> f64 {
+        let budget = self.shelf.nodes.borrow().last().map_or(u32::MAX, |node| node.cluster.bytes_per_s.get());
+        f64::from(budget) * f64::from(self.shelf.config.limits.budgets_per_address.get())
     }
 }
 
-pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible {
-    let limits = node.config.limits;
+pub(super) async fn serve(shelf: Arc<Shelf>, listener: TcpListener) -> Infallible {
+    let limits = shelf.config.limits;
     let admission_threads = Semaphore::new(limits.admission_threads.max(1));
-    let address_bytes_per_s = node.cluster.bytes_per_s.saturating_mul(limits.budgets_per_address);
-    let [inbound, outbound] = [address_bytes_per_s; 2].map(Ration::new);
-    let server = Arc::new(Server { node, admission_threads, inbound, outbound });
+    let (inbound, outbound) = Default::default();
+    let server = Arc::new(Server { shelf, admission_threads, inbound, outbound });
     // A crowd of addresses can hold all the strangers' seats for good, so known addresses have their own.
     let mut rooms = [(); 2].map(|()| Seats::new(limits.connections.min(spare_descriptors() / 2)));
     loop {
@@ -72,7 +89,7 @@ pub(super) async fn serve(node: Arc<Node>, listener: TcpListener) -> Infallible 
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let seats = &mut rooms[usize::from(server.node.admission.knows(from.ip()))];
+        let seats = &mut rooms[usize::from(server.shelf.admission.knows(from.ip()))];
         if seats.make_room(from.ip()).await {
             seats.seat(from.ip(), |seat| Session::run(server.clone(), stream, seat));
         } else {
@@ -98,7 +115,7 @@ impl Session {
         let mut session = Self { server, from, frames, write, waiter };
         match session.converse(seat, finals).await {
             // An error frame must not land in the middle of a record, so a feed just closes.
-            Ok(from) => session.feed(from).await,
+            Ok((node, from)) => session.feed(&node, from).await,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 metrics::counter!("bulletin_malformed_requests_total").increment(1);
                 session.send([Response::Error(error.to_string())]).await
@@ -107,19 +124,21 @@ impl Session {
         }
     }
 
-    /// Answers requests until one asks for a feed, and returns its first height.
-    async fn converse(&mut self, seat: Seat, mut finals: mpsc::Receiver<(u64, u64)>) -> io::Result<u64> {
+    /// Answers requests until one asks for a feed, and returns its volume and first height.
+    async fn converse(
+        &mut self,
+        seat: Seat,
+        mut finals: mpsc::Receiver<(u64, u64)>,
+    ) -> io::Result<(Arc<Node>, u64)> {
         let hello = parse(timeout(HELLO_TIMEOUT, self.frames.next()).await?)?;
-        if hello != (Request::Hello { namespace: self.server.node.cluster.namespace }) {
-            return Err(Malformed(wire::OTHER_NAMESPACE).into());
-        }
+        let node = self.server.find(&hello).await.ok_or(Malformed(wire::OTHER_NAMESPACE))?;
         seat.set_in_use();
         let mut answers = Vec::new();
         loop {
             tokio::select! {
                 frame = timeout(IDLE_TIMEOUT, self.frames.next()) => {
-                    if let Some(from) = self.on_requests(parse(frame?)?).await? {
-                        return Ok(from);
+                    if let Some(from) = self.on_requests(&node, parse(frame?)?).await? {
+                        return Ok((node, from));
                     }
                 }
                 _ = finals.recv_many(&mut answers, 1024) => {
@@ -130,7 +149,7 @@ impl Session {
     }
 
     /// Handles `first` and the requests that have arrived behind it.
-    async fn on_requests(&mut self, first: Request) -> io::Result<Option<u64>> {
+    async fn on_requests(&mut self, node: &Node, first: Request) -> io::Result<Option<u64>> {
         let (mut next, mut appends, mut bytes) = (Some(first), Vec::new(), 0);
         while let Some(Request::Append(append)) = next.take_if(|next| matches!(next, Request::Append(_))) {
             bytes += cost(&append);
@@ -145,14 +164,17 @@ impl Session {
                     .transpose()?;
             }
         }
-        self.server.inbound.take(self.from, bytes.max(MIN_COST_BYTES)).await;
-        let refusals = self.on_appends(appends).await?;
+        self.server
+            .inbound
+            .take(self.from, bytes.max(MIN_COST_BYTES), self.server.address_bytes_per_s())
+            .await;
+        let refusals = self.on_appends(node, appends).await?;
         self.send(refusals).await?;
         match next {
-            Some(Request::Head { challenge }) => self.send([self.server.node.head(&challenge)]).await?,
+            Some(Request::Head { challenge }) => self.send([node.head(&challenge)]).await?,
             Some(Request::Follow { from }) => return Ok(Some(from)),
             Some(Request::Enquire { tag, entry_hash }) => {
-                let is_held = lock(&self.server.node.pool).join(&entry_hash, tag, &self.waiter);
+                let is_held = lock(&node.pool).join(&entry_hash, tag, &self.waiter);
                 self.send([Response::Held { tag, is_held }]).await?;
             }
             Some(_) => return Err(Malformed("a second hello").into()),
@@ -162,11 +184,14 @@ impl Session {
     }
 
     /// Admits the appends in parallel, and queues them in their order. Returns the refusals.
-    async fn on_appends(&self, appends: Vec<Tagged>) -> io::Result<Vec<Response>> {
-        if appends.is_empty() {
-            return Ok(Vec::new());
+    async fn on_appends(&self, node: &Node, appends: Vec<Tagged>) -> io::Result<Vec<Response>> {
+        if appends.is_empty() || !node.is_ordering() {
+            let refusal = || Refusal::retry_later("this replica orders no entries in this volume");
+            return Ok(appends
+                .iter()
+                .map(|it| Response::Refused { tag: it.tag, refusal: refusal() })
+                .collect());
         }
-        let node = &self.server.node;
         let mut appends: Vec<_> = appends.into_iter().map(|append| (append.entry_hash(), append)).collect();
         {
             let mut pool = lock(&node.pool);
@@ -192,21 +217,21 @@ impl Session {
 
     async fn admit(&self, part: &[(Hash, Tagged)]) -> io::Result<Vec<Result<Admitted, Refusal>>> {
         let _thread = self.server.admission_threads.acquire().await;
-        let (admission, part) = (self.server.node.admission.clone(), part.to_vec());
+        let (admission, part) = (self.server.shelf.admission.clone(), part.to_vec());
         let admit = move || admission.admit_all(&Vec::from_iter(part.iter().map(|(_, it)| &it.entry[..])));
         Ok(spawn_blocking(admit).await?)
     }
 
     /// Sends the log from this height on, until the reader hangs up.
-    async fn feed(&mut self, height: u64) -> io::Result<()> {
+    async fn feed(&mut self, node: &Node, height: u64) -> io::Result<()> {
         let Self { server, from, write, frames, .. } = self;
         let mut meter = Meter::new();
         let copy = async {
-            let mut offset = timeout(IDLE_TIMEOUT, server.node.log.offset_of(height)).await??;
+            let mut offset = timeout(IDLE_TIMEOUT, node.log.offset_of(height)).await??;
             loop {
-                let mut piece = server.node.log.read(offset).await?;
-                server.outbound.take(*from, piece.len()).await;
-                let bytes_per_s = server.feed_bytes_per_s(offset);
+                let mut piece = node.log.read(offset).await?;
+                server.outbound.take(*from, piece.len(), server.address_bytes_per_s()).await;
+                let bytes_per_s = server.feed_bytes_per_s(node, offset);
                 offset += piece.len() as u64;
                 while !piece.is_empty() {
                     let bytes = match from {

@@ -34,7 +34,7 @@ const RESEND: Backoff = Backoff { first: Duration::from_millis(50), longest: Dur
 /// An entry that is refused again and again takes no more of a link than this.
 const RESENT_BYTES_PER_S: u32 = 64 << 10;
 /// An append outlives its callers until it is this old, so that a caller's own retry finds it, and sends nothing.
-const LINGER: Duration = Duration::from_secs(30);
+pub const LINGER: Duration = Duration::from_secs(30);
 
 /// Appends entries. Clones share its connections.
 #[derive(Clone)]

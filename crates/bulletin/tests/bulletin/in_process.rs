@@ -17,6 +17,7 @@ async fn appends_are_read_fetched_and_exported() {
         client_address: ports.address(2 * i + 1).to_string(),
     };
     let cluster = Cluster {
+        mirrors: Vec::new(),
         namespace: [7; 32],
         replicas: keys.iter().enumerate().map(info).collect(),
         bytes_per_s: crate::testnet::BYTES_PER_S,

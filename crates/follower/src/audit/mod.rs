@@ -47,7 +47,7 @@ pub struct Report {
 pub async fn live(federation: &Federation) -> Result<Report, Error> {
     let end = federation.live_position().await?;
     let (federation, runtime) = (federation.clone(), tokio::runtime::Handle::current());
-    let mut reader = Reader::new(federation.cluster.clone(), None);
+    let mut reader = Reader::new(federation.cluster_of(&federation.volumes()[0]), None);
     let audit = move || {
         let mut silence = Ok(());
         let blocks = (0..end.0).map_while(|_| match runtime.block_on(patiently(reader.next())) {
@@ -69,7 +69,7 @@ pub fn export(federation: &Federation, path: &Path) -> Result<Report, Error> {
         export::Error::Bad { height, reason } => Failure::at(height, reason),
         other => Failure::at(1, other),
     };
-    match export::read(&federation.cluster, path) {
+    match export::read(&federation.cluster_of(&federation.volumes()[0]), path) {
         Ok(blocks) => replay(federation, blocks.map(|block| block.map_err(failure))),
         Err(export::Error::Io(error)) => Err(Error::file(path, error)),
         Err(error) => replay(federation, [Err(failure(error))].into_iter()),

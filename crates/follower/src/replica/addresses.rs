@@ -9,14 +9,11 @@ use std::{
     time::Duration,
 };
 
-use bulletin::Cluster;
 use federation::State;
 use futures::future::join_all;
-use tokio::{
-    net::lookup_host,
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{net::lookup_host, sync::watch, time::timeout};
+
+use crate::Federation;
 
 const LOOK_UP_EVERY: Duration = Duration::from_secs(10);
 /// A member chooses its name, and so how long that takes to look up.
@@ -26,13 +23,15 @@ const ADDRESSES_PER_HOST: usize = 2;
 
 /// Keeps `known` at the addresses of the replicas, of the serving members, and of the operator's `others`.
 pub(super) async fn keep_current(
-    cluster: &Cluster,
+    federation: &Federation,
     others: &[IpAddr],
     states: watch::Receiver<Option<Arc<State>>>,
     known: watch::Sender<HashSet<IpAddr>>,
 ) -> Infallible {
     loop {
-        let mut hosts: BTreeSet<_> = cluster.replicas.iter().map(|it| it.client_address.clone()).collect();
+        let volume = federation.volume();
+        let replicas = federation.cluster_of(&volume).replicas;
+        let mut hosts: BTreeSet<_> = replicas.into_iter().map(|it| it.client_address).collect();
         if let Some(state) = &*states.borrow() {
             let members = state.serving_committees().flat_map(|committee| &committee.members);
             hosts.extend(members.map(|card| card.endpoint.clone()));
@@ -41,6 +40,6 @@ pub(super) async fn keep_current(
         let found = found.into_iter().flatten().flatten().flat_map(|all| all.take(ADDRESSES_PER_HOST));
         let addresses = found.map(|address| address.ip()).chain(others.iter().copied());
         known.send_replace(addresses.map(service::network).collect());
-        sleep(LOOK_UP_EVERY).await;
+        let _ = timeout(LOOK_UP_EVERY, federation.volume_after(&volume)).await;
     }
 }

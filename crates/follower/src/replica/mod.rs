@@ -1,9 +1,11 @@
 //! `custody bulletin`: a replica, and a follower that tells it which entries to admit.
 //!
-//! The replica does not wait for its follower, which needs a running bulletin to get anywhere.
+//! The replica does not wait for its follower, which needs a running bulletin to get anywhere. One whose key the
+//! current volume does not list is a **spare**: it keeps a copy of the log, and votes once an amendment names it.
 
 mod addresses;
 mod admission;
+mod volumes;
 
 use std::{
     collections::BTreeMap,
@@ -47,7 +49,7 @@ pub struct Config {
     /// The timing that suits the network. All replicas should use the same.
     #[serde(default)]
     pub timing: Preset,
-    /// Peer addresses by replica name, where this node must use others than the genesis file's.
+    /// Peer addresses by replica name, where this node must use others than a volume lists.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<String, String>,
     /// Where gateways call from, and members whose cards name other addresses. Strangers cannot keep these out.
@@ -86,9 +88,8 @@ impl Config {
 
     fn federation(&self, file: &Path) -> Result<Federation, crate::Error> {
         let mut federation = self.follower.load(file)?;
-        for (name, address) in &self.peers {
-            federation.replica_mut(name)?.peer_address.clone_from(address);
-        }
+        bulletin::check_addresses(self.peers.values())?;
+        federation.peer_addresses.clone_from(&self.peers);
         Ok(federation)
     }
 
@@ -130,17 +131,23 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
 
     let (states, known) = (watch::Sender::new(None), watch::Sender::default());
     let hook = Hook { state: states.subscribe(), known: known.subscribe() };
-    let addresses =
-        addresses::keep_current(&federation.cluster, &config.known_clients, states.subscribe(), known);
+    let addresses = addresses::keep_current(&federation, &config.known_clients, states.subscribe(), known);
     let key = bulletin::ReplicaKey::from_bytes(*key.0);
-    let replica = Replica::start(config.engine(&data), federation.cluster.clone(), key, Arc::new(hook))?;
+    let public_key = key.public();
+    volumes::recall(&federation, data.path())?;
+    let kept = watch::Sender::new(volumes::list(&federation));
+    let replica = Replica::start_with_volumes(config.engine(&data), kept.subscribe(), key, Arc::new(hook))?;
+    if !is_listed(&federation, &public_key) {
+        tracing::warn!("the newest known volume does not list this replica's key: it runs as a spare");
+    }
     let status = replica.status();
     // Else, if this future were dropped, its runtime would wait for the replica for ever.
     let running = status.stop_on_drop();
     let mut ended = tokio::task::spawn_blocking(|| replica.wait());
     let outcome = tokio::select! {
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
-        Err(error) = follow(&federation, &data, states, &status, &probes) => Err(error.into()),
+        Err(error) = follow(&federation, &data, states, &public_key, &status, &probes) => Err(error.into()),
+        Err(error) = volumes::keep_current(&federation, data.path(), kept) => Err(error.into()),
         never = addresses => match never {},
         never = serving => match never {},
         () = stop => Ok(()),
@@ -150,10 +157,15 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     outcome
 }
 
+fn is_listed(federation: &Federation, key: &[u8; 32]) -> bool {
+    federation.volume().replicas.iter().any(|replica| replica.key == *key)
+}
+
 async fn follow(
     federation: &Federation,
     data: &DataDir,
     states: watch::Sender<Option<Arc<State>>>,
+    key: &[u8; 32],
     status: &Status,
     probes: &Probes,
 ) -> Result<Infallible, crate::Error> {
@@ -162,7 +174,7 @@ async fn follow(
     let progress = follower.progress();
     loop {
         states.send_replace(Some(follower.state()));
-        probes.set_ready(status.is_voting() && progress.is_caught_up());
+        probes.set_ready((status.is_voting() || !is_listed(federation, key)) && progress.is_caught_up());
         if let Ok(update) = tokio::time::timeout(READINESS_INTERVAL, follower.next()).await {
             update?;
         }

@@ -66,9 +66,13 @@ impl Federation {
         let Some(mut endorsement) = Endorsement::new(checkpoint, claimed, group_key) else {
             return Ok(false);
         };
-        let (from, head) = (checkpoint.position.0, self.live_position().await?.0);
-        let hash = patiently(bulletin::block_at(self.cluster.clone(), from.min(head))).await??.hash;
-        let mut reader = Reader::new(self.cluster.clone(), Some((from, hash)));
+        // The claimed replicas are no more trusted than the source: only the holders' signatures count.
+        let (cluster, from) =
+            (self.cluster_of(claimed.volume()), checkpoint.position.since(claimed.volume().base));
+        cluster.validate()?;
+        let head = cluster.certified_height().await.ok_or(Error::Unreachable)?;
+        let hash = patiently(bulletin::block_at(cluster.clone(), from.min(head))).await??.hash;
+        let mut reader = Reader::new(cluster, Some((from, hash)));
         for _ in from..head {
             endorsement.count(&patiently(reader.next()).await??.entries);
             if endorsement.is_complete() {

@@ -6,13 +6,12 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
-use bulletin::Reader;
 use federation::{Checkpoint, Position, State, Timestamp, succession::Succession};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 
 use super::{Snapshot, source::Source};
-use crate::{Error, Federation, anchor::Anchor};
+use crate::{Error, Federation, Reader, anchor::Anchor};
 
 /// Sources keep only their newest few.
 const CANDIDATES: usize = 3;
@@ -37,8 +36,8 @@ pub(super) async fn fetch(
         for source in &sources {
             let Some((snapshot, _)) = source.snapshot(checkpoint, opening).await else { continue };
             // The reader would notice another branch too, but only once the node had this state in hand.
-            let block = bulletin::block_at(federation.cluster.clone(), checkpoint.position.0).await?;
-            Anchor { position: checkpoint.position, hash: snapshot.hash }.check(block.hash)?;
+            let hash = federation.hash_at(checkpoint.position).await?;
+            Anchor { position: checkpoint.position, hash: snapshot.hash }.check(hash)?;
             tracing::info!(%checkpoint, "fetched a snapshot");
             return Ok(Some(snapshot));
         }
@@ -54,12 +53,12 @@ async fn signed_after(
     is_wanted: impl Fn(&Checkpoint) -> bool,
 ) -> Result<VecDeque<Checkpoint>, Error> {
     let mut succession = Succession::after(&trusted.state);
-    let mut reader =
-        Reader::new(federation.cluster.clone(), Some((trusted.state.position().0, trusted.hash)));
+    let mut reader = Reader::after(federation, &trusted.state, trusted.hash);
     let (started, mut signed) = (Instant::now(), VecDeque::new());
     while !reader.is_caught_up() {
         let block = reader.next().await?;
         succession.apply(&block.hash, Timestamp(block.timestamp_ms), &block.entries);
+        reader.turn_to(succession.volume());
         let newest = succession.signed_checkpoint().filter(&is_wanted);
         if let Some(newest) = newest.filter(|newest| signed.front() != Some(newest)) {
             signed.push_front(newest);

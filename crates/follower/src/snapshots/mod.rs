@@ -39,7 +39,7 @@ pub(crate) async fn starting_point(
             let trusted = match bookmark {
                 Some(bookmark) => bookmark,
                 None => {
-                    let hash = bulletin::block_at(federation.cluster.clone(), 0).await?.hash;
+                    let hash = federation.hash_at(Position(0)).await?;
                     Snapshot { state: Arc::clone(&opening), hash }
                 }
             };

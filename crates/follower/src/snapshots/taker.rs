@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use bulletin::{Cluster, Writer};
+use bulletin::Writer;
 use federation::{Checkpoint, Event, State, Statement};
 use parking_lot::Mutex;
 use threshold::Secret;
@@ -42,8 +42,7 @@ impl Taker {
         let (bell, rings) = mpsc::sync_channel(1);
         let taker = Self { inbox: Arc::default(), bell };
         let inbox = Arc::clone(&taker.inbox);
-        let worker =
-            Worker { store, cluster: federation.cluster.clone(), identity, runtime: Handle::current() };
+        let worker = Worker { store, federation: federation.clone(), identity, runtime: Handle::current() };
         thread::Builder::new().name("snapshots".into()).spawn(move || {
             // Not the idle class: a killed node keeps its folder and ports until this thread has had the processor.
             service::set_thread_niceness(19);
@@ -72,7 +71,7 @@ impl Taker {
 
 struct Worker {
     store: Store,
-    cluster: Cluster,
+    federation: Federation,
     identity: Option<Arc<Secret>>,
     runtime: Handle,
 }
@@ -100,7 +99,7 @@ impl Worker {
             return;
         };
         let (entry, cluster) =
-            (Statement::Checkpoint(checkpoint).seal(state, identity), self.cluster.clone());
+            (Statement::Checkpoint(checkpoint).seal(state, identity), self.federation.cluster());
         self.runtime.spawn(async { timeout(VOTE_TIMEOUT, Writer::new(cluster).append(entry)).await });
     }
 

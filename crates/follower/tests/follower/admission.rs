@@ -64,7 +64,7 @@ async fn junk_among_many_entries_is_skipped_and_their_order_is_kept() {
     let heights = patiently(join_all(entries.map(|entry| site.writer.append(entry)))).await;
     let end = heights.into_iter().map(Result::unwrap).max().unwrap();
 
-    let (mut reader, mut logged) = (bulletin::Reader::new(site.federation.cluster.clone(), None), Vec::new());
+    let (mut reader, mut logged) = (bulletin::Reader::new(site.federation.cluster(), None), Vec::new());
     for _ in 0..end {
         for bytes in reader.next().await.unwrap().entries {
             if let Ok(entry) = federation::Entry::open(&bytes, &site.federation.genesis.id)
@@ -92,7 +92,7 @@ async fn a_crowd_of_addresses_that_holds_a_replicas_connections_keeps_none_of_ou
     let site = Site::new();
     site.start_replica_with(Some(Limits { connections: 16, ..Limits::default() }));
     site.make_key(&site.founder).await;
-    let (cluster, mut crowd) = (&site.federation.cluster, Vec::new());
+    let (cluster, mut crowd) = (&site.federation.cluster(), Vec::new());
     let hello_and_ask_head =
         [&[0, 0, 0, 34, 1, 1], &cluster.namespace[..], &[0, 0, 0, 17], &[3; 17]].concat();
     for host in 1..=17 {

@@ -9,4 +9,5 @@ mod dissent;
 mod member;
 mod restart;
 mod site;
+mod volumes;
 mod wiped;

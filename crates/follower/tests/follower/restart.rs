@@ -137,5 +137,5 @@ async fn a_replica_ends_with_the_task_that_runs_it() {
     let task = site.start_replica();
     patiently(site.federation.live_position()).await.unwrap();
     task.abort();
-    eventually(|| TcpStream::connect(&site.federation.cluster.replicas[0].client_address).is_err()).await;
+    eventually(|| TcpStream::connect(&site.federation.cluster().replicas[0].client_address).is_err()).await;
 }

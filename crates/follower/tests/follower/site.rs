@@ -96,17 +96,32 @@ impl Site {
     }
 
     pub fn start_replica_with(&self, limits: Option<replica::Limits>) -> AbortHandle {
-        let passphrase = Passphrase::new("test");
-        self.key.create(self.path("key"), &passphrase, WorkFactor::DEVNET).unwrap();
-        passphrase.save(self.path("passphrase")).unwrap();
-        let [peer, client, metrics] = [0, 1, 2].map(|port| self.ports.address(port));
+        self.run_replica("b1", &self.key, &self.ports, limits)
+    }
+
+    /// The replica with this name keeps its key file and its folder from one run to the next.
+    pub fn run_replica(
+        &self,
+        name: &str,
+        key: &ReplicaKey,
+        ports: &service::Ports,
+        limits: Option<replica::Limits>,
+    ) -> AbortHandle {
+        let [key_file, passphrase_file] =
+            ["key", "passphrase"].map(|kind| self.path(&format!("{name}.{kind}")));
+        if !key_file.exists() {
+            let passphrase = Passphrase::new("test");
+            key.create(&key_file, &passphrase, WorkFactor::DEVNET).unwrap();
+            passphrase.save(&passphrase_file).unwrap();
+        }
+        let [peer, client, metrics] = [0, 1, 2].map(|port| ports.address(port));
         let mut config =
-            replica::Config::new("genesis.toml".into(), "key".into(), "b1".into(), peer, client, metrics);
-        config.passphrase_file = Some("passphrase".into());
+            replica::Config::new("genesis.toml".into(), key_file, name.into(), peer, client, metrics);
+        config.passphrase_file = Some(passphrase_file);
         config.limits = limits;
         let file = self.path("config.toml");
         // A starting replica flushes its whole file system. What other programs have written must not count against it.
-        rustix::fs::syncfs(fs::File::open(self.path("key")).unwrap()).unwrap();
+        rustix::fs::syncfs(fs::File::open(&config.key_file).unwrap()).unwrap();
         tokio::spawn(async move { replica::run(config, &file, std::future::pending()).await }).abort_handle()
     }
 
@@ -114,7 +129,7 @@ impl Site {
     pub fn corrupt_replica(&self, name: &str) -> Replica {
         let (config, key) =
             (bulletin::Config::new(self.path(name)), bulletin::ReplicaKey::from_bytes(*self.key.0));
-        Replica::start(config, self.federation.cluster.clone(), key, Arc::new(AdmitAll)).unwrap()
+        Replica::start(config, self.federation.cluster(), key, Arc::new(AdmitAll)).unwrap()
     }
 
     pub fn replica_url(&self) -> String {

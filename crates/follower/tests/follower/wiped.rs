@@ -31,7 +31,7 @@ async fn invent(site: &Site, position: Position) -> (Checkpoint, Vec<u8>) {
     let rich = vec![(site.depositor.public().into(), Amount::MAX_MONEY)];
     let (described, bytes) = BalancesFile::encode("", rich).unwrap();
     let mut state = State::new(&site.federation.genesis, Accounts::opening(&described, &bytes[..]).unwrap());
-    let block = bulletin::block_at(site.federation.cluster.clone(), position.0).await.unwrap();
+    let block = bulletin::block_at(site.federation.cluster(), position.0).await.unwrap();
     (0..position.0)
         .for_each(|_| drop(state.apply(&block.hash, federation::Timestamp(block.timestamp_ms), [])));
     Snapshot { state: Arc::new(state), hash: block.hash }.encode()
@@ -116,7 +116,7 @@ async fn alter(site: &Site, state: &State, changes: &[(&[u8], &[u8])]) -> (Check
         places.into_iter().for_each(|at| bytes[at..][..false_bytes.len()].copy_from_slice(false_bytes));
     }
     assert!(bytes != state.snapshot());
-    let block = bulletin::block_at(site.federation.cluster.clone(), state.position().0).await.unwrap();
+    let block = bulletin::block_at(site.federation.cluster(), state.position().0).await.unwrap();
     Snapshot { state: Arc::new(state.restore(&bytes).unwrap()), hash: block.hash }.encode()
 }
 
@@ -150,7 +150,7 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
     assert_eq!(starts(forged).await, [Position(0); 2]);
 
     // A true snapshot is no better until it is signed.
-    let block = bulletin::block_at(site.federation.cluster.clone(), state.position().0).await.unwrap();
+    let block = bulletin::block_at(site.federation.cluster(), state.position().0).await.unwrap();
     let genuine = Snapshot { state: Arc::clone(&state), hash: block.hash }.encode();
     assert_eq!(starts(genuine.clone()).await, [Position(0); 2]);
     site.say(&site.founder.identity, Statement::Checkpoint(genuine.0)).await;

@@ -93,8 +93,9 @@ impl Checker<'_> {
 
     /// Replicas that are down are no fault of this node, and at founding they all are.
     async fn bulletin(&mut self, federation: &Federation) {
-        let replicas = &federation.cluster.replicas;
-        let sightings = join_all(replicas.iter().map(|replica| federation.cluster.sight(replica))).await;
+        let cluster = federation.cluster();
+        let replicas = &cluster.replicas;
+        let sightings = join_all(replicas.iter().map(|replica| cluster.sight(replica))).await;
         let missing = replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting != Sighting::Ours);
         let down: Vec<_> = missing.map(|(replica, _)| replica.name.clone()).collect();
         if let Err(foreign) = federation.check_replicas().await {
@@ -103,7 +104,7 @@ impl Checker<'_> {
         if !down.is_empty() {
             self.checks.advise("replicas", Err(anyhow::anyhow!("cannot reach {}", names(&down))));
         }
-        if down.len() <= federation.cluster.max_faulty() {
+        if down.len() <= cluster.max_faulty() {
             let position = federation.live_position().await.map(|position| format!("at position {position}"));
             self.checks.require("bulletin", position.map_err(Into::into));
         }
@@ -121,7 +122,7 @@ fn whose_signer_keys(keys: &SignerKeys, federation: &Federation) -> Result<Strin
 }
 
 fn whose_replica_key(key: &ReplicaKey, federation: &Federation) -> Result<String> {
-    match federation.cluster.replicas.iter().find(|replica| replica.key == replica_public_key(key)) {
+    match federation.volume().replicas.iter().find(|replica| replica.key == replica_public_key(key)) {
         Some(replica) => Ok(format!("the key of replica {}", replica.name)),
         None => bail!("the genesis file lists no replica with this key: one of the two is the wrong file"),
     }

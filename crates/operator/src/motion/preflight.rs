@@ -97,7 +97,7 @@ fn member<'a>(
 async fn call_replica(log: &Log, card: &Replica) -> Result<String> {
     let Replica { name, key, peer_address, client_address } = card.clone();
     let replica = ReplicaInfo { name, key, peer_address, client_address };
-    match log.federation().cluster.sight(&replica).await {
+    match log.federation().cluster().sight(&replica).await {
         Sighting::Ours => {}
         Sighting::Foreign => bail!("what listens at {} keeps another log", card.client_address),
         Sighting::Silent => bail!("nothing at {} answers with this card's key", card.client_address),

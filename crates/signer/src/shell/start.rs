@@ -51,11 +51,10 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let listener = service::bind(config.listen)?;
     let probes = Probes::install();
     gauges::describe();
-    let writer = {
+    {
         let _aside = aside.enter();
         aside.spawn(probes.clone().serve(service::bind(config.metrics)?));
-        federation.writer()
-    };
+    }
     // Each thread has connections of its own, so that none waits for another.
     let connect = || chain::Client::new(&config.ledger);
     let (relay_client, watch_client, block_client) = (connect()?, connect()?, connect()?);
@@ -68,6 +67,10 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     };
     let follower = aside.spawn(async move { Follower::start(&federation, options).await });
     let follower = follower.await.map_err(io::Error::other)??;
+    let writer = {
+        let _aside = aside.enter();
+        follower.writer(follower::LINGER)
+    };
     tracing::info!(arithmetic = ?threshold::Arithmetic::in_effect(), "the signer starts");
 
     let (inputs, inbox) = mpsc::channel(QUEUED_INPUTS);

@@ -22,6 +22,7 @@ fn cluster(address: impl Fn(usize) -> String) -> Cluster {
         client_address: address(2 * index + 1),
     };
     Cluster {
+        mirrors: Vec::new(),
         namespace: [7; 32],
         replicas: (0..4).map(replica).collect(),
         bytes_per_s: std::num::NonZero::<u32>::MAX,

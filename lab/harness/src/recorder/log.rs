@@ -6,10 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulletin::{Block, Reader};
+use bulletin::Block;
 use bytes::Bytes;
 use federation::{Body, Digest, Entry, Position, State, Statement, Timestamp};
-use follower::Federation;
+use follower::{Federation, Reader};
 use rayon::prelude::*;
 use serde::Serialize;
 use tokio::{runtime::Handle, sync::watch};
@@ -78,7 +78,7 @@ pub(super) fn follow(
     kept: Arc<Mutex<Kept>>,
 ) -> watch::Receiver<Arc<State>> {
     let (states, receiver) = watch::channel(Arc::new(state.clone()));
-    let (mut reader, runtime) = (Reader::new(federation.cluster.clone(), None), Handle::current());
+    let (mut reader, runtime) = (Reader::new(federation), Handle::current());
     let run = async move {
         loop {
             let block = tokio::select! {
@@ -89,6 +89,7 @@ pub(super) fn follow(
                 Ok(block) => apply(&mut state, &block, &kept),
                 Err(fork) => return lock(&kept).fork = Some(fork.to_string()),
             }
+            reader.turn_to(state.volume());
             states.send_replace(Arc::new(state.clone()));
         }
     };

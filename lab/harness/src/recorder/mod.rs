@@ -12,7 +12,6 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use bitcoin::{Address, OutPoint};
-use bulletin::Reader;
 use federation::{
     Amount, Event, Key, Position, Request, Sequence, State, accounts::Accounts, ceremony::Phase,
     epochs::EpochState,
@@ -102,8 +101,15 @@ impl Recorder {
 
     /// The state at the log's end as it is now, or later.
     pub async fn catch_up(&self) -> Result<Arc<State>> {
-        let end = async { Ok(Reader::live_height(self.federation.cluster.clone()).await) };
-        let end = Position(patiently("the log to answer", end).await?);
+        let end = async {
+            loop {
+                if let Ok(end) = self.federation.live_position().await {
+                    return Ok(end);
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        };
+        let end = patiently("the log to answer", end).await?;
         self.until(|state| state.position() >= end).await
     }
 

@@ -53,6 +53,7 @@ impl Testnet {
             client_address: ports.address(2 * i + 1).to_string(),
         };
         let cluster = Cluster {
+            mirrors: Vec::new(),
             namespace: [7; 32],
             replicas: (0..replicas).map(info).collect(),
             bytes_per_s: BYTES_PER_S,

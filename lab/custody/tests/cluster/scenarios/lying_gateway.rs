@@ -95,7 +95,7 @@ async fn corrupt(devnet: &Devnet, data: &std::path::Path) -> Result<(Replica, Wr
     devnet.kill(ACCOMPLICE).await?;
     let folder = devnet.dir().join(ACCOMPLICE);
     let key = keys::ReplicaKey::unlock(folder.join("node.key"), Some(&folder.join("passphrase")))?;
-    let (key, mut cluster) = (bulletin::ReplicaKey::from_bytes(*key.0), devnet.federation().cluster.clone());
+    let (key, mut cluster) = (bulletin::ReplicaKey::from_bytes(*key.0), devnet.federation().cluster());
     let replica = Replica::start(bulletin::Config::new(data), cluster.clone(), key, Arc::new(AdmitAll))?;
     let node = devnet.node(ACCOMPLICE)?;
     cluster.replicas.iter_mut().for_each(|it| it.client_address = node.address(node.ports[1]));

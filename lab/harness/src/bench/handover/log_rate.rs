@@ -25,7 +25,7 @@ impl LogRate {
         let mut bytes: BTreeMap<_, _> = end.bytes.iter().map(since_start).filter(|(_, it)| *it > 0).collect();
         let folder = tempfile::tempdir()?;
         let (file, first) = (folder.path().join("export"), start.position.0 + 1);
-        export::write(&devnet.federation().cluster, first..=end.position.0.max(first), &file, PATIENCE)
+        export::write(&devnet.federation().cluster(), first..=end.position.0.max(first), &file, PATIENCE)
             .await?;
         let all_bytes = file.metadata()?.len();
         bytes.insert("headers_and_certificates", all_bytes - bytes.values().sum::<u64>());

@@ -80,7 +80,7 @@ impl Greed {
     /// Puts a devnet that has not started on a network in which each party has a link and an address of its own.
     pub(super) fn install(binary: &std::path::Path, devnet: &Devnet, plan: &Plan) -> Result<(Self, Network)> {
         let committee = &devnet.federation().genesis.charter.committee;
-        if committee.max_faulty() == 0 || devnet.federation().cluster.max_faulty() == 0 {
+        if committee.max_faulty() == 0 || devnet.federation().cluster().max_faulty() == 0 {
             return Err(Usage("the greedy profile needs a member and a replica to spare".into()).into());
         }
         let member = committee.members.last().expect("there are several").name.clone();
@@ -186,7 +186,7 @@ impl Greed {
             let honest = devnet.with_role(role).filter(|node| self.is_honest(&node.name));
             honest.map(move |node| (node.name.clone(), world.network.address(caller, &node.name, port)))
         };
-        let mut cluster = devnet.federation().cluster.clone();
+        let mut cluster = devnet.federation().cluster();
         for replica in &mut cluster.replicas {
             replica.client_address = world.network.address(caller, &replica.name, 1).to_string();
         }

@@ -1,0 +1,183 @@
+//! The volumes that a replica keeps. Each is a bulletin of its own, and the application says where one ends.
+//!
+//! A replica copies and serves every volume, whether or not that lists its key, so readers can find old blocks at new
+//! replicas. It votes in one at a time, and leaves that only once it can prove the end to whoever has missed it.
+
+use std::{
+    convert::Infallible,
+    io,
+    sync::{Arc, Mutex},
+};
+
+use commonware_cryptography::{Signer, ed25519};
+use tokio::{
+    sync::{Notify, watch},
+    task::{JoinSet, spawn_blocking},
+};
+
+use super::{Config, ReplicaError, Status, log::Log, node::Node, pool::Pool, rejoin};
+use crate::{
+    Admission, Cluster, Fork, Reader,
+    certificate::Verifier,
+    lock,
+    reader::{PATIENCE_BESIDE_A_REPLICA, Scrutiny},
+};
+
+/// One of a series of bulletins that share their replicas' ports and folders.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Volume {
+    /// Its place in the series.
+    pub number: u64,
+    /// Its replicas.
+    pub cluster: Cluster,
+    /// The height at which it has ended. Any later blocks serve only as proof.
+    pub last: Option<u64>,
+}
+
+pub(super) struct Shelf {
+    pub config: Config,
+    pub key: ed25519::PrivateKey,
+    pub admission: Arc<dyn Admission>,
+    pub status: Status,
+    /// What the application wants kept, oldest first.
+    pub volumes: watch::Receiver<Vec<Volume>>,
+    /// Those of them that are open.
+    pub nodes: watch::Sender<Vec<Arc<Node>>>,
+}
+
+impl Shelf {
+    /// Opens a volume's log. It blocks.
+    pub fn open(&self, volume: Volume) -> Result<Arc<Node>, ReplicaError> {
+        let cluster = volume.cluster.clone();
+        cluster.validate()?;
+        let verifier = Verifier::new(&cluster)?;
+        let log = Arc::new(Log::open(&self.config.log_folder(volume.number), &cluster.namespace)?);
+        if let Some(record) = log.certified()
+            && !record.certificate.is_some_and(|certificate| verifier.certifies(&certificate, &record.hash))
+        {
+            return Err(io::Error::other("the log is damaged, or is another bulletin's").into());
+        }
+        Ok(Arc::new(Node {
+            config: self.config.clone(),
+            number: volume.number,
+            volume: watch::Sender::new(volume),
+            me: cluster.replicas.iter().position(|replica| replica.key == self.key.public_key().as_ref()),
+            key: self.key.clone(),
+            verifier,
+            admission: self.admission.clone(),
+            log,
+            pool: Mutex::new(Pool::new(&cluster)),
+            arrived: Notify::new(),
+            status: self.status.clone(),
+            cluster,
+        }))
+    }
+
+    /// Keeps `nodes` in step with `volumes`, and fills their logs.
+    pub async fn keep(self: Arc<Self>) -> Result<Infallible, ReplicaError> {
+        let (mut volumes, mut keepers) = (self.volumes.clone(), JoinSet::new());
+        self.nodes.borrow().iter().for_each(|node| _ = keepers.spawn(self.clone().keep_log(node.clone())));
+        loop {
+            let (wanted, mut nodes) = (volumes.borrow_and_update().clone(), Vec::new());
+            for volume in wanted {
+                let open = self.nodes.borrow().iter().find(|node| node.number == volume.number).cloned();
+                if let Some(node) = open {
+                    node.volume.send_if_modified(|old| std::mem::replace(old, volume.clone()) != volume);
+                    nodes.push(node);
+                } else {
+                    let shelf = self.clone();
+                    let node =
+                        spawn_blocking(move || shelf.open(volume)).await.map_err(io::Error::other)??;
+                    keepers.spawn(self.clone().keep_log(node.clone()));
+                    nodes.push(node);
+                }
+            }
+            metrics::gauge!("bulletin_volume").set(nodes.last().map_or(0, |node| node.number) as f64);
+            self.nodes.send_replace(nodes);
+            tokio::select! {
+                Ok(()) = volumes.changed() => {}
+                Some(kept) = keepers.join_next() => kept.map_err(io::Error::other)??,
+            }
+        }
+    }
+
+    /// Runs until the application gives this volume up.
+    async fn keep_log(self: Arc<Self>, node: Arc<Node>) -> Result<(), ReplicaError> {
+        let fill = async {
+            tokio::select! {
+                Err(fork) = follow(&node) => return Err(fork),
+                () = node.holds_the_end() => *lock(&node.pool) = Pool::new(&node.cluster),
+            }
+            Ok(())
+        };
+        tokio::select! {
+            Err(error) = node.log.clone().keep_flushing() => Err(error.into()),
+            Err(fork) = fill => Err(fork.into()),
+            () = self.gives_up(&node) => Ok(()),
+        }
+    }
+
+    async fn gives_up(&self, node: &Node) {
+        let lacks_it = |volumes: &Vec<Volume>| volumes.iter().all(|volume| volume.number != node.number);
+        if self.volumes.clone().wait_for(lacks_it).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// The oldest volume from this number on in which this replica has a vote to give, once there is one.
+    pub async fn next_to_vote_in(&self, number: u64) -> Arc<Node> {
+        let mut nodes = self.nodes.subscribe();
+        loop {
+            let is_next = |node: &&Arc<Node>| node.number >= number && node.me.is_some() && !may_leave(node);
+            if let Some(node) = nodes.borrow_and_update().iter().find(is_next) {
+                return node.clone();
+            }
+            nodes.changed().await.expect("the sender is borrowed");
+        }
+    }
+
+    /// Resolves once this replica's vote is no longer needed there.
+    pub async fn is_done_with(&self, node: &Node) {
+        let has_ended = async {
+            node.last().await;
+            if !may_leave(node) {
+                node.holds_the_end().await;
+            }
+        };
+        tokio::select! {
+            () = has_ended => {}
+            () = self.gives_up(node) => {}
+        }
+    }
+}
+
+/// Until a voter's log has the last block on disk, the only copies that outlast a power cut may be in the voters' engines.
+fn may_leave(node: &Node) -> bool {
+    let last = node.volume.borrow().last;
+    last.is_some_and(|last| !rejoin::has_voted(node).unwrap_or(true) || node.log.proves_durably(last))
+}
+
+/// Fills the log from whichever replica is ahead. Mostly none is, and the reader follows this one.
+async fn follow(node: &Node) -> Result<Infallible, Fork> {
+    let mut volume = node.volume.subscribe();
+    loop {
+        let (cluster, (height, hash)) = (volume.borrow_and_update().cluster.clone(), node.log.last());
+        let mut reader = Reader::start_with(
+            cluster,
+            height,
+            Some(hash),
+            Scrutiny::EveryCertificate,
+            PATIENCE_BESIDE_A_REPLICA,
+        );
+        loop {
+            tokio::select! {
+                record = reader.next_record() => {
+                    node.log.room().await;
+                    node.accept(&record?)?;
+                }
+                // It may have other mirrors now.
+                _ = volume.changed() => break,
+            }
+        }
+    }
+}

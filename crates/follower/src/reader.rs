@@ -1,0 +1,131 @@
+//! The log's blocks by position, across volumes.
+
+use std::{sync::Arc, time::Duration};
+
+use bulletin::{Block, Fork, Hash};
+use federation::{Position, State, Volume};
+use tokio::{runtime::Handle, sync::watch, time::Instant};
+
+use crate::{Error, Federation};
+
+/// Reads one volume at a time. It cannot tell where one ends, so its caller must say after each block, with
+/// [`Self::turn_to`], which volume its state is in.
+pub struct Reader {
+    federation: Federation,
+    volume: Arc<Volume>,
+    blocks: bulletin::Reader,
+    sight: watch::Sender<Sight>,
+    is_beside_a_replica: bool,
+    runtime: Handle,
+}
+
+/// What a [`Reader`] has seen of the log's head.
+#[derive(Clone, Debug)]
+pub(crate) struct Sight {
+    base: Position,
+    current: bulletin::Progress,
+    /// It vouches for two more seconds, so a change of volume does not make a node turn requests away.
+    previous: Option<bulletin::Progress>,
+}
+
+impl Sight {
+    pub fn is_caught_up(&self) -> bool {
+        self.previous.iter().chain([&self.current]).any(bulletin::Progress::is_caught_up)
+    }
+
+    pub fn stalled_for(&self) -> Option<Duration> {
+        self.current.stalled_for()
+    }
+
+    pub fn head_after(&self, since: Instant) -> Option<Position> {
+        Some(self.base + self.current.head_after(since)?)
+    }
+}
+
+impl Reader {
+    /// Reads from position 1.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn new(federation: &Federation) -> Self {
+        Self::start(federation, &federation.volumes()[0], (Position(0), Hash::default()), false)
+    }
+
+    /// Reads on after a trusted state, whose last block has this hash.
+    pub fn after(federation: &Federation, state: &State, hash: Hash) -> Self {
+        Self::after_on(federation, state, hash, false)
+    }
+
+    /// The same, with more patience if this is a replica's own machine.
+    pub(crate) fn after_on(federation: &Federation, state: &State, hash: Hash, is_replica: bool) -> Self {
+        state.volumes().for_each(|volume| federation.learn(volume));
+        Self::start(federation, state.volume(), (state.position(), hash), is_replica)
+    }
+
+    fn start(
+        federation: &Federation,
+        volume: &Arc<Volume>,
+        after: (Position, Hash),
+        is_beside_a_replica: bool,
+    ) -> Self {
+        let volume = Arc::clone(volume);
+        let blocks = open(federation, &volume, after, is_beside_a_replica);
+        let sight =
+            watch::Sender::new(Sight { base: volume.base, current: blocks.progress(), previous: None });
+        let (federation, runtime) = (federation.clone(), Handle::current());
+        Self { federation, volume, blocks, sight, is_beside_a_replica, runtime }
+    }
+
+    /// The next block, however long that takes, with its position for its height. It fails at a fork, and in a volume
+    /// whose rules this build does not know. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Block, Error> {
+        self.volume.rules.check()?;
+        let base = self.volume.base.0;
+        match self.blocks.next().await {
+            Ok(block) => Ok(Block { height: base + block.height, ..block }),
+            Err(fork) => Err(Fork { height: base + fork.height, ..fork }.into()),
+        }
+    }
+
+    /// Goes on in this volume, and says whether it is a new one. If so, any blocks that the caller has read ahead are void.
+    pub fn turn_to(&mut self, volume: &Arc<Volume>) -> bool {
+        if volume.number == self.volume.number {
+            return false;
+        }
+        tracing::info!(volume = volume.number, base = %volume.base, "the log goes on in a new volume");
+        self.federation.learn(volume);
+        let _inside = self.runtime.enter();
+        self.blocks =
+            open(&self.federation, volume, (volume.base, volume.parent.0), self.is_beside_a_replica);
+        self.volume = Arc::clone(volume);
+        self.sight.send_modify(|sight| {
+            sight.base = volume.base;
+            sight.previous = Some(std::mem::replace(&mut sight.current, self.blocks.progress()));
+        });
+        true
+    }
+
+    /// See [`bulletin::Progress::is_caught_up`].
+    pub fn is_caught_up(&self) -> bool {
+        self.sight.borrow().is_caught_up()
+    }
+
+    pub(crate) fn sight(&self) -> watch::Receiver<Sight> {
+        self.sight.subscribe()
+    }
+}
+
+/// A volume's first block follows from its namespace, which commits to the block at its base.
+fn open(
+    federation: &Federation,
+    volume: &Volume,
+    (position, hash): (Position, Hash),
+    is_beside_a_replica: bool,
+) -> bulletin::Reader {
+    let (cluster, after) = (federation.cluster_of(volume), (position.since(volume.base), hash));
+    if is_beside_a_replica {
+        bulletin::Reader::beside_a_replica(cluster, after)
+    } else {
+        bulletin::Reader::new(cluster, Some(after))
+    }
+}

@@ -1,0 +1,49 @@
+//! Tells the replica which volumes there are. It keeps the list on disk, so that after a restart it can vote before its
+//! follower has a state.
+
+use std::{convert::Infallible, fs, io, path::Path, sync::Arc};
+
+use federation::Volume;
+use tokio::{sync::watch, task::spawn_blocking};
+
+use crate::{Error, Federation};
+
+const FILE: &str = "volumes.json";
+
+/// Takes in the volumes that this replica knew when it last ran.
+pub(super) fn recall(federation: &Federation, data_dir: &Path) -> Result<(), Error> {
+    let path = data_dir.join(FILE);
+    let volumes: Vec<Arc<Volume>> = match fs::read(&path) {
+        Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| Error::file(path, error))?,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) => return Err(Error::file(path, error)),
+    };
+    volumes.iter().for_each(|volume| federation.learn(volume));
+    Ok(())
+}
+
+/// What the replica is to keep.
+pub(super) fn list(federation: &Federation) -> Vec<bulletin::Volume> {
+    let describe = |volume: Arc<Volume>| bulletin::Volume {
+        number: volume.number,
+        cluster: federation.cluster_of(&volume),
+        last: federation.end_of(&volume).map(|end| end.since(volume.base)),
+    };
+    federation.volumes().into_iter().map(describe).collect()
+}
+
+pub(super) async fn keep_current(
+    federation: &Federation,
+    data_dir: &Path,
+    kept: watch::Sender<Vec<bulletin::Volume>>,
+) -> Result<Infallible, Error> {
+    loop {
+        let newest = federation.volume();
+        kept.send_replace(list(federation));
+        let (path, bytes) = (data_dir.join(FILE), serde_json::to_vec(&federation.volumes()));
+        let save = move || service::write_atomically(&path, bytes.expect("a volume is plain data"));
+        let saved = spawn_blocking(save).await.map_err(|_| Error::Stopped)?;
+        saved.map_err(|error| Error::file(data_dir.join(FILE), error))?;
+        federation.volume_after(&newest).await;
+    }
+}

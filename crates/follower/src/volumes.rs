@@ -1,0 +1,107 @@
+//! Where the log's [volumes](federation::volume) are kept.
+//!
+//! Only a state can say what the next volume is, so a process knows as many as its [`Reader`](crate::Reader)s have reached.
+//! They share that through the [`Federation`], for its writers and its replica to follow.
+
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
+
+use bulletin::{Cluster, Hash, ReplicaInfo};
+use federation::{Position, Volume, genesis::Replica};
+use tokio::time::sleep;
+
+use crate::{Error, Federation};
+
+/// A volume that shows no life for this long may have ended.
+const SEARCH_AFTER: Duration = Duration::from_secs(1);
+
+impl Federation {
+    /// The volumes that this process knows, by number.
+    pub fn volumes(&self) -> Vec<Arc<Volume>> {
+        self.volumes.borrow().clone()
+    }
+
+    /// The newest of them.
+    pub fn volume(&self) -> Arc<Volume> {
+        Arc::clone(self.volumes.borrow().last().expect("volume 0 is always known"))
+    }
+
+    /// The volume after this one, once it is known.
+    pub async fn volume_after(&self, volume: &Volume) -> Arc<Volume> {
+        let (mut volumes, next) = (self.volumes.subscribe(), volume.number as usize + 1);
+        Arc::clone(&volumes.wait_for(|known| known.len() > next).await.expect("the sender is borrowed")[next])
+    }
+
+    /// The last position of this volume, if it is known to have ended.
+    pub fn end_of(&self, volume: &Volume) -> Option<Position> {
+        Some(self.volumes.borrow().get(volume.number as usize + 1)?.base)
+    }
+
+    /// The newest known volume's bulletin.
+    pub fn cluster(&self) -> Cluster {
+        self.cluster_of(&self.volume())
+    }
+
+    /// A volume's bulletin, at the addresses that this node uses. The newest replicas keep a copy of it.
+    pub fn cluster_of(&self, volume: &Volume) -> Cluster {
+        let replicas: Vec<_> = volume.replicas.iter().map(|replica| self.locate(replica)).collect();
+        let mut mirrors = self.mirrors.clone();
+        mirrors.extend(self.volume().replicas.iter().map(|replica| self.locate(replica).client_address));
+        mirrors.retain(|mirror| replicas.iter().all(|replica| replica.client_address != *mirror));
+        let bytes_per_s = u32::try_from(volume.log_bytes_per_s).ok().and_then(NonZeroU32::new);
+        Cluster {
+            namespace: volume.namespace.0,
+            replicas,
+            bytes_per_s: bytes_per_s.unwrap_or(NonZeroU32::MAX),
+            mirrors: mirrors.into_iter().collect(),
+        }
+    }
+
+    fn locate(&self, Replica { name, key, peer_address, client_address }: &Replica) -> ReplicaInfo {
+        ReplicaInfo {
+            name: name.clone(),
+            key: *key,
+            peer_address: self.peer_addresses.get(name).unwrap_or(peer_address).clone(),
+            client_address: self.client_addresses.get(name).unwrap_or(client_address).clone(),
+        }
+    }
+
+    /// Takes in a trusted volume, if it is the next.
+    pub(crate) fn learn(&self, volume: &Arc<Volume>) {
+        self.volumes.send_if_modified(|known| {
+            let is_next = volume.number == known.len() as u64;
+            known.extend(is_next.then(|| Arc::clone(volume)));
+            is_next
+        });
+    }
+
+    /// The hash of the block at a position in a known volume, once it is final.
+    pub(crate) async fn hash_at(&self, position: Position) -> Result<Hash, Error> {
+        let volumes = self.volumes();
+        let volume = volumes.iter().rfind(|volume| volume.base < position).unwrap_or(&volumes[0]);
+        Ok(bulletin::block_at(self.cluster_of(volume), position.since(volume.base)).await?.hash)
+    }
+
+    /// How far the log goes now. If the newest known volume has ended, this takes a replay to find the current one.
+    pub async fn live_position(&self) -> Result<Position, Error> {
+        let ask = async {
+            loop {
+                let volume = self.volume();
+                tokio::select! {
+                    height = bulletin::Reader::live_height(self.cluster_of(&volume)) => return volume.base + height,
+                    _ = self.volume_after(&volume) => {}
+                }
+            }
+        };
+        let search = async {
+            sleep(SEARCH_AFTER).await;
+            // A node that recovers waits for the log for ever.
+            let mut federation = self.clone();
+            federation.recovery = None;
+            federation.current_state().await
+        };
+        tokio::select! {
+            position = ask => Ok(position),
+            state = search => Ok(state?.position()),
+        }
+    }
+}

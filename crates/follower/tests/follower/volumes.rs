@@ -1,0 +1,168 @@
+//! Changes of volume, among real replicas.
+
+use std::{collections::BTreeMap, fs, net::TcpStream, sync::Arc, time::Duration};
+
+use federation::{
+    Amendment, Position, State, Statement,
+    genesis::Replica,
+    governance::{Action, Motion},
+};
+use follower::{Federation, Follower, LINGER, MIRRORS, Options, Reader};
+use keys::{KeyFile, ReplicaKey};
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::site::{Site, eventually, patiently, until};
+
+/// A replica that the genesis file does not list.
+struct Spare {
+    card: Replica,
+    key: ReplicaKey,
+    ports: service::Ports,
+    running: AbortHandle,
+}
+
+impl Spare {
+    fn start(site: &Site, name: &str) -> Self {
+        let (key, ports) = (ReplicaKey::generate(), service::free_ports(3).unwrap());
+        let card = Replica {
+            name: name.into(),
+            key: bulletin::ReplicaKey::from_bytes(*key.0).public(),
+            peer_address: ports.address(0).to_string(),
+            client_address: ports.address(1).to_string(),
+        };
+        Self { running: site.run_replica(name, &key, &ports, None), card, key, ports }
+    }
+
+    async fn stop(&self) {
+        stop(&self.running, &self.card).await;
+    }
+
+    /// Waits until its disk has every volume before the state's, so that the other copies may go.
+    async fn has_copied(&self, site: &Site, state: &State) {
+        let config = bulletin::Config::new(site.path(&self.card.name).join("bulletin"));
+        for (volume, next) in state.volumes().zip(state.volumes().skip(1)) {
+            let index = config.log_folder(volume.number).join("index");
+            eventually(|| index.metadata().is_ok_and(|it| it.len() / 8 >= next.base.since(volume.base)))
+                .await;
+        }
+    }
+}
+
+async fn stop(running: &AbortHandle, card: &Replica) {
+    running.abort();
+    let is_closed = |address| TcpStream::connect(address).is_err();
+    eventually(|| is_closed(&card.client_address) && is_closed(&card.peer_address)).await;
+}
+
+impl Site {
+    /// Gives the state at the end of the volume.
+    pub async fn amend(&self, edit: impl FnOnce(&mut Amendment)) -> Arc<State> {
+        let state = patiently(self.federation.current_state()).await.unwrap();
+        let mut amendment = state.amendment();
+        edit(&mut amendment);
+        let (ceremony, expires) = (state.newest_ceremony().id, state.now() + 600_000);
+        let motion = Motion { ceremony, expires, action: Action::Amend(amendment.into()) };
+        self.say(&self.founder.custodian, Statement::Propose(motion)).await;
+        self.state_when(|later| later.volume().number > state.volume().number).await
+    }
+
+    async fn move_to(&self, spares: &[&Spare]) -> Arc<State> {
+        self.amend(|it| it.replicas = spares.iter().map(|spare| spare.card.clone()).collect()).await
+    }
+
+    /// The federation as a process that has just started knows it.
+    fn afresh(&self) -> Federation {
+        Federation::load(self.path("genesis.toml")).unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
+    let site = Arc::new(Site::new());
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    let spares = ["b2", "b3", "b4", "b5", "b6"].map(|name| Spare::start(&site, name));
+    let mut follower = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    let writer = follower.writer(LINGER);
+    tokio::spawn(async move { while follower.next().await.is_ok() {} });
+
+    let mut appends = JoinSet::new();
+    let load = async {
+        loop {
+            let (writer, entry) = (writer.clone(), site.request(&site.depositor));
+            appends.spawn(async move { (entry.clone(), writer.append(entry).await) });
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let amendments = async {
+        let [b2, b3, b4, b5, b6] = &spares;
+        site.move_to(&[b2, b3, b4, b5]).await;
+        site.amend(|it| _ = it.params.insert("log_bytes_per_s".into(), 4_000_000)).await;
+        // One of the old replicas is down, and so is one of the new.
+        b3.stop().await;
+        site.move_to(&[b6, b3, b4, b5]).await;
+        b2.stop().await;
+        site.fill().await
+    };
+    let end = tokio::select! { end = amendments => end, () = load => unreachable!() };
+    let appends = patiently(appends.join_all()).await;
+
+    let (mut reader, mut logged) = (Reader::new(&site.federation), BTreeMap::<_, Vec<_>>::new());
+    let end = end.max(patiently(site.federation.live_position()).await.unwrap());
+    for position in 1..=end.0 {
+        let block = patiently(reader.next()).await.unwrap();
+        block.entries.iter().for_each(|entry| logged.entry(entry.to_vec()).or_default().push(position));
+        site.federation
+            .volumes()
+            .iter()
+            .filter(|it| it.base.0 == position)
+            .for_each(|it| _ = reader.turn_to(it));
+    }
+    assert_eq!(site.federation.volume().number, 3);
+    for (entry, outcome) in appends {
+        // Replicas refuse a second copy of what has been decided.
+        let positions = logged.get(&entry).expect("the entry is lost");
+        assert!(outcome.is_err() || positions.contains(&outcome.unwrap()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_were_down_or_wiped_find_the_log_after_all_replicas_that_they_knew_have_gone() {
+    let site = Site::new();
+    let founder = site.start_replica();
+    site.make_key(&site.founder).await;
+    let signer = || Options { anchored: true, ..site.node("signer") };
+    until(&mut site.follow(signer()).await, |update| update.caught_up).await.unwrap();
+
+    let b2 = Spare::start(&site, "b2");
+    let state = site.move_to(&[&b2]).await;
+    b2.has_copied(&site, &state).await;
+    stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
+    fs::write(site.path(MIRRORS), format!("{} # today\n", b2.card.client_address)).unwrap();
+    let mut b3 = Spare::start(&site, "b3");
+    site.amend(|_| ()).await;
+    let state = site.move_to(&[&b3]).await;
+    b3.has_copied(&site, &state).await;
+    site.fill().await;
+    b2.stop().await;
+
+    // It starts again with nobody to ask, and without a snapshot.
+    fs::remove_file(site.path(MIRRORS)).unwrap();
+    b3.stop().await;
+    fs::remove_dir_all(site.path("b3/snapshots")).unwrap();
+    b3.running = site.run_replica("b3", &b3.key, &b3.ports, None);
+
+    fs::write(site.path(MIRRORS), &b3.card.client_address).unwrap();
+    assert!(patiently(site.afresh().live_position()).await.unwrap() > state.position());
+    for options in [signer(), site.node("wiped")] {
+        let (anchored, federation) = (options.anchored, site.afresh());
+        let mut follower = patiently(Follower::start(&federation, options)).await.unwrap();
+        let update = until(&mut follower, |update| update.caught_up).await.unwrap();
+        assert_eq!((update.state.volume().number, update.may_sign), (3, anchored));
+        let writer = follower.writer(LINGER);
+        let appended = patiently(writer.append(site.request(&site.depositor)));
+        let draining = async { while follower.next().await.is_ok() {} };
+        let position = tokio::select! { it = appended => it.unwrap(), () = draining => unreachable!() };
+        assert!(Position(position) > update.state.position());
+    }
+}
