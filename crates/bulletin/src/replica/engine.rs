@@ -194,7 +194,7 @@ async fn take_part(
             forward: ForwardPolicy::Disabled,
             track_historical_votes: false,
         };
-        tracing::info!(volume = node.number, height = node.log.height(), "voting");
+        tracing::info!(height = node.log.height(), volume = node.number, "voting");
         node.status.set_voting(true);
         let engine = simplex::Engine::new(SlowRuntime { inner: runtime.child("simplex"), clock }, config);
         let _ = engine.start(votes, certificates, missing_certificates).await;
