@@ -12,7 +12,7 @@ use bytes::Buf;
 use tokio::io::{AsyncWriteExt, BufWriter};
 
 use crate::{
-    Block, Cluster, Fork, InvalidCluster,
+    Block, Cluster, Fork, Hash, InvalidCluster,
     block::{Malformed, RawBlock, Record, take_array},
     certificate::Verifier,
     chain::Chain,
@@ -95,36 +95,62 @@ fn check_range(first: u64, last: u64) -> Result<(u64, u64), Error> {
         .ok_or(Error::Header("not a range of heights from 1 up"))
 }
 
+/// What an export begins with.
+pub struct Header {
+    /// The bulletin that it is of.
+    pub namespace: Hash,
+    heights: RangeInclusive<u64>,
+}
+
+impl Header {
+    /// Reads a header, and no more.
+    pub fn read(input: &mut impl BufRead) -> Result<Self, Error> {
+        const NOT_AN_EXPORT: Error = Error::Header("not a bulletin export");
+        let mut header = [0; 64];
+        input.read_exact(&mut header).map_err(|_| NOT_AN_EXPORT)?;
+        let mut fields = header.strip_prefix(MAGIC).ok_or(NOT_AN_EXPORT)?;
+        let namespace = take_array(&mut fields).map_err(|_| NOT_AN_EXPORT)?;
+        let (first, last) = check_range(fields.get_u64(), fields.get_u64())?;
+        Ok(Self { namespace, heights: first..=last })
+    }
+}
+
 /// The verified blocks of an export. It ends after the first error.
 pub struct Blocks<R> {
     input: R,
     heights: RangeInclusive<u64>,
     chain: Chain,
     verified: std::vec::IntoIter<Record>,
+    /// Whether the input must end where this export does.
+    is_alone: bool,
     ended: bool,
 }
 
 impl<R: BufRead> Blocks<R> {
-    /// Reads an export's header from any input.
+    /// Reads an input that holds one export.
     pub fn new(cluster: &Cluster, mut input: R) -> Result<Self, Error> {
-        const NOT_AN_EXPORT: Error = Error::Header("not a bulletin export");
-        let mut header = [0; 64];
-        input.read_exact(&mut header).map_err(|_| NOT_AN_EXPORT)?;
-        let mut fields = header.strip_prefix(MAGIC).ok_or(NOT_AN_EXPORT)?;
-        if take_array(&mut fields) != Ok(cluster.namespace) {
+        Ok(Self { is_alone: true, ..Self::of_part(cluster, Header::read(&mut input)?, input)? })
+    }
+
+    /// Reads on after this header, and leaves in the input whatever follows that export.
+    pub fn of_part(
+        cluster: &Cluster,
+        Header { namespace, heights }: Header,
+        input: R,
+    ) -> Result<Self, Error> {
+        if namespace != cluster.namespace {
             return Err(Error::Header("the export is of another bulletin"));
         }
-        let (first, last) = check_range(fields.get_u64(), fields.get_u64())?;
-        let parent = (first == 1).then(|| RawBlock::genesis_hash(&cluster.namespace));
-        let chain = Chain::new(Verifier::new(cluster)?, first - 1, parent);
-        Ok(Self { input, heights: first..=last, chain, verified: Vec::new().into_iter(), ended: false })
+        let parent = (*heights.start() == 1).then(|| RawBlock::genesis_hash(&namespace));
+        let chain = Chain::new(Verifier::new(cluster)?, heights.start() - 1, parent);
+        Ok(Self { input, heights, chain, verified: Vec::new().into_iter(), is_alone: false, ended: false })
     }
 
     /// Reads up to the next certificate, or makes sure that the file ends where it should.
     fn advance(&mut self) -> io::Result<()> {
         if self.chain.height() >= *self.heights.end() {
             self.ended = true;
-            let at_end = self.input.fill_buf()?.is_empty();
+            let at_end = !self.is_alone || self.input.fill_buf()?.is_empty();
             return if at_end { Ok(()) } else { Err(Malformed("bytes after the last block").into()) };
         }
         self.chain.push(read_record(&mut self.input)?).map_err(io::Error::other)?;

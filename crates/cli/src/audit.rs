@@ -11,9 +11,12 @@ pub struct Args {
     /// The federation's genesis file. The opening balances must lie beside it.
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// A file from `custody log export` [default: the live log]
+    /// A file from `custody log export`, or the archive's files in their order [default: the live log]
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    log: Vec<PathBuf>,
+    /// Go on from the audit that this file holds, if it exists, and save this one there if it passes.
     #[arg(long, value_name = "FILE")]
-    log: Option<PathBuf>,
+    progress: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
@@ -21,9 +24,9 @@ pub struct Args {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let federation = Federation::load(args.genesis)?;
-    let report = match args.log {
-        Some(file) => follower::audit::export(&federation, &file)?,
-        None => follower::audit::live(&federation).await?,
+    let report = match &args.log[..] {
+        [] => follower::audit::live(&federation, args.progress.as_deref()).await?,
+        files => follower::audit::exports(&federation, files, args.progress.as_deref())?,
     };
     if args.format.json {
         println!("{}", serde_json::to_string(&report)?);
@@ -33,8 +36,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     report.failure.map_or(Ok(()), |failure| Err(failure.into()))
 }
 
-fn print(Report { ok, federation_id, rules, differing, position, epochs, counts, books, .. }: &Report) {
+fn print(
+    Report { ok, federation_id, rules, differing, continued_from, position, epochs, counts, books, .. }: &Report,
+) {
     println!("Federation {federation_id}, under version {rules} of the rules, up to position {position}");
+    if continued_from.0 > 0 {
+        println!("  continued from an audit that had passed up to position {continued_from}");
+    }
     for epoch in epochs {
         let state = format!("{:?}", epoch.state).to_lowercase();
         let quorum = format!("{}-of-{}", epoch.threshold, epoch.members.len());

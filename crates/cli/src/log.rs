@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use federation::{Key, Position, RequestId};
-use follower::{Exported, Federation};
+use follower::{Exported, Federation, replica::Pruned};
 use gateway::api::AccountName;
 use serde_json::json;
 
@@ -31,6 +31,16 @@ pub enum Command {
         #[arg(long, value_name = "POSITION", value_parser = clap::value_parser!(u64).range(1..))]
         until: Option<u64>,
     },
+    /// Save each finished volume that the folder `archive`, beside the genesis file, lacks.
+    Archive(Common),
+    /// Delete a replica's copies of the volumes that are in the archive. The replica may be running.
+    Prune {
+        /// The replica's configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[command(flatten)]
+        format: Format,
+    },
     /// Save a recent snapshot beside the genesis file. Nodes and commands then start there, and need no older block.
     Bookmark {
         #[command(flatten)]
@@ -57,6 +67,22 @@ pub enum Command {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Export { common, out, until } => export(common, &out, until.map(Position)).await,
+        Command::Archive(Common { genesis, format }) => {
+            let saved = Federation::load(genesis)?.archive().await?;
+            let lines: String = saved.iter().map(|file| format!("Saved {}.\n", file.display())).collect();
+            format.print_as(
+                &json!({ "saved": saved }),
+                format!("{lines}The archive has every finished volume."),
+            )
+        }
+        Command::Prune { config, format } => {
+            let done = follower::replica::prune(&service::config::load(&config)?, &config)?;
+            let Pruned { pruned, first_kept, reason } = &done;
+            format.print_as(
+                &done,
+                format!("Pruned {} volumes. Volume {first_kept} is kept: {reason}.", pruned.len()),
+            )
+        }
         Command::Bookmark { common, from, key } => {
             let bookmark = Federation::load(common.genesis)?.add_bookmark(&from, key).await?;
             common

@@ -19,7 +19,9 @@ pub enum Error {
     Fork(#[from] Fork),
     #[error("the bulletin does not answer, or its log stands still")]
     Unreachable,
-    #[error("wrong genesis file: its id is {0}, and the replicas that it names serve another federation")]
+    #[error(
+        "wrong genesis file: its id is {0}, and the replicas that it names serve another federation. Or they have pruned its start, and it needs a bookmark or the archive beside it"
+    )]
     Foreign(Digest),
     #[error("the log ends at position {end}, before {wanted}")]
     NotYetFinal { wanted: Position, end: Position },

@@ -181,8 +181,11 @@ async fn check_extends(federation: &Federation, anchor: Anchor, snapshot: &Snaps
     if anchor.position < later.position {
         state.volumes().for_each(|volume| federation.learn(volume));
         let volume = state.volumes().rfind(|volume| volume.base <= anchor.position).expect("one starts at 0");
-        let after = (anchor.position.since(volume.base), anchor.hash);
-        let mut reader = bulletin::Reader::new(federation.cluster_of(volume), Some(after));
+        let mut reader = Reader::start(federation, volume, (anchor.position, anchor.hash), false);
+        tracing::info!(
+            volume = volume.number,
+            "reading on from the anchor; if that volume is pruned, the archive must have it"
+        );
         for _ in anchor.position.0..later.position.0 {
             hash = reader.next().await?.hash;
         }

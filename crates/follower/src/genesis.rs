@@ -94,7 +94,13 @@ impl Federation {
 
     /// Fails if the replicas say that they serve another federation. It does not wait for those that are down.
     pub async fn check_replicas(&self) -> Result<(), Error> {
-        if self.cluster().is_foreign().await { Err(Error::Foreign(self.genesis.id)) } else { Ok(()) }
+        // Replicas say the same of a volume that they have pruned.
+        let needs_them = !self.has_archive() && self.bookmarks()?.is_empty();
+        if needs_them && self.cluster().is_foreign().await {
+            Err(Error::Foreign(self.genesis.id))
+        } else {
+            Ok(())
+        }
     }
 
     /// The state at position 0. It reads the opening balances, and blocks meanwhile.

@@ -10,6 +10,7 @@
 //! `docs/recovery.md` says why this is safe.
 
 pub mod anchor;
+mod archive;
 pub mod audit;
 mod config;
 mod dissent;

@@ -6,7 +6,7 @@ use bulletin::{Block, Fork, Hash};
 use federation::{Position, State, Volume};
 use tokio::{runtime::Handle, sync::watch, time::Instant};
 
-use crate::{Error, Federation};
+use crate::{Error, Federation, archive::Archived};
 
 /// Reads one volume at a time. It cannot tell where one ends, so its caller must say after each block, with
 /// [`Self::turn_to`], which volume its state is in.
@@ -14,6 +14,8 @@ pub struct Reader {
     federation: Federation,
     volume: Arc<Volume>,
     blocks: bulletin::Reader,
+    /// It takes the place of `blocks`, if the archive has this volume.
+    archived: Option<Archived>,
     sight: watch::Sender<Sight>,
     is_beside_a_replica: bool,
     runtime: Handle,
@@ -62,7 +64,8 @@ impl Reader {
         Self::start(federation, state.volume(), (state.position(), hash), is_replica)
     }
 
-    fn start(
+    /// Reads on after this position and hash, which lie in `volume`.
+    pub(crate) fn start(
         federation: &Federation,
         volume: &Arc<Volume>,
         after: (Position, Hash),
@@ -73,7 +76,8 @@ impl Reader {
         let sight =
             watch::Sender::new(Sight { base: volume.base, current: blocks.progress(), previous: None });
         let (federation, runtime) = (federation.clone(), Handle::current());
-        Self { federation, volume, blocks, sight, is_beside_a_replica, runtime }
+        let archived = federation.read_archived(&volume, after.0, Some(after.1));
+        Self { federation, volume, blocks, archived, sight, is_beside_a_replica, runtime }
     }
 
     /// The next block, however long that takes, with its position for its height. It fails at a fork, and in a volume
@@ -81,10 +85,11 @@ impl Reader {
     pub async fn next(&mut self) -> Result<Block, Error> {
         self.volume.rules.check()?;
         let base = self.volume.base.0;
-        match self.blocks.next().await {
-            Ok(block) => Ok(Block { height: base + block.height, ..block }),
-            Err(fork) => Err(Fork { height: base + fork.height, ..fork }.into()),
-        }
+        let block = match &mut self.archived {
+            Some(archived) => archived.next().await?,
+            None => self.blocks.next().await.map_err(|fork| Fork { height: base + fork.height, ..fork })?,
+        };
+        Ok(Block { height: base + block.height, ..block })
     }
 
     /// Goes on in this volume, and says whether it is a new one. If so, any blocks that the caller has read ahead are void.
@@ -97,6 +102,7 @@ impl Reader {
         let _inside = self.runtime.enter();
         self.blocks =
             open(&self.federation, volume, (volume.base, volume.parent.0), self.is_beside_a_replica);
+        self.archived = self.federation.read_archived(volume, volume.base, None);
         self.volume = Arc::clone(volume);
         self.sight.send_modify(|sight| {
             sight.base = volume.base;

@@ -54,6 +54,14 @@ impl Config {
         self.data_dir.join(if volume == 0 { "log".into() } else { format!("log-{volume}") })
     }
 
+    /// Whether any block of a volume is on disk. In doubt, it is.
+    pub fn has_blocks_of(&self, volume: u64) -> bool {
+        match self.log_folder(volume).join("blocks").metadata() {
+            Ok(file) => file.len() > 0,
+            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+        }
+    }
+
     /// The timing in force.
     pub fn timing(&self) -> Timing {
         self.timing.unwrap_or(self.preset.timing())

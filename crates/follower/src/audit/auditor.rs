@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bulletin::Block;
+use bulletin::{Block, Hash};
 use federation::{
     CeremonyId, Checkpoint, Entry, Epoch, Event, FeeRate, Key, Params, Position, State, Timestamp,
     transaction::Payment,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use threshold::keygen::GroupKey;
 
 use super::{
@@ -18,7 +19,7 @@ use super::{
 use crate::snapshots::Snapshot;
 
 /// What a log holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
     /// Well-signed entries.
     pub entries: u64,
@@ -39,9 +40,11 @@ pub struct Counts {
 /// Applies blocks, and checks what each caused.
 pub struct Auditor {
     state: Arc<State>,
+    hash: Hash,
     counts: Counts,
     spending: Spending,
     charges: Charges,
+    /// Those that the committee may yet sign.
     snapshots: BTreeMap<Position, Checkpoint>,
 }
 
@@ -51,10 +54,35 @@ impl Auditor {
         Self {
             charges: Charges { balances: opening.accounts().total() },
             state: Arc::new(opening),
+            hash: Hash::default(),
             counts: Counts::default(),
             spending: Spending::default(),
             snapshots: BTreeMap::new(),
         }
+    }
+
+    /// All that it knows, with a checksum. One release writes what the next reads, so the encoding must not change.
+    pub(super) fn save(&self) -> Vec<u8> {
+        let snapshot = Snapshot { state: Arc::clone(&self.state), hash: self.hash }.encode();
+        let all = (snapshot, self.counts, &self.spending, &self.charges, &self.snapshots);
+        let mut bytes = postcard::to_stdvec(&all).expect("it is plain data");
+        bytes.extend(Sha256::digest(&bytes));
+        bytes
+    }
+
+    /// Goes on from what [`Self::save`] gave, if that was for the federation of `opening`.
+    pub(super) fn resume(saved: &[u8], opening: &State) -> Option<Self> {
+        let (bytes, _) =
+            saved.split_last_chunk::<32>().filter(|(bytes, sum)| Sha256::digest(bytes)[..] == sum[..])?;
+        let ((checkpoint, snapshot), counts, spending, charges, snapshots) =
+            postcard::from_bytes(bytes).ok()?;
+        let Snapshot { state, hash } = Snapshot::decode(checkpoint, snapshot, opening)?;
+        Some(Self { state, hash, counts, spending, charges, snapshots })
+    }
+
+    /// The hash of the last block.
+    pub(super) fn hash(&self) -> Hash {
+        self.hash
     }
 
     /// The state after the last block.
@@ -73,6 +101,7 @@ impl Auditor {
         if block.height != position {
             return Err(Failure::at(position, "this block is missing"));
         }
+        self.hash = block.hash;
         self.counts.entries += entries.len() as u64;
         self.counts.junk_entries += (block.entries.len() - entries.len()) as u64;
         let (params, rate) = (self.state.params().clone(), self.state.price_rate());
@@ -132,6 +161,7 @@ impl Auditor {
                     require(own == Some(checkpoint), || {
                         format!("the committee signed a false snapshot, {checkpoint}")
                     })?;
+                    self.snapshots = self.snapshots.split_off(&checkpoint.position);
                     self.counts.checkpoints += 1;
                 }
                 _ => {}

@@ -2,6 +2,7 @@
 
 use bitcoin::Amount;
 use federation::{Event, FeeRate, Params, deposits::Deposit};
+use serde::{Deserialize, Serialize};
 
 use super::failure::{Check, require};
 
@@ -10,6 +11,7 @@ const INPUT_VBYTES: u64 = 58;
 const OUTPUT_VBYTES: u64 = 9;
 
 /// The sum of all balances. Since the books must balance, it also pins the reserve.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Charges {
     pub balances: Amount,
 }

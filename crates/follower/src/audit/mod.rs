@@ -8,17 +8,26 @@ mod charges;
 mod failure;
 mod spending;
 
-use std::path::Path;
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader},
+    path::Path,
+};
 
-use bulletin::{Block, Reader, export};
+use bulletin::{Block, export};
 use federation::{Digest, Position, Rules, books::Books};
+use futures::FutureExt;
 use serde::Serialize;
+use tokio::runtime::Handle;
 
 pub use self::{
     auditor::{Auditor, Counts},
     failure::Failure,
 };
-use crate::{EpochView, Error, Federation, genesis::patiently, open::Run};
+use crate::{EpochView, Error, Federation, Reader, genesis::patiently, open::Run};
+
+const NOT_PROGRESS: &str =
+    "it is damaged, or is not the progress of an audit of this federation under this release";
 
 /// What an audit found. All but `failure` describes the log up to `position`.
 #[derive(Clone, Debug, Serialize)]
@@ -33,6 +42,8 @@ pub struct Report {
     pub rules: Rules,
     /// The members of the active committee that last attested another state than the replay gives.
     pub differing: Vec<String>,
+    /// The position that an earlier audit had reached, or 0. The counts include what that one saw.
+    pub continued_from: Position,
     /// The last block that was applied.
     pub position: Position,
     /// Every activated epoch, as the gateway shows it.
@@ -44,44 +55,63 @@ pub struct Report {
 }
 
 /// Audits the live log, as far as it goes now.
-pub async fn live(federation: &Federation) -> Result<Report, Error> {
-    let end = federation.live_position().await?;
-    let (federation, runtime) = (federation.clone(), tokio::runtime::Handle::current());
-    let mut reader = Reader::new(federation.cluster_of(&federation.volumes()[0]), None);
-    let audit = move || {
-        let mut silence = Ok(());
-        let blocks = (0..end.0).map_while(|_| match runtime.block_on(patiently(reader.next())) {
-            Ok(block) => Some(block.map_err(|fork| Failure::at(fork.height, fork))),
-            Err(error) => {
-                silence = Err(error);
-                None
-            }
-        });
-        let report = replay(&federation, blocks);
-        silence.and(report)
-    };
+///
+/// With a `progress` file the audit goes on from the last one that passed, and saves its own end there if it passes too.
+/// It also does that before it fails with [`Error::Rules`], so that the next release can take over.
+pub async fn live(federation: &Federation, progress: Option<&Path>) -> Result<Report, Error> {
+    let (federation, progress) = (federation.clone(), progress.map(Path::to_owned));
+    if !progress.as_ref().is_some_and(|path| path.exists()) {
+        federation.check_replicas().await?;
+    }
+    let audit = move || audit(&federation, progress.as_deref(), |auditor| read_live(&federation, auditor));
     tokio::task::spawn_blocking(audit).await.unwrap_or(Err(Error::Stopped))
 }
 
-/// Audits a file that `custody log export` wrote. It blocks, and needs no network.
-pub fn export(federation: &Federation, path: &Path) -> Result<Report, Error> {
-    let failure = |error| match error {
-        export::Error::Bad { height, reason } => Failure::at(height, reason),
-        other => Failure::at(1, other),
-    };
-    match export::read(&federation.cluster_of(&federation.volumes()[0]), path) {
-        Ok(blocks) => replay(federation, blocks.map(|block| block.map_err(failure))),
-        Err(export::Error::Io(error)) => Err(Error::file(path, error)),
-        Err(error) => replay(federation, [Err(failure(error))].into_iter()),
-    }
+/// The same for files of `custody log export` or of the archive, in their order. It blocks, and needs no network.
+pub fn exports(
+    federation: &Federation,
+    files: &[impl AsRef<Path>],
+    progress: Option<&Path>,
+) -> Result<Report, Error> {
+    let read =
+        |auditor: &mut Auditor| files.iter().try_for_each(|it| read_file(federation, it.as_ref(), auditor));
+    audit(federation, progress, read)
 }
 
-fn replay(
+/// Why an audit has not reached the end of its input.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+enum Stop {
+    /// The log is at fault.
+    Failed(#[from] Failure),
+    /// The log could not be read.
+    Unable(#[from] Error),
+}
+
+fn audit(
     federation: &Federation,
-    blocks: impl Iterator<Item = Result<Block, Failure>>,
+    progress: Option<&Path>,
+    read: impl FnOnce(&mut Auditor) -> Result<(), Stop>,
 ) -> Result<Report, Error> {
-    let mut auditor = Auditor::new(federation.opening_state()?);
-    let failure = feed(&mut auditor, blocks).and_then(|()| auditor.finish()).err();
+    let opening = federation.opening_state()?;
+    let mut auditor = match progress.filter(|path| path.exists()) {
+        Some(path) => {
+            let bytes = fs::read(path).map_err(|error| Error::file(path, error))?;
+            Auditor::resume(&bytes, &opening).ok_or_else(|| Error::file(path, NOT_PROGRESS))?
+        }
+        None => Auditor::new(opening),
+    };
+    let continued_from = auditor.state().position();
+    let (failure, handed_over) = match read(&mut auditor) {
+        Ok(()) => (auditor.finish().err(), Ok(())),
+        Err(Stop::Failed(failure)) => (Some(failure), Ok(())),
+        Err(Stop::Unable(error @ Error::Rules(_))) => (auditor.finish().err(), Err(error)),
+        Err(Stop::Unable(error)) => return Err(error),
+    };
+    if failure.is_none() {
+        progress.map_or(Ok(()), |path| service::write_atomically(path, auditor.save()))?;
+        handed_over?;
+    }
     let state = auditor.state();
     Ok(Report {
         ok: failure.is_none(),
@@ -89,6 +119,7 @@ fn replay(
         federation_id: *state.id(),
         rules: state.rules(),
         differing: state.dissenters().map(|card| card.name.clone()).collect(),
+        continued_from,
         position: state.position(),
         epochs: EpochView::all(state),
         counts: auditor.counts(),
@@ -96,24 +127,92 @@ fn replay(
     })
 }
 
+fn read_live(federation: &Federation, auditor: &mut Auditor) -> Result<(), Stop> {
+    let state = auditor.state();
+    let mut reader = Reader::after(federation, state, auditor.hash());
+    loop {
+        let (mut run, mut next) =
+            (Run::default(), Some(Handle::current().block_on(patiently(reader.next()))?));
+        while let Some(Ok(block)) = next.take_if(|next| next.is_ok()) {
+            run.push(block);
+            next = if run.is_full() || reader.is_caught_up() { None } else { reader.next().now_or_never() };
+        }
+        let is_present = reader.is_caught_up();
+        apply(auditor, run)?;
+        match next {
+            // Whatever was read beyond a volume's end is void.
+            _ if reader.turn_to(auditor.state().volume()) => {}
+            Some(Err(Error::Fork(fork))) => return Err(Failure::at(fork.height, fork).into()),
+            Some(Err(error)) => return Err(error.into()),
+            _ if is_present => return Ok(()),
+            _ => {}
+        }
+    }
+}
+
+/// A file has one part for each of its volumes. Those that have been audited already are only verified.
+fn read_file(federation: &Federation, path: &Path, auditor: &mut Auditor) -> Result<(), Stop> {
+    let unreadable = |error| Error::file(path, error);
+    let mut input = BufReader::new(File::open(path).map_err(unreadable)?);
+    loop {
+        let next = auditor.state().position().0 + 1;
+        let header = export::Header::read(&mut input).map_err(|error| Failure::at(next, error))?;
+        let volume = auditor.state().volumes().find(|volume| volume.namespace.0 == header.namespace).cloned();
+        let volume =
+            volume.ok_or_else(|| Failure::at(next, "the export is of another log, or of a later volume"))?;
+        if volume == *auditor.state().volume() {
+            volume.rules.check().map_err(Error::from)?;
+        }
+        let base = volume.base.0;
+        let blocks = export::Blocks::of_part(&federation.cluster_of(&volume), header, &mut input);
+        let blocks = blocks.map_err(|error| Failure::at(next, error))?.map(|block| match block {
+            Ok(block) => Ok(Block { height: base + block.height, ..block }),
+            Err(export::Error::Bad { height, reason }) => {
+                Err(Failure::at(base.saturating_add(height), reason))
+            }
+            Err(other) => Err(Failure::at(next, other)),
+        });
+        read_part(auditor, volume.number, blocks)?;
+        if input.fill_buf().map_err(unreadable)?.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
 /// Applies every block before the first bad one, since one of those may fail first.
-fn feed(
+fn read_part(
     auditor: &mut Auditor,
+    volume: u64,
     mut blocks: impl Iterator<Item = Result<Block, Failure>>,
 ) -> Result<(), Failure> {
     loop {
         let (mut run, mut end) = (Run::default(), None);
+        let (audited, hash) = (auditor.state().position().0, auditor.hash());
+        let is_open = auditor.state().volume().number == volume;
         while end.is_none() && !run.is_full() {
             match blocks.next().transpose() {
-                Ok(Some(block)) => run.push(block),
+                Ok(Some(block)) if is_open && block.height == audited && block.hash != hash => {
+                    return Err(Failure::at(audited, "this is not the block that was audited before"));
+                }
+                Ok(Some(block)) if is_open && block.height > audited => run.push(block),
+                Ok(Some(_)) => {}
                 last => end = Some(last.map(drop)),
             }
         }
-        run.open(auditor.state().id())
-            .iter()
-            .try_for_each(|(block, entries)| auditor.apply(block, entries))?;
+        apply(auditor, run)?;
         if let Some(end) = end {
             return end;
         }
     }
+}
+
+/// Applies blocks up to the end of their volume.
+fn apply(auditor: &mut Auditor, run: Run) -> Result<(), Failure> {
+    let volume = auditor.state().volume().number;
+    for (block, entries) in run.open(auditor.state().id()) {
+        if auditor.state().volume().number == volume {
+            auditor.apply(&block, &entries)?;
+        }
+    }
+    Ok(())
 }

@@ -4,11 +4,12 @@ use std::collections::{HashSet, VecDeque};
 
 use bitcoin::{Amount, OutPoint};
 use federation::{Planned, transaction::Payment};
+use serde::{Deserialize, Serialize};
 
 use super::failure::{Check, require};
 
 /// Every coin that was planned, and every withdrawal that is accepted but in no payout yet.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Spending {
     spent: HashSet<OutPoint>,
     unpaid: VecDeque<Payment>,

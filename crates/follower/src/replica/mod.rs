@@ -5,6 +5,7 @@
 
 mod addresses;
 mod admission;
+mod prune;
 mod volumes;
 
 use std::{
@@ -25,7 +26,10 @@ use service::{DataDir, Probes, config::resolve, http};
 use tokio::sync::watch;
 
 use self::admission::Hook;
-pub use self::admission::{admit, admit_all};
+pub use self::{
+    admission::{admit, admit_all},
+    prune::{Pruned, prune},
+};
 use crate::{Federation, Follower, Options, snapshots};
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -93,13 +97,13 @@ impl Config {
         Ok(federation)
     }
 
-    fn engine(&self, data: &DataDir) -> bulletin::Config {
+    fn engine(&self, data_dir: &Path) -> bulletin::Config {
         bulletin::Config {
             peer_listen: Some(self.peer_listen),
             client_listen: Some(self.client_listen),
             preset: self.timing,
             limits: self.limits.unwrap_or_default(),
-            ..bulletin::Config::new(data.join("bulletin"))
+            ..bulletin::Config::new(data_dir.join("bulletin"))
         }
     }
 }
@@ -135,8 +139,9 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let key = bulletin::ReplicaKey::from_bytes(*key.0);
     let public_key = key.public();
     volumes::recall(&federation, data.path())?;
-    let kept = watch::Sender::new(volumes::list(&federation));
-    let replica = Replica::start_with_volumes(config.engine(&data), kept.subscribe(), key, Arc::new(hook))?;
+    let kept = watch::Sender::new(volumes::list(&federation, data.path()));
+    let replica =
+        Replica::start_with_volumes(config.engine(data.path()), kept.subscribe(), key, Arc::new(hook))?;
     if !is_listed(&federation, &public_key) {
         tracing::warn!("the newest known volume does not list this replica's key: it runs as a spare");
     }

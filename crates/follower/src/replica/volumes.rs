@@ -1,14 +1,17 @@
 //! Tells the replica which volumes there are. It keeps the list on disk, so that after a restart it can vote before its
 //! follower has a state.
 
-use std::{convert::Infallible, fs, io, path::Path, sync::Arc};
+use std::{convert::Infallible, fs, io, path::Path, sync::Arc, time::Duration};
 
 use federation::Volume;
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
+use super::prune;
 use crate::{Error, Federation};
 
 const FILE: &str = "volumes.json";
+/// How soon a running replica lets go of the files of a volume that has been pruned.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Takes in the volumes that this replica knew when it last ran.
 pub(super) fn recall(federation: &Federation, data_dir: &Path) -> Result<(), Error> {
@@ -23,13 +26,15 @@ pub(super) fn recall(federation: &Federation, data_dir: &Path) -> Result<(), Err
 }
 
 /// What the replica is to keep.
-pub(super) fn list(federation: &Federation) -> Vec<bulletin::Volume> {
+pub(super) fn list(federation: &Federation, data_dir: &Path) -> Vec<bulletin::Volume> {
     let describe = |volume: Arc<Volume>| bulletin::Volume {
         number: volume.number,
         cluster: federation.cluster_of(&volume),
         last: federation.end_of(&volume).map(|end| end.since(volume.base)),
     };
-    federation.volumes().into_iter().map(describe).collect()
+    let known = federation.volumes();
+    let first = prune::first_kept(data_dir).min(known.len() as u64 - 1);
+    known.into_iter().skip(first as usize).map(describe).collect()
 }
 
 pub(super) async fn keep_current(
@@ -38,12 +43,20 @@ pub(super) async fn keep_current(
     kept: watch::Sender<Vec<bulletin::Volume>>,
 ) -> Result<Infallible, Error> {
     loop {
-        let newest = federation.volume();
-        kept.send_replace(list(federation));
+        let (newest, first) = (federation.volume(), prune::first_kept(data_dir));
+        kept.send_replace(list(federation, data_dir));
         let (path, bytes) = (data_dir.join(FILE), serde_json::to_vec(&federation.volumes()));
         let save = move || service::write_atomically(&path, bytes.expect("a volume is plain data"));
         let saved = spawn_blocking(save).await.map_err(|_| Error::Stopped)?;
         saved.map_err(|error| Error::file(data_dir.join(FILE), error))?;
-        federation.volume_after(&newest).await;
+        let pruned = async {
+            while prune::first_kept(data_dir) == first {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            _ = federation.volume_after(&newest) => {}
+            () = pruned => {}
+        }
     }
 }

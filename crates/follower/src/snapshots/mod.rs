@@ -60,7 +60,7 @@ fn keep(snapshot: Snapshot, store: Option<Store>) -> Result<Snapshot, Error> {
     Ok(snapshot)
 }
 
-async fn blocking<T: Send + 'static>(
+pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
     spawn_blocking(work).await.unwrap_or(Err(Error::Stopped))

@@ -22,15 +22,17 @@ async fn a_changed_or_shortened_export_fails_where_it_was_changed() {
 
     let file = site.path("export");
     let end = site.federation.export(None, &file).await.unwrap().position;
-    let (whole, live) =
-        (audit::export(&site.federation, &file).unwrap(), audit::live(&site.federation).await.unwrap());
+    let (whole, live) = (
+        audit::exports(&site.federation, &[&file], None).unwrap(),
+        audit::live(&site.federation, None).await.unwrap(),
+    );
     assert!(whole.ok && live.ok && whole.position == end && live.position >= end);
     assert_eq!((&whole.epochs, &live.epochs), (&EpochView::all(&state), &whole.epochs));
 
     let bytes = fs::read(&file).unwrap();
     let fails_at = |bytes: &[u8]| {
         fs::write(&file, bytes).unwrap();
-        let report = audit::export(&site.federation, &file).unwrap();
+        let report = audit::exports(&site.federation, &[&file], None).unwrap();
         assert!(!report.ok);
         report.failure.unwrap().position
     };
@@ -54,5 +56,5 @@ async fn a_committee_that_signs_a_false_snapshot_is_found_out() {
     site.make_key(&site.founder).await;
     let lie = Checkpoint { position: Position(1), bytes: 1, digest: Digest([1; 32]) };
     let told = site.say(&site.founder.identity, Statement::Checkpoint(lie)).await;
-    assert_eq!(audit::live(&site.federation).await.unwrap().failure.unwrap().position, told);
+    assert_eq!(audit::live(&site.federation, None).await.unwrap().failure.unwrap().position, told);
 }

@@ -39,12 +39,12 @@ async fn an_outvoted_node_stops_and_an_outvoted_audit_fails() {
     eventually(|| !site.snapshots("n").is_empty()).await;
     let stale = site.snapshots("n")[0];
     site.say(&site.founder.identity, Statement::Report(report(&founded))).await;
-    assert!(audit::live(&site.federation).await.unwrap().ok);
+    assert!(audit::live(&site.federation, None).await.unwrap().ok);
 
     let told = attest_another_state(&site).await;
     assert!(matches!(until(&mut follower, |_| false).await, Err(Error::Outvoted(at)) if at == told));
     assert!(!site.snapshots("n").contains(&stale));
-    let audit = audit::live(&site.federation).await.unwrap();
+    let audit = audit::live(&site.federation, None).await.unwrap();
     assert_eq!((audit.failure.unwrap().position, audit.differing), (told, vec!["founder".to_owned()]));
 }
 

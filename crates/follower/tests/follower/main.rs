@@ -4,6 +4,7 @@
 
 mod admission;
 mod anchor;
+mod archive;
 mod audit;
 mod dissent;
 mod member;

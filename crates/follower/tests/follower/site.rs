@@ -107,22 +107,29 @@ impl Site {
         ports: &service::Ports,
         limits: Option<replica::Limits>,
     ) -> AbortHandle {
-        let [key_file, passphrase_file] =
-            ["key", "passphrase"].map(|kind| self.path(&format!("{name}.{kind}")));
-        if !key_file.exists() {
+        let config = replica::Config { limits, ..self.replica_config(name, ports) };
+        if !config.key_file.exists() {
             let passphrase = Passphrase::new("test");
-            key.create(&key_file, &passphrase, WorkFactor::DEVNET).unwrap();
-            passphrase.save(&passphrase_file).unwrap();
+            key.create(&config.key_file, &passphrase, WorkFactor::DEVNET).unwrap();
+            passphrase.save(config.passphrase_file.as_ref().unwrap()).unwrap();
         }
-        let [peer, client, metrics] = [0, 1, 2].map(|port| ports.address(port));
-        let mut config =
-            replica::Config::new("genesis.toml".into(), key_file, name.into(), peer, client, metrics);
-        config.passphrase_file = Some(passphrase_file);
-        config.limits = limits;
         let file = self.path("config.toml");
         // A starting replica flushes its whole file system. What other programs have written must not count against it.
         rustix::fs::syncfs(fs::File::open(&config.key_file).unwrap()).unwrap();
         tokio::spawn(async move { replica::run(config, &file, std::future::pending()).await }).abort_handle()
+    }
+
+    fn replica_config(&self, name: &str, ports: &service::Ports) -> replica::Config {
+        let [key_file, passphrase_file] =
+            ["key", "passphrase"].map(|kind| self.path(&format!("{name}.{kind}")));
+        let [peer, client, metrics] = [0, 1, 2].map(|port| ports.address(port));
+        let config =
+            replica::Config::new("genesis.toml".into(), key_file, name.into(), peer, client, metrics);
+        replica::Config { passphrase_file: Some(passphrase_file), ..config }
+    }
+
+    pub fn prune(&self, name: &str) -> Result<replica::Pruned, Error> {
+        replica::prune(&self.replica_config(name, &self.ports), &self.path("config.toml"))
     }
 
     /// A replica that lets anything in. Under another `name` it starts another history.

@@ -71,7 +71,7 @@ impl Site {
     }
 
     /// The federation as a process that has just started knows it.
-    fn afresh(&self) -> Federation {
+    pub fn afresh(&self) -> Federation {
         Federation::load(self.path("genesis.toml")).unwrap()
     }
 }

@@ -235,7 +235,7 @@ impl World {
             let breaches = hostile::judge(&history, &lock(&self.upsets_us));
             report.failures.extend(breaches.iter().map(ToString::to_string));
         }
-        let audit = follower::audit::live(devnet.federation()).await.context("the audit")?;
+        let audit = follower::audit::live(devnet.federation(), None).await.context("the audit")?;
         report.failures.extend(audit.failure.map(|failure| format!("the audit: {failure}")));
         Ok(())
     }

@@ -1,0 +1,68 @@
+//! Pruning: a replica gives up its oldest volumes. Only its operator's command does that, and nothing on the log or from a peer.
+//!
+//! The command writes the number of the first volume to keep in a file, which a running replica looks at each second.
+
+use std::{fs, io, path::Path};
+
+use serde::Serialize;
+use service::config::resolve;
+
+use super::{Config, volumes};
+use crate::{Error, archive::check_whole, snapshots::Store};
+
+const FILE: &str = "first-volume";
+
+/// What [`prune`] has done.
+#[derive(Debug, Serialize)]
+pub struct Pruned {
+    /// The volumes that it deleted.
+    pub pruned: Vec<u64>,
+    /// The oldest that the replica still keeps.
+    pub first_kept: u64,
+    /// Why it keeps that one.
+    pub reason: &'static str,
+}
+
+/// Deletes, from the oldest on, each volume that the archive holds whole and that a later snapshot has passed. The replica
+/// may be running. `file` is where `config` was read from. It blocks.
+pub fn prune(config: &Config, file: &Path) -> Result<Pruned, Error> {
+    let (federation, data_dir) = (config.federation(file)?, resolve(file, &config.data_dir));
+    federation.check_folder(&data_dir)?;
+    volumes::recall(&federation, &data_dir)?;
+    let (volumes, engine) = (federation.volumes(), config.engine(&data_dir));
+    let snapshots = Store::open(&data_dir, None)?.list()?;
+    let mut done =
+        Pruned { pruned: Vec::new(), first_kept: first_kept(&data_dir), reason: "it has not ended" };
+    while let Some([volume, next, ..]) = volumes.get(done.first_kept as usize..) {
+        // Until then, nodes that restart or are a little behind may still read it.
+        if snapshots.first().is_none_or(|newest| newest.position <= next.base) {
+            return Ok(Pruned { reason: "no snapshot has been taken since it ended", ..done });
+        }
+        match federation.archived(volume) {
+            Some(path) => check_whole(&federation.cluster_of(volume), &path, volume, next)?,
+            // Others pruned it before this replica came, so nothing is lost.
+            None if !engine.has_blocks_of(volume.number) => {}
+            None => return Ok(Pruned { reason: "the archive beside the genesis file lacks it", ..done }),
+        }
+        service::write_atomically(data_dir.join(FILE), next.number.to_string())?;
+        // All before it too, in case an earlier run was cut short.
+        delete_before(&engine, next.number)?;
+        done.pruned.push(volume.number);
+        done.first_kept = next.number;
+    }
+    Ok(done)
+}
+
+/// The oldest volume that has not been pruned.
+pub(super) fn first_kept(data_dir: &Path) -> u64 {
+    fs::read_to_string(data_dir.join(FILE)).ok().and_then(|text| text.parse().ok()).unwrap_or(0)
+}
+
+fn delete_before(engine: &bulletin::Config, first: u64) -> Result<(), Error> {
+    (0..first).map(|volume| engine.log_folder(volume)).try_for_each(|folder| {
+        match fs::remove_dir_all(&folder) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Error::file(folder, error)),
+            _ => Ok(()),
+        }
+    })
+}

@@ -1,0 +1,155 @@
+//! Finished volumes go to the archive and leave the replicas, and whoever still needs them has a way back.
+
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+
+use federation::{Position, State};
+use follower::{
+    Error, Follower, Options,
+    anchor::{Anchor, AnchorFile},
+    audit,
+};
+use tokio::time::timeout;
+
+use crate::site::{Site, eventually, patiently, until};
+
+/// Ends the volume, and waits until the replica has a snapshot from the next.
+async fn end_volume(site: &Site) -> Arc<State> {
+    let end = site.amend(|_| ()).await;
+    site.fill().await;
+    eventually(|| site.snapshots("b1").last().is_some_and(|newest| newest.position > end.position())).await;
+    end
+}
+
+/// Waits until the replica has let go of its deleted files, and so no longer serves them.
+async fn released(site: &Site) {
+    let folder = site.path("b1/bulletin/log");
+    let is_deleted =
+        |file: PathBuf| file.to_string_lossy().starts_with(&*folder.to_string_lossy()) && !file.exists();
+    let open = || fs::read_dir("/proc/self/fd").unwrap().filter_map(|fd| fs::read_link(fd.ok()?.path()).ok());
+    eventually(|| !open().any(is_deleted)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_prunes_only_what_the_archive_holds_whole() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    let shorter = site.path("shorter");
+    site.federation.export(None, &shorter).await.unwrap();
+    end_volume(&site).await;
+    let log = site.path("b1/bulletin/log");
+    assert_eq!(site.prune("b1").unwrap().reason, "the archive beside the genesis file lacks it");
+
+    let [file] = &site.afresh().archive().await.unwrap()[..] else { panic!("one volume has ended") };
+    let whole = fs::read(file).unwrap();
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    for bad in [flipped, whole[..whole.len() - 1].to_vec(), fs::read(shorter).unwrap()] {
+        fs::write(file, bad).unwrap();
+        assert!(matches!(site.prune("b1"), Err(Error::File { file: named, .. }) if named == *file));
+        assert!(log.exists());
+        let mut reader = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
+        assert!(
+            matches!(until(&mut reader, |_| false).await, Err(Error::File { file: named, .. }) if named == *file)
+        );
+    }
+    fs::write(file, whole).unwrap();
+    assert_eq!(site.prune("b1").unwrap().pruned, [0]);
+    released(&site).await;
+    end_volume(&site).await;
+    assert!(!log.exists());
+    assert_eq!(site.afresh().archive().await.unwrap(), [site.path("archive/volume-00001.log")]);
+
+    // A node that has only just stopped would start in that volume.
+    let is_later = |it: &federation::Checkpoint| it.position > site.federation.volume().base;
+    for later in site.snapshots("b1").into_iter().filter(is_later) {
+        fs::remove_file(site.snapshot_path("b1", later)).unwrap();
+    }
+    assert_eq!(site.prune("b1").unwrap().reason, "no snapshot has been taken since it ended");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
+    let site = Site::new();
+    site.start_replica();
+    let key = site.make_key(&site.founder).await.active().unwrap().group_key;
+    site.start_member("founder", &site.founder).await;
+    let signer = |name| Options { anchored: true, ..site.node(name) };
+    until(&mut site.follow(signer("late")).await, |update| update.caught_up).await.unwrap();
+    let anchor = AnchorFile::open(&site.path("late/anchor")).unwrap().1.unwrap();
+    let forked = signer("forked");
+    AnchorFile::open(&site.path("forked/anchor"))
+        .unwrap()
+        .0
+        .record(Anchor { hash: [9; 32], ..anchor })
+        .unwrap();
+    end_volume(&site).await;
+    let end = end_volume(&site).await.position();
+    site.afresh().archive().await.unwrap();
+    assert_eq!(site.prune("b1").unwrap().pruned, [0, 1]);
+    released(&site).await;
+
+    let start = async |options| Follower::start(&site.afresh(), options).await;
+    let rejoins = async |options: Options| {
+        let (anchored, mut follower) = (options.anchored, patiently(start(options)).await.unwrap());
+        let from = follower.state().position();
+        let update = until(&mut follower, |update| update.caught_up).await.unwrap();
+        assert_eq!((update.state.volume().number, update.may_sign), (2, anchored));
+        from
+    };
+    assert_eq!(rejoins(site.node("by the archive")).await, Position(0));
+
+    fs::rename(site.path("archive"), site.path("elsewhere")).unwrap();
+    assert!(matches!(patiently(start(site.node("unaided"))).await, Err(Error::Foreign(_))));
+    let bookmark = async || site.afresh().add_bookmark(&site.replica_url(), key).await.ok();
+    patiently(async { while bookmark().await.is_none_or(|it| it.position < end) {} }).await;
+    assert!(rejoins(signer("by a bookmark")).await >= end);
+    // Nothing shows that the bookmark lies on the branch that this one has signed for.
+    assert!(timeout(Duration::from_secs(2), start(signer("late"))).await.is_err());
+
+    // The anchor's own volume is enough.
+    fs::create_dir(site.path("archive")).unwrap();
+    fs::copy(site.path("elsewhere/volume-00000.log"), site.path("archive/volume-00000.log")).unwrap();
+    assert!(rejoins(signer("late")).await >= end);
+    assert!(matches!(patiently(start(forked)).await, Err(Error::Fork(fork)) if fork.ours == [9; 32]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_goes_on_from_its_last_run_across_volumes_and_pruning() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    site.start_member("founder", &site.founder).await;
+    site.next_checkpoint().await;
+    let (progress, export) = (site.path("progress"), site.path("export"));
+    let first = audit::live(&site.afresh(), Some(&progress)).await.unwrap();
+    let saved = fs::read(&progress).unwrap();
+    end_volume(&site).await;
+    let end = end_volume(&site).await.position();
+    let files = site.afresh().archive().await.unwrap();
+    assert_eq!(site.prune("b1").unwrap().pruned, [0, 1]);
+    released(&site).await;
+
+    let exports = |files: &[PathBuf], progress| audit::exports(&site.afresh(), files, progress).unwrap();
+    let whole = exports(&files, None);
+    assert!(whole.ok && whole.position == end && whole.counts.checkpoints > 0);
+    assert!(!exports(&files[1..], None).ok);
+    // A failure leaves the progress as it was.
+    assert!(!exports(&files[1..], Some(&progress)).ok && fs::read(&progress).unwrap() == saved);
+    assert_eq!(exports(&files[..1], Some(&progress)).continued_from, first.position);
+    let continued = exports(&files[1..], Some(&progress));
+    assert!(continued.ok && continued.continued_from > first.position);
+    assert_eq!((continued.position, continued.counts, &continued.books), (end, whole.counts, &whole.books));
+
+    // An export joins the archive's volumes and the replica's.
+    let exported = site.afresh().export(None, &export).await.unwrap().position;
+    let joined = exports(&[export], None);
+    assert!(joined.ok && joined.position == exported && exported > end);
+    assert!(audit::live(&site.afresh(), None).await.unwrap().position >= exported);
+
+    fs::rename(site.path("archive"), site.path("elsewhere")).unwrap();
+    let live = audit::live(&site.afresh(), Some(&progress)).await.unwrap();
+    assert!(live.ok && live.continued_from == end && live.position >= exported);
+    fs::write(&progress, &saved[1..]).unwrap();
+    assert!(matches!(audit::live(&site.afresh(), Some(&progress)).await, Err(Error::File { .. })));
+}
