@@ -71,7 +71,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The reserve cannot pay for a payout, so withdrawals are refused."
+          summary: "The reserve cannot pay for a payout, so withdrawals are or may soon be refused."
           runbook: docs/runbook.md#stuck-fees
       - alert: CustodyCoinsOrphaned
         expr: max without (instance) (federation_orphaned_transactions) > 0

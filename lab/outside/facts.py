@@ -201,8 +201,8 @@ class Facts:
     @cached_property
     def deposit_fees(self):
         """With prices on, fees are claims, which `promises/prices.py` works out again."""
-        credits = (event["deposit"] for event in self.happened("deposit_credited"))
-        return {each["outpoint"]: each["fee"] for each in credits if self.params.fee_cover_percent}
+        settled = (event["deposit"] for kind in ("deposit_credited", "deposit_held") for event in self.happened(kind))
+        return {each["outpoint"]: each["fee"] for each in settled if self.params.fee_cover_percent}
 
     @cached_property
     def deposits(self):

@@ -72,7 +72,7 @@ pub struct Books {
     pub balances: Amount,
     /// Withdrawals that are accepted and not settled.
     pub unsettled: Tally,
-    /// Held deposits, as they were paid.
+    /// Held deposits, less the fees that they have paid.
     pub held: Tally,
     /// What is ours, and pays ledger fees.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
@@ -135,7 +135,7 @@ impl State {
         }
         let mut owed = Tally::default();
         for held in self.held_deposits() {
-            owed.add(held.deposit.amount);
+            owed.add(held.deposit.amount - held.deposit.fee);
             if let (Some(coin), Some(watched)) = (held.coin(), self.watched_key(held.key)) {
                 coins.entry(watched.epoch).or_default().held.add(coin.amount);
             }

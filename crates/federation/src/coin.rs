@@ -27,7 +27,7 @@ pub struct Deposit {
     /// Its value.
     #[schema(value_type = u64)]
     pub amount: Amount,
-    /// What the reserve took of that when it was credited to an account. It is 0 until then.
+    /// What the reserve has taken of that. A held one whose coin is kept apart pays when it is released.
     #[schema(value_type = u64)]
     pub fee: Amount,
     /// The account in its memo.

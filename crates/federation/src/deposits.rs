@@ -18,7 +18,7 @@ const COINBASE_MATURITY: u64 = 100;
 /// A held deposit: a debt to whoever paid it, until the custodians release it to an account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Held {
-    /// What was paid, which is also what we owe.
+    /// What was paid. We owe that, less its fee.
     pub deposit: Deposit,
     /// Why it is held.
     pub reason: HoldReason,
@@ -120,13 +120,13 @@ impl State {
         let deposit = Deposit { outpoint, amount, fee: Amount::ZERO, account, epoch: watched.epoch, height };
         let coin = Coin { amount, outpoint };
         if let Some(reason) = self.reason_to_hold(output, height) {
-            // This one is as good a coin as a credited deposit's. Only its owner is unknown.
-            let place = if reason == HoldReason::NoMemo && amount >= self.params.min_deposit {
+            // This one is as good a coin as a credited deposit's, and costs as much. Only its owner is unknown.
+            let (deposit, place) = if reason == HoldReason::NoMemo && amount >= self.params.min_deposit {
                 self.season(watched.epoch, coin);
-                Place::Vault(outpoint.txid)
+                (self.charge(deposit), Place::Vault(outpoint.txid))
             } else {
                 self.held.to_move.insert(coin);
-                Place::Apart
+                (deposit, Place::Apart)
             };
             let usable_from = self.usable_from(output);
             self.held
@@ -148,10 +148,18 @@ impl State {
 
     /// Credits a deposit, less its fee.
     fn credit(&mut self, account: Key, deposit: Deposit) -> Deposit {
-        let fee = self.deposit_fee(deposit.amount);
-        self.accounts.credit(account, deposit.amount - fee);
-        self.reserve += signed(fee);
-        Deposit { fee, ..deposit }
+        let deposit = self.charge(deposit);
+        self.accounts.credit(account, deposit.amount - deposit.fee);
+        deposit
+    }
+
+    /// Takes a deposit's fee, unless it has paid one.
+    fn charge(&mut self, mut deposit: Deposit) -> Deposit {
+        if deposit.fee == Amount::ZERO {
+            deposit.fee = self.deposit_fee(deposit.amount);
+            self.reserve += signed(deposit.fee);
+        }
+        deposit
     }
 
     /// An output of the block that is being settled was classified before a rewind. If it is held, it waits afresh.

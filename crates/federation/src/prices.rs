@@ -2,6 +2,7 @@
 //!
 //! **Whoever makes a coin pays for spending it.** A deposit makes one, and so does the withdrawal that starts a batch:
 //! its payout takes one coin and gives two back. So the small coins that others have left never raise a price.
+//! Money that comes is cut into pieces, and money that goes leaves the rest to be cut smaller, so both pay for those.
 //! A charge is final. If the market then rises the reserve pays the difference, and otherwise it keeps the margin.
 
 use bitcoin::{Amount, Script};
@@ -13,8 +14,10 @@ use crate::{
     transaction::{MAX_PAYOUT_VBYTES, Size},
 };
 
-/// A withdrawal of less than this pays for no further input, however small the free coins are.
+/// A withdrawal of less than this pays for no further input and no piece, however small the coins or the vault are.
 const LEAST_AMOUNT_PER_INPUT: Amount = Amount::from_sat(1_000_000);
+/// What each output costs when a coin of a vault that has shrunk is split into eight, rounded up.
+const SPLIT_VBYTES: u64 = 60;
 /// This many coins fit a payout of version 3, with some to spare for its fee and its children.
 pub(crate) const ORDINARY_INPUTS: u64 = 150;
 /// A quote's `max_fee` allows for twice the fee rate, and this much more, since low rates move by large factors.
@@ -35,7 +38,7 @@ pub struct Quote {
 
 impl Params {
     /// Whether users pay for all that they add.
-    pub(crate) fn are_prices_on(&self) -> bool {
+    pub fn are_prices_on(&self) -> bool {
         self.fee_cover_percent >= 100
     }
 
@@ -44,12 +47,12 @@ impl Params {
         ledger_fee * self.fee_cover_percent / 100
     }
 
-    /// The price of a withdrawal that adds its output and `more_inputs` to a payout at this rate. One that `starts` the
+    /// The price of a withdrawal that adds its output and `more_vbytes` to a payout at this rate. One that `starts` the
     /// payout also pays for the rest of it, and for the coin that the vault gains.
-    fn withdrawal_price(&self, rate: FeeRate, script: &Script, starts: bool, more_inputs: u64) -> Amount {
+    fn withdrawal_price(&self, rate: FeeRate, script: &Script, starts: bool, more_vbytes: u64) -> Amount {
         let alone = Size::of(1, 2).with_payment(script).vbytes();
         let own = if starts { alone + Size::INPUT_VBYTES } else { alone - Size::of(1, 2).vbytes() };
-        self.withdrawal_fee + self.cover(rate.of(own + more_inputs * Size::INPUT_VBYTES))
+        self.withdrawal_fee + self.cover(rate.of(own + more_vbytes))
     }
 }
 
@@ -80,7 +83,22 @@ impl State {
         } else {
             (self.price_rate(), more_inputs.min(self.most_inputs_charged(request.amount)))
         };
-        self.params.withdrawal_price(rate, &request.script, starts, more_inputs)
+        self.price_at(rate, request, starts, more_inputs)
+    }
+
+    /// Inputs and pieces share one limit, so that whoever shrinks the vault cannot take a price above its quote.
+    fn price_at(&self, rate: FeeRate, request: &Request, starts: bool, more_inputs: u64) -> Amount {
+        let limit = request.amount.to_sat() / self.amount_per_input().to_sat() * Size::INPUT_VBYTES;
+        let inputs = more_inputs * Size::INPUT_VBYTES;
+        let pieces = self.vbytes_of_pieces(request.amount, SPLIT_VBYTES).min(limit.saturating_sub(inputs));
+        self.params.withdrawal_price(rate, &request.script, starts, inputs + pieces)
+    }
+
+    /// `each` vbytes for every piece that `amount` is worth. Pieces are measured by the books here, which anyone can
+    /// follow, and which neither a payout in flight nor a rewind moves.
+    fn vbytes_of_pieces(&self, amount: Amount, each: u64) -> u64 {
+        let vault = self.accounts.total() + self.reserve.to_unsigned().unwrap_or_default();
+        amount.to_sat() * each / self.piece_of(vault.max(amount)).to_sat()
     }
 
     /// A transfer costs what a withdrawal would that joins a payout, or that starts one if it opens an account.
@@ -116,9 +134,9 @@ impl State {
             let [fee, max_fee] = [self.price_rate(), risen].map(|rate| self.transfer_price(rate, &to));
             return Quote { fee, max_fee };
         }
-        let dearest_at = |rate| self.params.withdrawal_price(rate, script, true, most);
         let id = RequestId::new(self.now, [0; 10]);
         let request = Request { account: Key::default(), id, amount, max_fee: None, script: script.into() };
+        let dearest_at = |rate| self.price_at(rate, &request, true, most);
         let funding = self.active().and_then(|_| self.find_funding(&request).ok());
         let funding = funding.filter(|funding| !self.awaits_a_merge(&request, funding));
         let fee =
@@ -129,9 +147,9 @@ impl State {
 
     /// What is taken off a deposit: for its input, and for its share of the pieces that its value will be made into.
     pub fn deposit_fee(&self, amount: Amount) -> Amount {
-        let (rate, piece) = (self.payout_fee_rate(), self.piece().max(amount / self.params.pool_coins));
-        let pieces_vbytes = amount.to_sat() * (Size::CHANGE_VBYTES + Size::INPUT_VBYTES) / piece.to_sat();
-        let pieces = rate.of(pieces_vbytes).min(amount / PIECE_WORTH);
+        let rate = self.payout_fee_rate();
+        let pieces = self.vbytes_of_pieces(amount, Size::CHANGE_VBYTES + Size::INPUT_VBYTES);
+        let pieces = rate.of(pieces).min(amount / PIECE_WORTH);
         self.params.cover(rate.of(Size::INPUT_VBYTES) + pieces).min(amount)
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! What we have promised is paid whatever the reserve holds. New withdrawals come next. Anyone can send us any number of
 //! small coins, cheaply while fees are low, so those get only what a handover of the large ones would leave.
+//!
+//! With prices on, users have paid for their coins, and only a rise in fees can make a handover cost more than that.
+//! Then neither the retirement nor the withdrawals wait for the reserve: see `State::spend`.
 
 use bitcoin::{Amount, SignedAmount};
 
@@ -27,7 +30,7 @@ pub(crate) enum Priority {
     Handover,
     /// Writing off coins that are not worth their fee, so that their epoch can retire. It must not be what overdraws the reserve.
     WriteOff,
-    /// A new withdrawal, which must leave the reserve at its floor.
+    /// A new withdrawal, which must leave the reserve at its floor, but for the advance.
     Withdrawal,
     /// Handing over small coins, which must also leave what is kept for the large ones.
     SmallCoins,
@@ -61,10 +64,9 @@ impl State {
         match priority {
             Priority::Owed => wanted,
             Priority::Handover if !self.is_fee_spike() => wanted,
-            // Waiting cannot save a reserve that is overdrawn already, and would let one coin stall the handover.
-            Priority::WriteOff if self.params.are_prices_on() && self.reserve.is_negative() => wanted,
             Priority::WriteOff => wanted.min(self.reserve),
-            Priority::Handover | Priority::Withdrawal => after(0),
+            Priority::Handover => after(0),
+            Priority::Withdrawal => wanted.min(above_floor + signed(self.advance)),
             // Small coins wait so that withdrawals can go on. Once those have stopped, waiting only stalls the handover.
             Priority::SmallCoins if !self.can_afford_a_payout() => {
                 self.affordable(Priority::Handover, wanted.unsigned_abs())
@@ -82,7 +84,23 @@ impl State {
 
     /// Whether the reserve can pay this and stay at its floor. What covers a lost deposit does not count.
     pub fn can_afford(&self, cost: Amount) -> bool {
-        self.can_pay(Priority::Withdrawal, cost)
+        self.net_reserve() >= signed(self.params.reserve_floor) + signed(cost)
+    }
+
+    /// Takes a ledger fee or a write-off out of the reserve. What a handover costs is also noted as the **advance**,
+    /// which withdrawals overlook if they pay their own way. Else whoever made a handover dear could stop them.
+    pub(crate) fn spend(&mut self, cost: Amount, is_for_handover: bool) {
+        self.reserve -= signed(cost);
+        if is_for_handover && self.params.are_prices_on() {
+            self.advance += cost;
+        }
+    }
+
+    /// The advance ends with the handover, or else once the reserve is that much above its floor again.
+    pub(crate) fn review_advance(&mut self) {
+        if self.unretired_epochs().count() == 1 && self.can_afford(self.advance) {
+            self.advance = Amount::ZERO;
+        }
     }
 
     /// About what the reserve needs above its floor to sweep every coin to a new key, at today's fee rate.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Address, Network, SignedAmount};
+use bitcoin::{Address, Amount, Network, SignedAmount};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,8 @@ pub struct State {
     /// Our coins less all that we owe. It starts below zero, until the opening balances are covered.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     pub(crate) reserve: SignedAmount,
+    /// What handovers have lately cost the reserve, which withdrawals overlook.
+    pub(crate) advance: Amount,
     pub(crate) highs: Highs,
     /// The rate in prices, and when payouts last paid it.
     pub(crate) priced_at: Option<(FeeRate, Uptime)>,
@@ -94,6 +96,7 @@ impl State {
             epochs: Epochs::default(),
             settlement: Settlement::new(&charter.params),
             reserve: -signed(opening.total()),
+            advance: Amount::ZERO,
             highs: Highs::default(),
             priced_at: None,
             accounts: opening,

@@ -39,6 +39,10 @@ impl Pool {
         self.coins.iter().rev().copied()
     }
 
+    pub(crate) fn contains(&self, coin: &Coin) -> bool {
+        self.coins.contains(coin)
+    }
+
     /// The coins that are smaller than this one, largest first.
     pub(crate) fn below(&self, coin: Option<Coin>) -> impl Iterator<Item = Coin> {
         self.coins.range((Bound::Unbounded, coin.map_or(Bound::Unbounded, Bound::Excluded))).rev().copied()

@@ -14,6 +14,7 @@ use crate::{
     books::signed,
     decided::Decided,
     planner::{Funding, Unfunded},
+    reserve::Priority,
     settlement::scan::output_key,
     transaction::Size,
 };
@@ -151,7 +152,7 @@ impl State {
             return Err(Rejection::Deferred(Deferral::Limited));
         }
         // Until the opening balances are covered, the reserve is far below zero.
-        if !self.can_afford(Amount::ZERO) {
+        if !self.can_pay(Priority::Withdrawal, Amount::ZERO) {
             return Err(Refusal::ReserveLow.into());
         }
         let patient = self.now.since(request.id.time()) < self.params.liquidity_patience_ms
@@ -192,7 +193,7 @@ impl State {
 
     /// Whether the reserve, with one more withdrawal's `price`, can pay these ledger fees.
     fn can_pay_out_at(&self, fees: Amount, price: Amount) -> bool {
-        self.can_afford(fees.checked_sub(price).unwrap_or_default())
+        self.can_pay(Priority::Withdrawal, fees.checked_sub(price).unwrap_or_default())
     }
 
     /// Whether the reserve allows a payout of one coin to one recipient. Refusals begin above its floor.

@@ -126,7 +126,7 @@ pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: u
         "with this `log_bytes_per_s`, `phase_deadline_ms` must be at least {least_ms}, or a busy log could abort a ceremony"
     );
     ensure!(
-        params.fee_cover_percent >= 100,
+        params.are_prices_on(),
         "`fee_cover_percent` must be at least 100, or any depositor could drain the reserve"
     );
     Ok(())

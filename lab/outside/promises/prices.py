@@ -4,6 +4,7 @@ The reserve pays for a later rise in fees, within its patience.
 """
 
 from collections import defaultdict
+from functools import cache
 from statistics import median_low
 
 from .outsiders import blocks_missed
@@ -14,43 +15,61 @@ CLAUSES = {
     "price": "its `fee` is the documented price, for its place in its payout",
     "too_low": "`fee_too_low` names a documented price, which is above what was signed for",
     "quoted": "a quote is the price of starting a batch, and its `max_fee` the documented bound",
-    "deposit_fee": "a credited deposit paid the documented fee, and a held one nothing",
+    "deposit_fee": "a deposit paid the documented fee if it was credited or lacks only a memo, and otherwise nothing",
     "available": "what was shown as `available` is the balance, less the credit of young deposits",
     "patience": "while fees stayed up, a payout was mined within `fee_patience_blocks`, a pinned one too",
     "thrift": "and none had its last child, which pays the highest rate, until that patience had nearly run out",
 }
 
 BATCH_VBYTES, INPUT_VBYTES, MAX_INPUTS, LAG_MS = 212, 58, 172, 2_000
+SPLIT_VBYTES, MIN_PIECE = 60, 100_000
 
 
 def check(facts):
     params, (payout_rate, price_rate) = facts.params, rates(facts)
 
-    def prices(request, rate, starts, inputs=MAX_INPUTS):
-        """In ascending order of further inputs. In this vault, one may be charged for each 0.01 BTC."""
+    def prices(request, position, rate, starts, inputs=MAX_INPUTS):
+        """In ascending order of further inputs. In this vault, those and pieces may come to one input for each 0.01 BTC."""
         sizes = [9 + len(request["script"]) // 2 + BATCH_VBYTES * start for start in starts]
-        counts = range(min(inputs, request["amount"] // 1_000_000) + 1)
-        return [params.withdrawal_fee + cover(params, rate * (v + INPUT_VBYTES * n)) for n in counts for v in sizes]
+        limit = request["amount"] // 1_000_000
+        further = {
+            min(INPUT_VBYTES * count + vbytes, INPUT_VBYTES * limit)
+            for count in range(min(inputs, limit) + 1)
+            for vbytes in (split_vbytes(request["amount"], position) if limit else [0])
+        }
+        return [params.withdrawal_fee + cover(params, rate * (v + more)) for more in sorted(further) for v in sizes]
+
+    @cache
+    def vault(position):
+        reserve = sum(change for at, change in facts.reserve_changes.items() if at <= position)
+        return sum(facts.balance_after(account, position) for account in list(facts.movements)) + max(reserve, 0)
+
+    def split_vbytes(amount, position):
+        """The books move within a block, so each figure between those of its two ends will do."""
+        pieces = (max(max(vault(at), amount) // params.pool_coins, MIN_PIECE) for at in (position - 1, position))
+        least, most = sorted(amount * SPLIT_VBYTES // piece for piece in pieces)
+        return range(least, most + 1)
 
     for request, paid in zip(facts.accepted, facts.payments):
         told = {answer["body"].get("fee") for answer in facts.decisions[request["number"]]}
         yield "capped", told == {request["fee"]} and request["fee"] <= bound(params, request), (request, told)
         further = len(facts.taken[paid.txid][0].inputs) - 1
-        due = prices(request, price_rate[request["position"] - 1], [paid.vout == 0], further)
+        due = prices(request, request["position"], price_rate[request["position"] - 1], [paid.vout == 0], further)
         yield "price", request["fee"] in due, (request, due)
     for request, answers in zip(facts.requests, facts.decisions):
         for body in (answer["body"] for answer in answers if answer["body"].get("code") == "fee_too_low"):
-            due = prices(request, price_rate[body["position"] - 1], [False, True])
+            due = prices(request, body["position"], price_rate[body["position"] - 1], [False, True])
             yield "too_low", body["price"] in due and body["price"] > bound(params, request), (request, body, due)
     for quote in facts.rows["quote"]:
         position, fee, max_fee = (quote["body"][field] for field in ("position", "fee", "max_fee"))
-        doubled = prices(quote, clamp(params, 2 * payout_rate[position] + 10), [True])[-1]
+        doubled = prices(quote, position, clamp(params, 2 * payout_rate[position] + 10), [True])[-1]
         is_bound = max_fee == max(doubled, fee + (fee - params.withdrawal_fee) // 4)
-        yield "quoted", is_bound and fee in prices(quote, price_rate[position], [True]), (quote, doubled)
+        yield "quoted", is_bound and fee in prices(quote, position, price_rate[position], [True]), (quote, doubled)
     for deposit in facts.deposits:
         # Each is under a hundredth of a piece, and so pays for its input alone.
         due = min(deposit["amount"], cover(params, INPUT_VBYTES * payout_rate[facts.settled_at[deposit["height"]]]))
-        yield "deposit_fee", deposit["fee"] == due * (deposit["status"] == "credited"), (deposit, due)
+        pays = deposit["reason"] is None or deposit["reason"] == "no_memo" and deposit["amount"] >= params.min_deposit
+        yield "deposit_fee", deposit["fee"] == due * pays, (deposit, due)
     for read in (row["body"] for row in facts.reads("/v1/accounts/")):
         young = facts.young_credit(read["account"], read["position"] + 1)
         yield "available", read["available"] == read["balance"] - young, (read, young)

@@ -100,7 +100,7 @@ def check_books(facts):
         position = books["position"]
         balances = sum(facts.balance_after(account, position) for account in list(facts.movements))
         settled = [each for each in facts.deposits if facts.settled_at[each["height"]] <= position]
-        held = sum(each["amount"] for each in settled if each["status"] == "held")
+        held = sum(each["amount"] - each["fee"] for each in settled if each["status"] == "held")
         owed = balances + held + books["unsettled"]["amount"]
         holds = (books["balances"], books["held"]["amount"], books["assets"]) == (
             balances,

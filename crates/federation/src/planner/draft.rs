@@ -6,7 +6,6 @@ use bitcoin::{Amount, Txid, hashes::Hash};
 
 use crate::{
     Epoch, Event, Planned, Purpose, State,
-    books::signed,
     coin::{Coin, value_of},
     transaction::{DUST, MAX_PAYOUT_VBYTES, Payment, Size},
 };
@@ -39,6 +38,7 @@ impl State {
         let vbytes = payments.iter().fold(size, |size, payment| size.with_payment(&payment.script)).vbytes();
         assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
         assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
+        self.forget_crumbs(&inputs);
         let destination = self.active_epoch();
         let parent = purpose.parent().and_then(|txid| self.vault.flight_of(&txid));
         let own_version = if purpose == Purpose::Payout && vbytes <= MAX_PAYOUT_VBYTES { 3 } else { 2 };
@@ -61,7 +61,7 @@ impl State {
         };
         planned.txid = planned.unsigned().compute_txid();
         let transaction = Arc::new(planned);
-        self.reserve -= signed(fee);
+        self.spend(fee, matches!(transaction.purpose, Purpose::Sweep | Purpose::Child { urgent: false, .. }));
         self.vault.launch(Arc::clone(&transaction));
         self.emit(Event::Planned { transaction });
     }

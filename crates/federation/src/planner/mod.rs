@@ -1,8 +1,10 @@
 //! Fixes every transaction, byte for byte: `payout`s, the `sweep`, the splits and merges of `upkeep`, fee-paying
 //! `child`ren, and `moves` of held coins. All of them are launched by `State::launch`, and send their change to the
-//! active key. `pieces` says how large the new coins are, and `float` how much stays free meanwhile.
+//! active key. `pieces` says how large the new coins are, `crumbs` mends those that came out too small, and `float`
+//! says how much stays free meanwhile.
 
 mod child;
+mod crumbs;
 mod draft;
 mod float;
 mod moves;
@@ -15,6 +17,7 @@ use std::sync::Arc;
 
 use bitcoin::Amount;
 use draft::MAX_VBYTES;
+use imbl::OrdSet;
 use payout::Batch;
 pub(crate) use payout::{Funding, Unfunded};
 use serde::{Deserialize, Serialize};
@@ -49,6 +52,8 @@ pub(crate) struct Planner {
     vault_value: Amount,
     /// The most that this has been.
     peak_value: Amount,
+    /// The settled coins of our own making that are below the least change, until they are spent or left.
+    crumbs: OrdSet<Coin>,
     /// Whether coins or keys have changed, so that there may be more than payouts to plan.
     review_due: bool,
 }
@@ -66,6 +71,7 @@ impl Planner {
             last_activity: None,
             vault_value: Amount::ZERO,
             peak_value: Amount::ZERO,
+            crumbs: OrdSet::new(),
             review_due: false,
         }
     }
@@ -120,11 +126,13 @@ impl State {
         }
         self.planner.vault_value = self.free_value() + self.arriving_value();
         self.planner.peak_value = self.planner.peak_value.max(self.planner.vault_value);
+        self.join_crumbs();
         self.plan_sweeps();
         self.plan_moves();
         self.plan_upkeep();
         self.space_payouts();
         self.retire_emptied_epochs();
+        self.review_advance();
     }
 
     /// Takes in what a settled transaction of ours has brought.
@@ -140,7 +148,10 @@ impl State {
                 self.emit(Event::HeldMoved { deposit: *deposit, epoch: planned.destination });
             }
         }
-        flight.arriving().for_each(|coin| self.vault.add(planned.destination, coin));
+        for coin in flight.arriving() {
+            self.vault.add(planned.destination, coin);
+            self.note_if_crumb(coin);
+        }
     }
 
     /// The fee rate of everything but payouts: just above the market.

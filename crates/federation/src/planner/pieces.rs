@@ -21,7 +21,11 @@ const MIN_WORTH: u64 = 20;
 
 impl State {
     pub(crate) fn piece(&self) -> Amount {
-        (self.planner.vault_value / self.params.pool_coins).max(MIN_PIECE)
+        self.piece_of(self.planner.vault_value)
+    }
+
+    pub(crate) fn piece_of(&self, vault: Amount) -> Amount {
+        (vault / self.params.pool_coins).max(MIN_PIECE)
     }
 
     /// The smallest coin that we choose to make. It can pay for a sweep of its own at any fee rate, so it is never left.

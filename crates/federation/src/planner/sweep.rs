@@ -6,7 +6,6 @@
 use super::MAX_RESHAPED_PER_BLOCK;
 use crate::{
     Epoch, Event, Planned, Purpose, State,
-    books::signed,
     coin::{Coin, value_of},
     epochs::EpochState,
     reserve::Priority,
@@ -46,7 +45,7 @@ impl State {
             let mut inputs: Vec<Coin> = worthwhile.take(self.max_inputs()).collect();
             let small = inputs.iter().filter(|coin| self.params.is_small(coin)).count();
             let fee = self.sweep_fee_rate().of(Size::of(small, 1).vbytes());
-            if small > 0 && !self.can_pay(Priority::SmallCoins, fee) {
+            if small > 0 && !self.can_pay(self.priority_of_dust(epoch, Priority::SmallCoins), fee) {
                 inputs.truncate(inputs.len() - small);
                 if inputs.is_empty() {
                     return;
@@ -76,18 +75,32 @@ impl State {
             .sum()
     }
 
-    /// Writes off coins that are not worth their fee, but only in the final pass and in no spike: fees may yet fall.
+    /// Whether it is too late to hope for lower fees for this key's coins: its grace window has settled, in no spike.
+    fn is_final_pass(&self, epoch: Epoch) -> bool {
+        let is_over =
+            matches!(self.epoch_state(self.activated(epoch)), EpochState::Sweeping | EpochState::Retired);
+        is_over && !self.is_fee_spike()
+    }
+
+    /// With prices on, no retirement waits for the reserve. With flat fees that would let free dust empty it.
+    pub(super) fn priority_of_dust(&self, epoch: Epoch, usual: Priority) -> Priority {
+        let is_awaited = self.is_final_pass(epoch) && !self.is_retired(epoch);
+        if is_awaited && self.params.are_prices_on() { Priority::Handover } else { usual }
+    }
+
+    /// Writes off coins that are not worth their fee, unless fees may yet fall.
     fn leave_the_rest(&mut self, epoch: Epoch) {
-        if self.epoch_state(self.activated(epoch)) == EpochState::Grace || self.is_fee_spike() {
+        if !self.is_final_pass(epoch) {
             return;
         }
         let coins: Vec<Coin> =
             self.vault.pool(epoch).into_iter().flat_map(|pool| pool.largest_first()).collect();
-        if !self.can_pay(Priority::WriteOff, value_of(&coins)) {
+        if !self.can_pay(self.priority_of_dust(epoch, Priority::WriteOff), value_of(&coins)) {
             return;
         }
         self.vault.take(epoch, &coins);
-        self.reserve -= signed(value_of(&coins));
+        self.forget_crumbs(&coins);
+        self.spend(value_of(&coins), true);
         for coin in coins {
             self.emit(Event::CoinLeft { epoch, coin });
         }

@@ -53,12 +53,11 @@ impl State {
             .filter(|draft| draft.change.len() > 1)
     }
 
-    /// Two pieces. With prices on, deposits have paid for their pieces and withdrawals pay for none, so the pieces of
+    /// Two pieces. A split into two costs three times as much for each new coin as one into eight, so the pieces of
     /// a vault that has shrunk are measured as at its peak, within a bound that keeps it liquid.
     fn least_giant(&self) -> Amount {
         let at_peak = self.planner.peak_value / self.params.pool_coins;
-        let most = if self.params.are_prices_on() { self.piece() * MOST_SHRINKAGE } else { self.piece() };
-        at_peak.clamp(self.piece(), most) * 2
+        at_peak.clamp(self.piece(), self.piece() * MOST_SHRINKAGE) * 2
     }
 
     fn draft_merge(&self, pool: &Pool, liquidity: &Liquidity) -> Option<Draft> {
@@ -78,12 +77,12 @@ impl State {
         let count_to_reach = |amount: Amount, most: u64| {
             pool.count_to_reach(amount.checked_sub(liquidity.borrowed).unwrap_or_default(), most as usize)
         };
-        let is_asked = self.params.are_prices_on() && self.lacks_liquidity();
-        let count = if is_asked && count_to_reach(self.ordinary_amount(), ORDINARY_INPUTS).is_none() {
-            pool.count() as usize
-        } else {
-            count_to_reach((pool.value() + liquidity.borrowed) / 2, pool.count() / FEW_COINS)?
-        };
+        let count =
+            if self.lacks_liquidity() && count_to_reach(self.ordinary_amount(), ORDINARY_INPUTS).is_none() {
+                pool.count() as usize
+            } else {
+                count_to_reach((pool.value() + liquidity.borrowed) / 2, pool.count() / FEW_COINS)?
+            };
         let mut inputs: Vec<Coin> = pool
             .largest_first()
             .take(count)

@@ -1,7 +1,7 @@
 //! Anyone can send us any number of small coins, cheaply while fees are low. The reserve pays for handling them.
 
 use bitcoin::SignedAmount;
-use federation::{Event, FeeRate, Key, Params, settlement::Memo};
+use federation::{Event, FeeRate, Key, Params, Planned, settlement::Memo};
 
 use crate::world::{BTC, World, sats};
 
@@ -122,21 +122,121 @@ fn no_epoch_waits_for_the_move_of_dust_without_a_memo() {
     assert!(world.is_retired(0));
 }
 
+/// With prices on, 100 large coins and these small ones are paid in at one rate and handed over at another.
+fn hand_over_with_prices(reserve: u64, small: &[u64], memo: Option<Memo>, rates: [FeeRate; 2]) -> World {
+    let params =
+        Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 100, ..Params::default() };
+    let mut world = World::unfounded(params, 100 * BTC - reserve);
+    world.market = rates[0];
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
+    world.pay(&world.address(0), small, memo);
+    world.settle();
+    world.market = rates[1];
+    world.advance(20);
+    world.rotate(4..8);
+    world
+}
+
 /// The sweep of the large coins overdraws the reserve, and nobody tops it up.
 #[test]
 fn with_prices_on_an_overdrawn_reserve_and_one_dust_coin_hold_up_no_retirement() {
-    let params =
-        Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 100, ..Params::default() };
-    let mut world = World::unfounded(params, 100 * BTC);
-    world.dust_may_overdraw = true;
-    world.finish_ceremony();
-    world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
-    world.pay(&world.address(0), &[330], Some(Memo::Reserve));
-    world.settle();
-    world.market = LASTING_RATE;
-    world.advance(20);
-    world.rotate(4..8);
+    let mut world = hand_over_with_prices(0, &[330], Some(Memo::Reserve), [FeeRate(1), LASTING_RATE]);
     world.advance(40);
     assert!(world.state.reserve().is_negative() && world.is_retired(0));
     assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 1);
+}
+
+/// The reserve could pay for the large coins alone.
+#[test]
+fn with_prices_on_small_coins_in_an_unchanged_market_pay_for_their_own_handover() {
+    for memo in [MALLORY, None] {
+        let mut world = hand_over_with_prices(200_000, &[40_000; 2_000], memo, [LASTING_RATE; 2]);
+        for _ in 0..40 {
+            world.advance(1);
+            assert!(!world.state.reserve().is_negative(), "{memo:?}");
+        }
+        assert!(world.is_retired(0), "{memo:?}");
+    }
+}
+
+/// They have paid for a ninth of what they cost, and the reserve cannot bear the rest.
+#[test]
+fn with_prices_on_small_coins_and_a_lasting_rise_stop_neither_the_handover_nor_withdrawals() {
+    for memo in [MALLORY, None] {
+        let mut world = hand_over_with_prices(200_000, &[40_000; 2_000], memo, [FeeRate(1), LASTING_RATE]);
+        for _ in 0..40 {
+            let decision = world.withdraw(100_000);
+            assert!(matches!(decision, Event::Accepted { .. }), "{memo:?}: {decision:?}");
+            world.wait(1_000);
+            world.advance(1);
+        }
+        assert!(world.is_retired(0) && world.state.reserve().is_negative(), "{memo:?}");
+        assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
+    }
+}
+
+#[test]
+fn withdrawals_overlook_only_what_the_handover_cost_and_only_until_that_is_paid_in() {
+    let is_accepted = |world: &mut World| matches!(world.withdraw(100_000), Event::Accepted { .. });
+    // Blocks pass each payout over until its last child has paid the highest rate.
+    let pay_dearly = |world: &mut World| {
+        for rate in [100; 12].into_iter().chain([400; 12]) {
+            world.market = FeeRate(rate);
+            world.mine_these(Vec::new());
+            world.report();
+        }
+        world.market = LASTING_RATE;
+        world.advance(20);
+    };
+    let mut world = hand_over_with_prices(200_000, &[40_000; 2_000], MALLORY, [FeeRate(1), LASTING_RATE]);
+    world.advance(40);
+    let mut repaid = world.clone();
+    assert!(is_accepted(&mut world));
+    pay_dearly(&mut world);
+    assert!(!is_accepted(&mut world));
+
+    // A gift of twice the overdraft and more ends the advance, and dear payouts then use it up.
+    repaid.pay(&repaid.address(1), &[4_000_000], Some(Memo::Reserve));
+    repaid.settle();
+    while !repaid.state.reserve().is_negative() {
+        assert!(is_accepted(&mut repaid));
+        pay_dearly(&mut repaid);
+    }
+    assert!(!is_accepted(&mut repaid));
+}
+
+/// Each case makes one coin of less than 29,000 sat, which is what an input costs at the highest rate.
+#[test]
+fn no_coin_that_we_made_of_dust_is_left_in_a_later_handover() {
+    let gift = Some(Memo::Reserve);
+    for (blocks_late, amount, memo, rise) in
+        [(0, 10_000, gift, 1), (0, 115_000, MALLORY, 60), (9, 5_000, None, 1)]
+    {
+        for is_rotated_at_once in [false, true] {
+            let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
+            world.rotate(4..8);
+            world.advance(7 + blocks_late);
+            world.pay(&world.address(0), &[amount], memo);
+            let is_of_dust = |planned: &Planned| planned.inputs[0].amount == sats(amount);
+            while !world.planned().any(is_of_dust) {
+                world.advance(1);
+            }
+            world.market = FeeRate(rise);
+            let is_crumb = |event: &Event| match event {
+                Event::Settled { transaction, .. } => transaction.change[0] < sats(29_000),
+                _ => false,
+            };
+            while world.count(is_crumb) == 0 {
+                assert!(world.tip().0 < 100, "{amount} sat made no small coin");
+                world.advance(1);
+            }
+            world.advance(if is_rotated_at_once { 0 } else { 10 });
+            world.market = FeeRate(499);
+            world.rotate(8..12);
+            world.advance(60);
+            assert!(world.is_retired(1));
+            assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0, "{amount} sat");
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, SignedAmount};
 use federation::{
-    Event, FeeRate, Key, Params, Request, governance::Action, settlement::Memo, withdrawals::Refusal,
+    Event, FeeRate, Key, Params, Purpose, Request, governance::Action, settlement::Memo, withdrawals::Refusal,
 };
 
 use crate::world::{BTC, World, recipient, sats};
@@ -172,6 +172,49 @@ fn an_owner_of_nearly_the_whole_vault_who_leaves_in_steps_costs_the_reserve_noth
         let gain = reserve(&world) - reserve(&start);
         assert!(!gain.is_negative(), "steps that keep {kept_percent}% gain {gain}");
     }
+}
+
+/// It opened with its balance, so no deposit has paid for the splits. Its coins are just too small to be split at first.
+#[test]
+fn an_owner_of_the_whole_vault_pays_for_the_splits_that_its_leaving_causes() {
+    for (vault, market) in [(1_000 * BTC, 10), (1_000 * BTC, 100), (100 * BTC, 10)] {
+        let params = Params { fee_cover_percent: 100, ..Params::default() };
+        let mut start = World::unfounded(params, vault / 100 * 99);
+        start.finish_ceremony();
+        start.pay(&start.address(0), &[vault / 260; 260], Some(Memo::Reserve));
+        start.market = FeeRate(market);
+        come_to_rest(&mut start);
+        for kept_percent in [75, 45, 24, 12] {
+            let (mut world, mut left) = (start.clone(), vault);
+            while left > vault / 8 {
+                let part = left / 100 * (100 - kept_percent) / 4;
+                for _ in 0..4 {
+                    withdraw(&mut world, part);
+                    world.wait(1_000);
+                    (0..2).for_each(|_| world.settle());
+                }
+                come_to_rest(&mut world);
+                left -= 4 * part;
+                let gain = reserve(&world) - reserve(&start);
+                assert!(!gain.is_negative(), "steps that keep {kept_percent}% of {vault} gain {gain}");
+            }
+            assert!(world.planned().any(|planned| planned.purpose == Purpose::Split));
+        }
+    }
+}
+
+#[test]
+fn a_deposit_without_a_memo_pays_when_it_settles_and_not_again() {
+    let mut world = priced(&[BTC; 20]);
+    let (account, before, fee) = (Key([9; 32]), reserve(&world), 14 * 58 * 125 / 100);
+    let deposit = world.pay(&world.address(0), &[60_000], None);
+    world.settle();
+    assert_eq!(reserve(&world) - before, SignedAmount::from_sat(fee as i64));
+    assert_eq!(world.state.books().held.amount, sats(60_000 - fee));
+    world.market = FeeRate(100);
+    world.report();
+    world.vote(Action::Release(vec![(deposit, account)]));
+    assert_eq!(world.balance(account), 60_000 - fee);
 }
 
 #[test]

@@ -70,8 +70,6 @@ pub struct World {
     pub unsigned: BTreeSet<Epoch>,
     /// Whether a retired epoch's operators switch off, for good.
     pub operators_leave: bool,
-    /// Whether the test is about dust that the reserve cannot bear.
-    pub dust_may_overdraw: bool,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
     next_paid: Sequence,
@@ -124,7 +122,6 @@ impl World {
             market: FeeRate(1),
             unsigned: BTreeSet::new(),
             operators_leave: false,
-            dust_may_overdraw: false,
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
             next_paid: Sequence(0),
@@ -172,10 +169,11 @@ impl World {
         assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
         let is_for_dust = |event: &Event| match event {
             Event::Planned { transaction } => matches!(transaction.purpose, Purpose::Move { .. }),
-            event => matches!(event, Event::CoinLeft { .. }),
+            Event::CoinLeft { coin, .. } => !self.is_priced_gift(coin.outpoint),
+            _ => false,
         };
         let last_cost = events.iter().rfind(|e| matches!(e, Event::Planned { .. } | Event::CoinLeft { .. }));
-        let is_overdrawn = || self.state.books().reserve.is_negative() && !self.dust_may_overdraw;
+        let is_overdrawn = || self.state.books().reserve.is_negative();
         assert!(!(last_cost.is_some_and(is_for_dust) && is_overdrawn()), "dust has overdrawn the reserve");
         for event in &events {
             if let Event::Planned { transaction } = event {
@@ -184,6 +182,13 @@ impl World {
         }
         self.events.extend(events.iter().cloned());
         events
+    }
+
+    /// With prices on, no retirement waits for the reserve. Leaving a gift then takes back only what that gift brought.
+    fn is_priced_gift(&self, coin: OutPoint) -> bool {
+        let is_it =
+            |event: &Event| matches!(event, Event::ReserveFunded { deposit } if deposit.outpoint == coin);
+        self.state.params().are_prices_on() && self.events.iter().any(is_it)
     }
 
     pub fn step(&mut self) -> Vec<Event> {

@@ -52,7 +52,7 @@ impl Auditor {
     /// Starts from the state at position 0.
     pub fn new(opening: State) -> Self {
         Self {
-            charges: Charges { balances: opening.accounts().total() },
+            charges: Charges::new(&opening),
             state: Arc::new(opening),
             hash: Hash::default(),
             counts: Counts::default(),

@@ -1,7 +1,12 @@
 //! What accounts are charged, and what that leaves them, as the events alone show it.
 
-use bitcoin::Amount;
-use federation::{Event, FeeRate, Params, deposits::Deposit};
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use bitcoin::{Amount, OutPoint};
+use federation::{
+    Event, FeeRate, Params, State,
+    deposits::{Deposit, HoldReason},
+};
 use serde::{Deserialize, Serialize};
 
 use super::failure::{Check, require};
@@ -14,12 +19,22 @@ const OUTPUT_VBYTES: u64 = 9;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Charges {
     pub balances: Amount,
+    /// The fees that held deposits have paid.
+    prepaid: BTreeMap<OutPoint, Amount>,
 }
 
 impl Charges {
+    pub fn new(state: &State) -> Self {
+        let held = state.held_deposits().map(|held| (held.deposit.outpoint, held.deposit.fee));
+        Self { balances: state.accounts().total(), prepaid: held.collect() }
+    }
+
     /// Each user pays at least for its own output or input at `rate`, and no more than it has allowed.
     pub fn take(&mut self, event: &Event, params: &Params, rate: FeeRate) -> Check {
         let least = |vbytes| rate.of(vbytes) * params.fee_cover_percent / 100;
+        let due = |&Deposit { amount, .. }: &Deposit| {
+            least(INPUT_VBYTES).min(amount)..=if params.fee_cover_percent > 0 { amount } else { Amount::ZERO }
+        };
         match event {
             Event::Accepted { request, fee, .. } | Event::Transferred { request, fee, .. } => {
                 let least = params.withdrawal_fee + least(OUTPUT_VBYTES + request.script.len() as u64);
@@ -30,15 +45,22 @@ impl Charges {
                     format!("request {} is wrongly charged {fee}", request.id)
                 })
             }
+            Event::DepositHeld { deposit, reason } => {
+                let pays_now = *reason == HoldReason::NoMemo && deposit.amount >= params.min_deposit;
+                self.prepaid.insert(deposit.outpoint, deposit.fee);
+                check_deposit(deposit, if pays_now { due(deposit) } else { Amount::ZERO..=Amount::ZERO })
+            }
             Event::DepositCredited { deposit } | Event::DepositReleased { deposit, .. } => {
-                let &Deposit { outpoint, amount, fee, .. } = deposit;
-                let most = if params.fee_cover_percent > 0 { amount } else { Amount::ZERO };
-                let is_right = (least(INPUT_VBYTES).min(amount)..=most).contains(&fee);
-                require(is_right, || format!("deposit {outpoint} is wrongly charged {fee}"))?;
-                self.balances += amount - fee;
+                let paid = self.prepaid.remove(&deposit.outpoint).filter(|fee| *fee > Amount::ZERO);
+                check_deposit(deposit, paid.map_or(due(deposit), |paid| paid..=paid))?;
+                self.balances += deposit.amount - deposit.fee;
                 Ok(())
             }
             _ => Ok(()),
         }
     }
+}
+
+fn check_deposit(&Deposit { outpoint, fee, .. }: &Deposit, due: RangeInclusive<Amount>) -> Check {
+    require(due.contains(&fee), || format!("deposit {outpoint} is wrongly charged {fee}"))
 }

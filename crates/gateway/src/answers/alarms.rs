@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use federation::{
-    Card, State,
+    Amount, Card, State,
     books::Books,
     ceremony::{AbortReason, Phase},
     drain::Drain,
@@ -41,6 +41,7 @@ pub(crate) fn check(
     let is_short = state.deferral() == Some(Deferral::Short);
     let pause = Pause::of(state);
     let is_limited = state.outflow_left().is_some_and(|left| left < state.params().outflow_limit * 2 / 3);
+    let is_low = !state.can_afford_a_payout() || !state.can_afford(Amount::ZERO);
     let sweep_cost = state.sweep_cost();
     let short = format!("The reserve cannot pay for a handover, about {} sat today.", sweep_cost.to_sat());
     vec![
@@ -66,8 +67,8 @@ pub(crate) fn check(
             "reserve_low",
             Critical,
             when(
-                !state.can_afford_a_payout(),
-                "The reserve cannot pay for a payout and stay at its floor, so withdrawals are refused.",
+                is_low,
+                "The reserve cannot pay for a payout and stay at its floor, so withdrawals are or may soon be refused.",
             ),
         ),
         (
@@ -109,11 +110,7 @@ pub(crate) fn check(
             ),
         ),
         ("no_margin", Warning, each_key(|key| key.margin == 0, "cannot stand another failure: it lacks")),
-        (
-            "reserve_short",
-            Warning,
-            when(state.can_afford_a_payout() && !state.can_afford(sweep_cost), &short),
-        ),
+        ("reserve_short", Warning, when(!is_low && !state.can_afford(sweep_cost), &short)),
         ("reserve_draining", Warning, state.drain().map(draining)),
         (
             "settlement_behind",

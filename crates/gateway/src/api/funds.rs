@@ -51,7 +51,7 @@ pub struct Deposit {
     /// Its value.
     #[schema(value_type = u64)]
     pub amount: Amount,
-    /// What was taken off that when it was credited. It is 0 while it is held.
+    /// What has been taken off that. A held one pays when it is released, unless it lacks only a memo.
     #[schema(value_type = u64)]
     pub fee: Amount,
     /// The account in its memo, or the one that it was released to.

@@ -4,6 +4,7 @@
 //! events are claims, held against the log's entries, the ledger and the clients.
 
 mod amendments;
+pub(crate) mod books;
 mod coins;
 mod deposits;
 mod keys;

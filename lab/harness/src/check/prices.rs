@@ -6,10 +6,12 @@
 use std::collections::{HashMap, HashSet};
 
 use federation::{
-    Amount, Body, Event, FeeRate, Height, Key, Params, Request, Sequence, Statement, deposits::Deposit,
+    Amount, Body, Event, FeeRate, Height, Key, Params, Request, Sequence, Statement,
+    deposits::{Deposit, HoldReason},
 };
 
 use super::amendments::Terms;
+use super::books::{Books, books};
 use crate::History;
 
 const INPUT_VBYTES: u64 = 58;
@@ -17,6 +19,9 @@ const INPUT_VBYTES: u64 = 58;
 const PAYOUT_VBYTES: u64 = 11 + 57 + 2 * 43 + INPUT_VBYTES;
 /// A withdrawal pays for at most one further input for each such amount, unless its payout is oversized.
 const AMOUNT_PER_INPUT: u64 = 1_000_000;
+/// Within that limit it also pays this for each piece that it is worth.
+const SPLIT_VBYTES: u64 = 60;
+const MIN_PIECE: u64 = 100_000;
 const MAX_PAYOUT_VBYTES: u64 = 10_000;
 
 /// The least and the most that a payout's fee rate can have been.
@@ -58,13 +63,25 @@ fn cover(params: &Params, ledger_fee: Amount) -> Amount {
 }
 
 pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
+    let mut prepaid = HashMap::new();
     let wrong = events(history, terms).filter_map(|(params, Rates(least, most), event)| {
-        let (Event::DepositCredited { deposit } | Event::DepositReleased { deposit, .. }) = event else {
-            return None;
+        let (deposit, paid) = match event {
+            Event::DepositCredited { deposit } => (deposit, None),
+            Event::DepositHeld { deposit, reason: HoldReason::NoMemo }
+                if deposit.amount >= params.min_deposit =>
+            {
+                prepaid.insert(deposit.outpoint, deposit.fee);
+                (deposit, None)
+            }
+            Event::DepositHeld { deposit, .. } => (deposit, Some(Amount::ZERO)),
+            Event::DepositReleased { deposit, .. } => {
+                (deposit, prepaid.remove(&deposit.outpoint).filter(|fee| *fee > Amount::ZERO))
+            }
+            _ => return None,
         };
         let &Deposit { outpoint, amount, fee, .. } = deposit;
-        let least = cover(params, least.of(INPUT_VBYTES)).min(amount);
-        let most = cover(params, most.of(INPUT_VBYTES) + amount / 20).min(amount);
+        let least = paid.unwrap_or(cover(params, least.of(INPUT_VBYTES)).min(amount));
+        let most = paid.unwrap_or(cover(params, most.of(INPUT_VBYTES) + amount / 20).min(amount));
         (!(least..=most).contains(&fee))
             .then(|| format!("deposit {outpoint} is charged {fee}, not {least} to {most}"))
     });
@@ -72,14 +89,17 @@ pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
 }
 
 pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String> {
-    let (mut found, mut unplanned) = (Vec::new(), HashMap::<Sequence, (&Request, Amount, Rates)>::new());
-    for (params, rates, event) in events(history, terms) {
+    let (mut found, mut unplanned) =
+        (Vec::new(), HashMap::<Sequence, (&Request, Amount, Rates, [Books; 2])>::new());
+    let books = books(history);
+    for (index, (params, rates, event)) in events(history, terms).enumerate() {
         match event {
             Event::Accepted { request, sequence, fee } => {
                 if *fee > request.max_fee.unwrap_or(params.withdrawal_fee) {
                     found.push(format!("withdrawal {sequence} is charged {fee}, which it has not allowed"));
                 }
-                unplanned.insert(*sequence, (request, *fee, rates));
+                // The event before may be the close of a batch, which this request caused once it had its price.
+                unplanned.insert(*sequence, (request, *fee, rates, [books[index - 1], books[index]]));
             }
             Event::Refused { request, price: Some(price), .. }
                 if *price <= request.max_fee.unwrap_or(params.withdrawal_fee) =>
@@ -88,18 +108,26 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
             }
             Event::Planned { transaction } => {
                 for (place, payment) in transaction.payments.iter().enumerate() {
-                    let Some((request, fee, rates)) = unplanned.remove(&payment.sequence) else { continue };
-                    let own = 9 + request.script.len() as u64 + if place == 0 { PAYOUT_VBYTES } else { 0 };
-                    let price = |rate: FeeRate, inputs: u64| {
-                        params.withdrawal_fee + cover(params, rate.of(own + inputs * INPUT_VBYTES))
+                    let Some((request, fee, rates, books)) = unplanned.remove(&payment.sequence) else {
+                        continue;
                     };
-                    let (least, most) =
-                        if transaction.vbytes > MAX_PAYOUT_VBYTES && params.fee_cover_percent >= 100 {
-                            let price = price(params.max_fee_rate, transaction.inputs.len() as u64 - 1);
-                            (price, price)
-                        } else {
-                            (price(rates.0, 0), price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT))
-                        };
+                    let own = 9 + request.script.len() as u64 + if place == 0 { PAYOUT_VBYTES } else { 0 };
+                    let price = |rate: FeeRate, vbytes: u64| {
+                        params.withdrawal_fee + cover(params, rate.of(own + vbytes))
+                    };
+                    let (least, most) = if transaction.vbytes > MAX_PAYOUT_VBYTES
+                        && params.fee_cover_percent >= 100
+                    {
+                        let inputs = transaction.inputs.len() as u64 - 1;
+                        let vbytes = books.map(|books| further_vbytes(params, books, request.amount, inputs));
+                        let prices = vbytes.map(|vbytes| price(params.max_fee_rate, vbytes));
+                        (prices[0].min(prices[1]), prices[0].max(prices[1]))
+                    } else {
+                        let [one, other] =
+                            books.map(|books| further_vbytes(params, books, request.amount, 0));
+                        let most = request.amount.to_sat() / AMOUNT_PER_INPUT * INPUT_VBYTES;
+                        (price(rates.0, one.min(other)), price(rates.1, most))
+                    };
                     if !(least..=most).contains(&fee) {
                         let sequence = payment.sequence;
                         found.push(format!("withdrawal {sequence} is charged {fee}, not {least} to {most}"));
@@ -110,6 +138,14 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
         }
     }
     found
+}
+
+/// What a withdrawal that takes this many further inputs pays for those, and for its pieces.
+fn further_vbytes(params: &Params, books: Books, amount: Amount, inputs: u64) -> u64 {
+    let (amount, vault) = (amount.to_sat(), (books.balances + books.reserve.max(0)) as u64);
+    let pieces = amount * SPLIT_VBYTES / (vault.max(amount) / params.pool_coins).max(MIN_PIECE);
+    let limit = amount / AMOUNT_PER_INPUT.max(books.balances as u64 / params.max_coins);
+    (inputs * INPUT_VBYTES + pieces).min(limit.max(inputs) * INPUT_VBYTES)
 }
 
 /// The credits that have not waited for `seasoning_blocks` yet.

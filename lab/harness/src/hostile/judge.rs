@@ -119,29 +119,16 @@ fn liquidity(history: &History) -> Vec<String> {
 
 fn solvency(history: &History) -> Vec<String> {
     let params = &history.genesis.charter.params;
-    let (mut found, mut reserve) = (Vec::new(), -(history.opening.total().to_sat() as i64));
-    for (block, event) in history.events() {
-        let change = match event {
-            Event::DepositCredited { deposit } if deposit.amount <= params.max_fee_rate.of(INPUT_VBYTES) => {
-                found.push(format!(
-                    "deposit {} is credited, but cannot pay for its sweeping",
-                    deposit.outpoint
-                ));
-                0
-            }
-            Event::ReserveFunded { deposit } => deposit.amount.to_sat() as i64,
-            Event::Accepted { fee, .. } => fee.to_sat() as i64,
-            Event::DepositCredited { deposit } | Event::DepositReleased { deposit, .. } => {
-                deposit.fee.to_sat() as i64
-            }
-            Event::Planned { transaction } => -(transaction.fee.to_sat() as i64),
-            Event::CoinLeft { coin, .. } => -(coin.amount.to_sat() as i64),
-            _ => 0,
-        };
-        if reserve >= 0 && reserve + change < 0 {
+    let (mut found, books) = (Vec::new(), crate::check::books::books(history));
+    for ((block, event), books) in history.events().zip(books.windows(2)) {
+        if let Event::DepositCredited { deposit } = event
+            && deposit.amount <= params.max_fee_rate.of(INPUT_VBYTES)
+        {
+            found.push(format!("deposit {} is credited, but cannot pay for its sweeping", deposit.outpoint));
+        }
+        if books[0].reserve >= 0 && books[1].reserve < 0 {
             found.push(format!("the reserve goes below zero at position {}", block.position));
         }
-        reserve += change;
     }
     found
 }
