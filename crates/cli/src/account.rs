@@ -1,18 +1,18 @@
 //! `custody account`: a depositor's commands.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use bitcoin::{Address, address::NetworkUnchecked};
+use clap::builder::RangedU64ValueParser;
 use federation::settlement::Memo;
-use federation::{Amount, Key};
-use follower::Federation;
-use gateway::Client;
-use gateway::api::{AccountName, SignedRequest, WithdrawalStatus};
+use federation::{Amount, Genesis, Key};
+use gateway::api::{AccountName, Recipient, SignedRequest, WithdrawalStatus};
 use keys::AnyKeys;
 use operator::depositor::{self, Instructions, Order};
-use operator::log::Log;
+use operator::proven;
 
 use crate::keys::{NewFile, print_public};
 use crate::options::{Gateways, PassphraseFile, payee};
@@ -23,16 +23,23 @@ use crate::runtime::block_on;
 #[command(after_help = "\
 Examples:
   custody account new --out account.key
-  custody account deposit ACCOUNT
+  custody account deposit ACCOUNT --genesis genesis.toml
   custody account balance ACCOUNT
   custody account quote --to bcrt1... --amount 150000
-  custody account withdraw --to bcrt1... --amount 150000 --request rent.request
+  custody account withdraw --to bcrt1... --amount 150000 --request rent.request --genesis genesis.toml
+  custody account transfer --to ll1... --amount 20000 --request gift.request --genesis genesis.toml
   custody account follow rent.request")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
     #[command(flatten)]
     gateways: Gateways,
+    /// The federation's genesis file. With it, a deposit address and a request's fate are believed only with a proof.
+    #[arg(long, value_name = "FILE", global = true)]
+    genesis: Option<PathBuf>,
+    /// How long to keep trying while a request is undecided, or a proof is missing.
+    #[arg(long, value_name = "TIME", global = true, default_value = "2min", value_parser = humantime::parse_duration)]
+    patience: Duration,
     #[command(flatten)]
     passphrase: PassphraseFile,
     #[command(flatten)]
@@ -51,9 +58,9 @@ enum Command {
         /// Pay the federation's reserve instead of an account.
         #[arg(long, conflicts_with = "account")]
         reserve: bool,
-        /// Check the gateway's address against the log of the federation with this genesis file.
-        #[arg(long, value_name = "FILE")]
-        genesis: Option<PathBuf>,
+        /// With `--genesis`: how long ago, at most, the address was proven to be the active one.
+        #[arg(long, value_name = "TIME", default_value = "2min", value_parser = humantime::parse_duration)]
+        max_age: Duration,
     },
     /// Print an account's balance, in satoshis, and say so if some of it is not available yet.
     Balance { account: AccountName },
@@ -63,20 +70,19 @@ enum Command {
     Withdraw {
         #[command(flatten)]
         payment: Payment,
-        /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes.
-        #[arg(long, value_name = "SAT")]
-        max_fee: Option<u64>,
-        /// Sign for the federation with this genesis file. Without it, all gateways that answer must name the same one.
-        #[arg(long, value_name = "FILE")]
-        genesis: Option<PathBuf>,
-        /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
-        #[arg(long, value_name = "FILE")]
-        request: PathBuf,
-        /// The account's key file.
-        #[arg(long, value_name = "FILE", default_value = "account.key")]
-        key: PathBuf,
         #[command(flatten)]
-        patience: Patience,
+        signing: Signing,
+    },
+    /// Pay another account. Running the same command again never pays twice.
+    Transfer {
+        /// The account that is paid, as `ll1…`.
+        #[arg(long, value_name = "ACCOUNT", value_parser = payee)]
+        to: Key,
+        /// What it gets, in satoshis. This account also pays the price.
+        #[arg(long, value_name = "SAT", value_parser = amount())]
+        amount: u64,
+        #[command(flatten)]
+        signing: Signing,
     },
     /// Send a saved request again, which is safe, and follow its payment. This needs no key.
     Follow {
@@ -84,8 +90,6 @@ enum Command {
         /// When to stop.
         #[arg(long, default_value = "settled")]
         until: Until,
-        #[command(flatten)]
-        patience: Patience,
     },
 }
 
@@ -95,15 +99,21 @@ struct Payment {
     #[arg(long, value_name = "ADDRESS")]
     to: Address<NetworkUnchecked>,
     /// What the recipient gets, in satoshis. The account also pays the price.
-    #[arg(long, value_name = "SAT", value_parser = clap::value_parser!(u64).range(..=Amount::MAX_MONEY.to_sat()))]
+    #[arg(long, value_name = "SAT", value_parser = amount())]
     amount: u64,
 }
 
 #[derive(clap::Args)]
-struct Patience {
-    /// How long to keep sending while the request is undecided.
-    #[arg(long, value_name = "TIME", default_value = "2min", value_parser = humantime::parse_duration)]
-    patience: Duration,
+struct Signing {
+    /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes.
+    #[arg(long, value_name = "SAT")]
+    max_fee: Option<u64>,
+    /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
+    #[arg(long, value_name = "FILE")]
+    request: PathBuf,
+    /// The account's key file.
+    #[arg(long, value_name = "FILE", default_value = "account.key")]
+    key: PathBuf,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -113,25 +123,34 @@ enum Until {
     Settled,
 }
 
-pub fn run(Args { command, gateways, passphrase, format }: Args) -> Result<()> {
+fn amount() -> RangedU64ValueParser {
+    clap::value_parser!(u64).range(..=Amount::MAX_MONEY.to_sat())
+}
+
+pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Args) -> Result<()> {
     service::harden();
     let gateway = gateways.client();
+    let genesis = genesis.as_deref().map(read_genesis).transpose()?;
+    let send =
+        async |request: &SignedRequest| depositor::send(&gateway, genesis.as_ref(), request, patience).await;
+    let pay = async |to: Box<dyn Recipient>, amount, Signing { max_fee, request, key }| {
+        let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
+        let order = Order { to, amount, max_fee, federation: genesis.as_ref().map(|it| it.id) };
+        let tell = |quote: &_| eprintln!("{}", depositor::describe_price(quote));
+        let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
+        let receipt = send(&request).await?;
+        format.print_as(&receipt, &receipt)
+    };
     block_on(async {
         match command {
             Command::New(file) => print_public(&AnyKeys::Account(file.create(passphrase.path())?), format),
-            Command::Deposit { account, genesis, .. } => {
-                let instructions =
-                    Instructions::fetch(&gateway, account.map_or(Memo::Reserve, Memo::Account)).await?;
-                if let Some(genesis) = genesis {
-                    let log = Log::open(Federation::load(&genesis)?).await?;
-                    let active =
-                        log.state().active().map(|active| log.state().address(&active.group_key).to_string());
-                    ensure!(
-                        active.as_ref() == Some(&instructions.address),
-                        "the gateway's address is not the log's"
-                    );
-                }
-                format.print(&instructions)
+            Command::Deposit { account, max_age, .. } => {
+                let memo = account.map_or(Memo::Reserve, Memo::Account);
+                let Some(genesis) = &genesis else {
+                    eprintln!("This address is a gateway's word. Check it with `--genesis` before you pay.");
+                    return format.print(&Instructions::fetch(&gateway, memo).await?);
+                };
+                format.print(&proven::instructions(&gateway, genesis, memo, max_age, patience).await?)
             }
             Command::Balance { account } => {
                 let answer = gateway.account(&account.0).await?;
@@ -148,55 +167,30 @@ pub fn run(Args { command, gateways, passphrase, format }: Args) -> Result<()> {
                 let quote = gateway.quote(to.assume_checked_ref(), Amount::from_sat(amount)).await?;
                 format.print_as(&quote, depositor::describe_price(&quote))
             }
-            Command::Withdraw {
-                payment: Payment { to, amount },
-                max_fee,
-                genesis,
-                request,
-                key,
-                patience,
-            } => {
-                let federation =
-                    genesis.as_deref().map(Federation::load).transpose()?.map(|it| it.genesis.id);
-                let order = Order {
-                    to,
-                    amount: Amount::from_sat(amount),
-                    max_fee: max_fee.map(Amount::from_sat),
-                    federation,
-                };
-                let tell = |quote: &_| eprintln!("{}", depositor::describe_price(quote));
-                let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
-                send(&gateway, &request, patience, Until::Accepted, format).await
+            Command::Withdraw { payment: Payment { to, amount }, signing } => {
+                pay(Box::new(to.assume_checked()), amount, signing).await
             }
-            Command::Follow { request, until, patience } => {
-                send(&gateway, &depositor::read_request(&request)?, patience, until, format).await
+            Command::Transfer { to, amount, signing } => {
+                pay(Box::new(AccountName(to)), amount, signing).await
+            }
+            Command::Follow { request, until } => {
+                let request = depositor::read_request(&request)?;
+                let receipt = send(&request).await?;
+                let goal = match until {
+                    Until::Broadcast if !request.is_transfer() => WithdrawalStatus::Broadcast,
+                    Until::Settled if !request.is_transfer() => WithdrawalStatus::Settled,
+                    _ => return format.print_as(&receipt, &receipt),
+                };
+                let tell = |step: &_| eprintln!("{}", depositor::describe(step));
+                let withdrawal = depositor::follow(&gateway, &request, goal, tell).await?;
+                format.print_as(&withdrawal, depositor::describe(&withdrawal))
             }
         }
     })
 }
 
-async fn send(
-    gateway: &Client,
-    request: &SignedRequest,
-    patience: Patience,
-    until: Until,
-    format: Format,
-) -> Result<()> {
-    let accepted = depositor::send(gateway, request, patience.patience).await?;
-    let goal = match until {
-        Until::Accepted => {
-            let text = format!(
-                "Withdrawal {} is accepted as number {}, and will be paid. Its price was {} sat",
-                accepted.id,
-                accepted.sequence,
-                accepted.fee.to_sat()
-            );
-            return format.print_as(&accepted, text);
-        }
-        Until::Broadcast => WithdrawalStatus::Broadcast,
-        Until::Settled => WithdrawalStatus::Settled,
-    };
-    let withdrawal =
-        depositor::follow(gateway, request, goal, |step| eprintln!("{}", depositor::describe(step))).await?;
-    format.print_as(&withdrawal, depositor::describe(&withdrawal))
+/// A depositor needs nothing that lies beside the file.
+fn read_genesis(file: &Path) -> Result<Arc<Genesis>> {
+    let read = || anyhow::Ok(Genesis::parse(&std::fs::read_to_string(file)?)?);
+    read().map(Arc::new).with_context(|| format!("{} is not a usable genesis file", file.display()))
 }

@@ -2,7 +2,12 @@
 
 use std::path::PathBuf;
 
-use follower::{Federation, audit::Report};
+use federation::Height;
+use follower::{
+    Federation,
+    audit::{Failure, Report},
+};
+use operator::reserves::Reserves;
 
 use crate::print::Format;
 
@@ -17,6 +22,9 @@ pub struct Args {
     /// Go on from the audit that this file holds, if it exists, and save this one there if it passes.
     #[arg(long, value_name = "FILE")]
     progress: Option<PathBuf>,
+    /// Look up every coin at this ledger node of your own, as http://user:password@host:port.
+    #[arg(long, value_name = "URL", env = "CUSTODY_LEDGER", hide_env_values = true)]
+    ledger: Option<String>,
     #[command(flatten)]
     format: Format,
 }
@@ -24,21 +32,45 @@ pub struct Args {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let federation = Federation::load(args.genesis)?;
-    let report = match &args.log[..] {
+    let ledger = args.ledger.as_deref().map(chain::Client::new).transpose()?;
+    // Read before the log, which then holds the plan of all that we had spent by this height.
+    let known_to = match &ledger {
+        Some(ledger) if args.log.is_empty() => ledger.get_blockchain_info().await?.tip().height,
+        _ => 0,
+    };
+    let mut report = match &args.log[..] {
         [] => follower::audit::live(&federation, args.progress.as_deref()).await?,
         files => follower::audit::exports(&federation, files, args.progress.as_deref())?,
     };
+    let mut reserves = None;
+    if let Some(ledger) = ledger.filter(|_| report.ok) {
+        let found = operator::reserves::check(&report.state, &ledger, Height(known_to.into())).await?;
+        if let [first, ..] = &found.missing[..] {
+            let reason =
+                format!("the ledger lacks {} of its coins, such as {}", found.missing.len(), first.outpoint);
+            (report.ok, report.failure) = (false, Some(Failure { position: report.position, reason }));
+        }
+        reserves = Some(found);
+    }
     if args.format.json {
-        println!("{}", serde_json::to_string(&report)?);
+        println!("{}", serde_json::to_string(&Json { report: &report, reserves })?);
     } else {
-        print(&report);
+        print(&report, reserves);
     }
     report.failure.map_or(Ok(()), |failure| Err(failure.into()))
 }
 
-fn print(
-    Report { ok, federation_id, rules, differing, continued_from, position, epochs, counts, books, .. }: &Report,
-) {
+#[derive(serde::Serialize)]
+struct Json<'a> {
+    #[serde(flatten)]
+    report: &'a Report,
+    reserves: Option<Reserves>,
+}
+
+fn print(report: &Report, reserves: Option<Reserves>) {
+    let Report {
+        ok, federation_id, rules, differing, continued_from, position, epochs, counts, books, ..
+    } = report;
     println!("Federation {federation_id}, under version {rules} of the rules, up to position {position}");
     if continued_from.0 > 0 {
         println!("  continued from an audit that had passed up to position {continued_from}");
@@ -62,6 +94,10 @@ fn print(
     );
     println!("  young: {} of those coins, worth {}", books.young().count, books.young().amount.to_sat());
     println!("  covered: {}", operator::cover(books.missing, books.shortfall));
+    match reserves {
+        Some(reserves) => print!("{reserves}"),
+        None => println!("  the coins were not looked up on the ledger, which `--ledger` does"),
+    }
     if !differing.is_empty() {
         println!("  WARNING: these members attest another state: {}", differing.join(", "));
     }

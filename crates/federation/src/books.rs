@@ -8,7 +8,7 @@ use bitcoin::{Amount, SignedAmount};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Epoch, State};
+use crate::{Epoch, Key, State, coin::Coin};
 
 /// Some coins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -21,7 +21,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub(crate) fn add(&mut self, amount: Amount) {
+    /// Counts one more.
+    pub fn add(&mut self, amount: Amount) {
         self.count += 1;
         self.amount += amount;
     }
@@ -147,6 +148,23 @@ impl State {
         Books { coins, balances, unsettled, held: owed, reserve, missing, shortfall }
     }
 
+    /// Each coin that the books say we had after the last settled block, with its key. Their sum, less the fees of the
+    /// transactions in flight, is the assets.
+    pub fn settled_coins(&self) -> impl Iterator<Item = (Key, Coin)> {
+        let is_unsettled = |txid| self.vault.flight_of(&txid).is_some_and(|flight| !flight.orphaned);
+        let flights = self.vault.flights().filter(move |flight| is_unsettled(flight.planned.txid));
+        let spending = flights.flat_map(|it| it.planned.inputs.iter().map(|coin| (it.planned.signer, *coin)));
+        let free =
+            self.vault.pools().flat_map(|(epoch, pool)| pool.largest_first().map(move |it| (epoch, it)));
+        let held = self.held_deposits().filter_map(|it| Some((self.watched_key(it.key)?.key, it.coin()?)));
+        free.chain(self.young_coins())
+            .chain(self.planner.reserved_coins().map(|(epoch, coin)| (epoch, *coin)))
+            .chain(self.vault.orphaned_coins().copied())
+            .chain(spending.filter(move |(_, coin)| !is_unsettled(coin.outpoint.txid)))
+            .map(|(epoch, coin)| (self.activated(epoch).group_key, coin))
+            .chain(held)
+    }
+
     /// The reserve, as in the books.
     pub fn reserve(&self) -> SignedAmount {
         self.reserve
@@ -154,7 +172,10 @@ impl State {
 
     /// Whether the running sums in the books equal every account and every coin, added up afresh.
     pub fn recount(&self) -> bool {
+        let fees = self.vault.flights().filter(|it| !it.orphaned).map(|it| it.planned.fee).sum();
         self.accounts.recount() == self.accounts.total()
+            && self.settled_coins().map(|(_, coin)| coin.amount).sum::<Amount>()
+                == self.books().assets() + fees
             && self.young_coins().map(|(_, coin)| coin.amount).sum::<Amount>() == self.young_value()
             && self
                 .vault

@@ -3,7 +3,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
 use federation::{
     Request, Timestamp,
     withdrawals::{Deferral, MAX_CLOCK_LEAD_MS},
@@ -11,7 +10,7 @@ use federation::{
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
-    api::{Accepted, AccountName, Problem, Recipient, SignedRequest, WithdrawalStatus},
+    api::{Accepted, Problem, SignedRequest, WithdrawalStatus},
     index::{Decision, Outcome},
     places,
     problem::Fault,
@@ -62,9 +61,7 @@ impl Gateway {
 
     fn read(&self, signed: &SignedRequest) -> Result<Request, Fault> {
         let network = self.view().state.network();
-        let script = script_of(&signed.address, network).ok_or(Fault::BadAddress(network))?;
-        let &SignedRequest { account, id, amount, max_fee, .. } = signed;
-        Ok(Request { account, id, amount, max_fee, script })
+        signed.request(network).ok_or(Fault::BadAddress(network))
     }
 
     /// While nothing would be accepted, sheds load before the signature check, which is most of a request's cost here.
@@ -183,11 +180,4 @@ fn answer(request: &Request, decision: &Decision) -> Answer {
 
 fn knows(view: &View, request: &Request) -> bool {
     view.state.accounts().balance(&request.account).is_some()
-}
-
-pub(crate) fn script_of(address: &str, network: Network) -> Option<ScriptBuf> {
-    if let Ok(payee) = address.parse::<AccountName>() {
-        return Some(payee.script());
-    }
-    Some(address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script_pubkey())
 }

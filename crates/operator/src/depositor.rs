@@ -1,22 +1,24 @@
-//! A depositor's side: where to pay, and withdrawing so that no retry can pay twice.
+//! A depositor's side: where to pay, and paying so that no retry can pay twice.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use bitcoin::{Address, ScriptBuf, address::NetworkUnchecked};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bitcoin::ScriptBuf;
 use federation::settlement::Memo;
-use federation::{Amount, Digest, Epoch, Key, Params};
+use federation::sheets::Fate;
+use federation::{Amount, Digest, Epoch, Genesis, Key, Params, RequestId, Sequence};
 use futures::{StreamExt, stream::FuturesUnordered};
 use gateway::Client;
-use gateway::api::{Accepted, Quote, SignedRequest, Withdrawal, WithdrawalStatus};
+use gateway::api::{Accepted, Quote, Recipient, SignedRequest, Withdrawal, WithdrawalStatus, script_of};
 use keys::AccountKey;
 use serde::Serialize;
 
-use crate::files;
 use crate::words::sat;
+use crate::{files, proven};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the other gateways get to take a request, once one has said that it is accepted.
@@ -73,8 +75,8 @@ impl fmt::Display for Instructions {
 
 /// What a depositor wants paid.
 pub struct Order {
-    /// The recipient.
-    pub to: Address<NetworkUnchecked>,
+    /// An address to withdraw to, or an account to transfer to.
+    pub to: Box<dyn Recipient>,
     /// What the recipient gets.
     pub amount: Amount,
     /// The highest price to pay, if not the highest bound that a gateway quotes.
@@ -98,22 +100,18 @@ impl Order {
         if file.try_exists()? {
             let request = read_request(file)?;
             let same = (request.account, request.amount) == (Key::from(key.0.public()), amount)
-                && request.address == to.assume_checked().to_string();
-            ensure!(same, "{} holds another withdrawal; use a new file for each", file.display());
+                && request.address == to.to_string();
+            ensure!(same, "{} holds another request; use a new file for each", file.display());
             return Ok(request);
         }
         let gateways: Vec<_> = gateway.each().collect();
-        let offers = newest_offers(gateways.len(), |index| offer(&gateways[index], &to, amount)).await;
+        let offers = newest_offers(gateways.len(), |index| offer(&gateways[index], &*to, amount)).await;
         let (federation, quote) = reconcile(offers, federation)?;
         let (fee, max_fee) = (quote.fee, max_fee.unwrap_or(quote.max_fee));
         ensure!(fee <= max_fee, "the price is {} now, which is more than `--max-fee`", sat(fee.to_sat()));
         tell(&Quote { max_fee, ..quote });
-        let request = SignedRequest::new(&federation, &key.0, to.assume_checked_ref(), amount, Some(max_fee));
-        files::write(
-            file,
-            "A signed withdrawal. However often it is sent, it is paid at most once.",
-            &request,
-        )?;
+        let request = SignedRequest::new(&federation, &key.0, &*to, amount, Some(max_fee));
+        files::write(file, "A signed request. However often it is sent, it is paid at most once.", &request)?;
         Ok(request)
     }
 }
@@ -121,10 +119,10 @@ impl Order {
 /// What one gateway would have us sign: for which federation, and at what price.
 type Offer = (Digest, Quote);
 
-async fn offer(gateway: &Client, to: &Address<NetworkUnchecked>, amount: Amount) -> Result<Offer> {
+async fn offer(gateway: &Client, to: &dyn Recipient, amount: Amount) -> Result<Offer> {
     let status = gateway.status().await?;
-    ensure!(to.is_valid_for_network(status.network), "that is no address on {}", status.network);
-    Ok((status.federation_id, gateway.quote(to.assume_checked_ref(), amount).await?))
+    ensure!(script_of(&to.to_string(), status.network).is_some(), "that is no address on {}", status.network);
+    Ok((status.federation_id, gateway.quote(to, amount).await?))
 }
 
 /// An offer or an error from each gateway. Those that have answered are asked again until the last one has, so that a
@@ -169,11 +167,86 @@ fn reconcile(offers: Vec<Result<Offer>>, federation: Option<Digest>) -> Result<O
 
 /// Reads a request that [`Order::request`] wrote.
 pub fn read_request(file: &Path) -> Result<SignedRequest> {
-    files::read(file, "a withdrawal request")
+    files::read(file, "a signed request")
 }
 
-/// Sends a request until it is decided, and otherwise says what is safe to do next.
-pub async fn send(gateway: &Client, request: &SignedRequest, patience: Duration) -> Result<Accepted> {
+/// An accepted request.
+#[derive(Serialize)]
+pub struct Receipt {
+    status: WithdrawalStatus,
+    account: Key,
+    id: RequestId,
+    sequence: Sequence,
+    fee: Amount,
+    /// Whether a threshold of members vouches for this, and not only a gateway.
+    proven: bool,
+}
+
+impl fmt::Display for Receipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, sequence, fee, proven, .. } = self;
+        writeln!(
+            f,
+            "Request {id} is accepted for good, as number {sequence}. Its price was {}",
+            sat(fee.to_sat())
+        )?;
+        f.write_str(if *proven {
+            "The members vouch for that."
+        } else {
+            "That is a gateway's word: `--genesis` checks it."
+        })
+    }
+}
+
+/// Sends a request until it is decided, and otherwise says what is safe to do next. With the genesis file, no
+/// gateway's answer is believed.
+pub async fn send(
+    gateway: &Client,
+    genesis: Option<&Arc<Genesis>>,
+    request: &SignedRequest,
+    patience: Duration,
+) -> Result<Receipt> {
+    let (&SignedRequest { account, id, .. }, proven) = (request, genesis.is_some());
+    let (sequence, fee) = match genesis {
+        Some(genesis) => send_until_proven(gateway, genesis, request, patience).await?,
+        None => send_on_trust(gateway, request, patience).await.map(|it| (it.sequence, it.fee))?,
+    };
+    Ok(Receipt { status: WithdrawalStatus::Accepted, account, id, sequence, fee, proven })
+}
+
+async fn send_until_proven(
+    gateway: &Client,
+    genesis: &Arc<Genesis>,
+    request: &SignedRequest,
+    patience: Duration,
+) -> Result<(Sequence, Amount)> {
+    let deliver = async {
+        let answer = gateway.withdraw(request, patience).await;
+        eprintln!("Not proven yet: {}", answer.map_or_else(|error| error.to_string(), |_| "accepted".into()));
+        std::future::pending().await
+    };
+    let fate = tokio::select! {
+        fate = proven::fate(gateway, genesis, request, patience) => fate,
+        never = deliver => never,
+    };
+    match fate.map_err(|error| undecided(format!("nothing is proven: {error}")))? {
+        Fate::Accepted(sequence, fee) => Ok((sequence, fee)),
+        Fate::Refused(reason, price) => Err(refused(reason, price)),
+        Fate::Displaced => Err(refused("the account has used this id for other contents", None)),
+        Fate::Expired => Err(refused("the request expired before it was decided", None)),
+    }
+}
+
+fn undecided(why: impl fmt::Display) -> anyhow::Error {
+    anyhow!("undecided, and it may yet be paid: {why}. Run the same command again, with the same file")
+}
+
+fn refused(why: impl fmt::Display, price: Option<Amount>) -> anyhow::Error {
+    let price = price.map(|price| format!(". The price was {}", sat(price.to_sat())));
+    anyhow!("refused for good, and nothing was paid: {why}{}", price.unwrap_or_default())
+}
+
+async fn send_on_trust(gateway: &Client, request: &SignedRequest, patience: Duration) -> Result<Accepted> {
     match gateway.withdraw(request, patience).await {
         Ok(accepted) => {
             if tokio::time::timeout(CONFIRMATION_TIMEOUT, gateway.delivered()).await.is_err() {
@@ -183,15 +256,12 @@ pub async fn send(gateway: &Client, request: &SignedRequest, patience: Duration)
             }
             Ok(accepted)
         }
-        Err(error) if error.is_undecided() => {
-            bail!(
-                "undecided, and it may yet be paid: {error}. Run the same command again, with the same file"
-            )
-        }
+        Err(error) if error.is_undecided() => Err(undecided(error)),
         Err(error) if error.problem().is_some_and(|problem| problem.status == 422) => {
-            let price = error.problem().and_then(|problem| problem.price);
-            let price = price.map(|price| format!(". The price was {}", sat(price.to_sat())));
-            bail!("refused for good, and nothing was paid: {error}{}", price.unwrap_or_default())
+            eprintln!(
+                "This is the gateways' word. Before you sign another request, check it with `--genesis`."
+            );
+            Err(refused(&error, error.problem().and_then(|problem| problem.price)))
         }
         Err(error) => bail!("no gateway passed the request on: {error}"),
     }

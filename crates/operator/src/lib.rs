@@ -20,8 +20,10 @@ pub mod log;
 pub mod motion;
 pub mod pause;
 pub mod progress;
+pub mod proven;
 pub mod rehearsal;
 pub mod renewal;
+pub mod reserves;
 pub mod status;
 mod words;
 

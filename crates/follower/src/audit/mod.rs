@@ -15,7 +15,7 @@ use std::{
 };
 
 use bulletin::{Block, export};
-use federation::{Digest, Position, Rules, books::Books};
+use federation::{Digest, Position, Rules, State, books::Books};
 use futures::FutureExt;
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -30,7 +30,7 @@ const NOT_PROGRESS: &str =
     "it is damaged, or is not the progress of an audit of this federation under this release";
 
 /// What an audit found. All but `failure` describes the log up to `position`.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Report {
     /// Whether the whole log passed.
     pub ok: bool,
@@ -52,6 +52,9 @@ pub struct Report {
     pub counts: Counts,
     /// Coins against debts.
     pub books: Books,
+    /// The state that the replay has reached.
+    #[serde(skip)]
+    pub state: State,
 }
 
 /// Audits the live log, as far as it goes now.
@@ -124,6 +127,7 @@ fn audit(
         epochs: EpochView::all(state),
         counts: auditor.counts(),
         books: state.books(),
+        state: state.clone(),
     })
 }
 

@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
-use bitcoin::{Address, Amount, ScriptBuf, Txid, secp256k1::schnorr::Signature};
+use bitcoin::{
+    Address, Amount, Network, ScriptBuf, Txid, address::NetworkUnchecked, secp256k1::schnorr::Signature,
+};
 use federation::{
     Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp, settlement::Memo,
     withdrawals::Refusal,
@@ -29,6 +31,14 @@ impl Recipient for AccountName {
     fn script(&self) -> ScriptBuf {
         Memo::Account(self.0).script()
     }
+}
+
+/// What is signed for an account, or for an address of this network.
+pub fn script_of(recipient: &str, network: Network) -> Option<ScriptBuf> {
+    if let Ok(payee) = recipient.parse::<AccountName>() {
+        return Some(payee.script());
+    }
+    Some(recipient.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script())
 }
 
 /// A signed request. Keep it until it is decided: sending the same one again is always safe.
@@ -61,6 +71,12 @@ impl SignedRequest {
     /// Whether it pays an account.
     pub fn is_transfer(&self) -> bool {
         self.address.parse::<AccountName>().is_ok()
+    }
+
+    /// What it asks for, unless its address is not one of this network.
+    pub fn request(&self, network: Network) -> Option<Request> {
+        let &Self { account, id, amount, max_fee, .. } = self;
+        Some(Request { account, id, amount, max_fee, script: script_of(&self.address, network)? })
     }
 
     /// Signs a request with a fresh id, which carries the present time.

@@ -9,7 +9,7 @@ use super::{
     Shared,
     extract::{Body, Current, Query, Segments, cursor, page_size},
 };
-use crate::{answers::funds, api::*, gauges, problem::Fault, submit::script_of, view::View};
+use crate::{answers::funds, api::*, gauges, problem::Fault, view::View};
 
 pub(super) const DEFAULT_PAGE: u32 = 100;
 

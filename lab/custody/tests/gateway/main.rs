@@ -7,5 +7,7 @@ mod liquidity;
 mod outage;
 mod overload;
 mod prices;
+mod proofs;
 mod reads;
+mod reserves;
 mod transfers;

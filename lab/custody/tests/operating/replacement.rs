@@ -70,17 +70,17 @@ async fn withdraw_twice_and_be_paid_once(founders: &Founders) {
     let first = founders.assert_pays().await;
     assert_eq!(founders.depositor.step("withdraw").await, first);
     assert!(first.ends_with(&format!("\n{}\n", FIRST_BALANCE - 150_000 - PRICE)), "{first}");
-    assert!(first.contains(&format!("Its price was {PRICE} sat")), "{first}");
+    assert!(first.contains("Its price was 1,911 sat\nThe members vouch for that."), "{first}");
     assert!(founders.depositor.step("quote").await.starts_with("The price is 1,911 sat now"));
     let thrifty = format!(
         "custody account withdraw --to {RECIPIENT} --amount 5000 --max-fee 1910 --request no.request"
     );
     founders.depositor.assert_fails(&thrifty, "more than `--max-fee`").await;
-    let output: OutPoint = labelled(first.lines().nth(1).unwrap(), "Withdrawal").parse().unwrap();
+    let output: OutPoint = labelled(first.lines().nth(2).unwrap(), "Withdrawal").parse().unwrap();
     let paid = founders.sim.client().get_tx_out(output, false).await.unwrap().unwrap();
     assert_eq!(paid.value.to_sat(), 150_000);
     let other = format!("custody account withdraw --to {RECIPIENT} --amount 5000 --request rent.request");
-    founders.depositor.assert_fails(&other, "holds another withdrawal").await;
+    founders.depositor.assert_fails(&other, "holds another request").await;
 }
 
 /// The check holds the motion up until her signer is there.

@@ -1,0 +1,242 @@
+//! `custody account --genesis`, when its only gateway lies.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::Result;
+use axum::{
+    Json, Router,
+    extract::{Path, State},
+    http::StatusCode,
+    routing::{get, post},
+};
+use federation::{Key, proof::Proof};
+use gateway::{
+    Client,
+    api::{AccountName, EncodedProof, SignedRequest, Status},
+};
+use harness::{Options, PATIENCE, Rotation};
+use keys::{AccountKey, KeyFile, Passphrase, WorkFactor};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::bank::*;
+
+/// The first segment of the liar's URL.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+enum Lie {
+    /// Passes the request on, and says that it is refused.
+    Refuses,
+    /// The same, and has no proof of anything.
+    RefusesAndHides,
+    /// Passes the request on, and says that it is accepted.
+    Accepts,
+    /// Says that it is accepted, and keeps it.
+    Keeps,
+    /// The same, and shows the proof of a request that was accepted.
+    KeepsAndBorrows,
+    /// Names its own address, with the true proof.
+    OwnAddress,
+    /// The same, with its key written into the proof.
+    OwnAddressInProof,
+    /// Repeats what was true before the handover.
+    OldAddress,
+}
+
+struct Liar {
+    honest: Client,
+    own: (Key, String),
+    accepted: SignedRequest,
+    old: OnceLock<(Status, EncodedProof)>,
+}
+
+type Shared = State<Arc<Liar>>;
+
+async fn submit(
+    State(liar): Shared,
+    Path(lie): Path<Lie>,
+    Json(request): Json<SignedRequest>,
+) -> (StatusCode, Json<Value>) {
+    if !matches!(lie, Lie::Keeps | Lie::KeepsAndBorrows) {
+        let _ = liar.honest.withdraw(&request, PATIENCE).await;
+    }
+    let SignedRequest { account, id, .. } = request;
+    if matches!(lie, Lie::Refuses | Lie::RefusesAndHides) {
+        let problem =
+            json!({"type": "", "title": "", "status": 422, "code": "dust", "detail": "", "position": 1});
+        return (StatusCode::UNPROCESSABLE_ENTITY, Json(problem));
+    }
+    let accepted =
+        json!({"status": "accepted", "sequence": 99, "fee": 0, "account": account, "id": id, "position": 1});
+    (StatusCode::OK, Json(accepted))
+}
+
+async fn status(State(liar): Shared, Path(lie): Path<Lie>) -> Json<Status> {
+    let status = liar.honest.status().await.unwrap();
+    Json(match lie {
+        Lie::OwnAddress | Lie::OwnAddressInProof => {
+            Status { deposit_address: Some(liar.own.1.clone()), ..status }
+        }
+        Lie::OldAddress => liar.old.get().unwrap().0.clone(),
+        _ => status,
+    })
+}
+
+async fn quote() -> Json<Value> {
+    Json(json!({"position": 1, "fee": 0, "max_fee": 100_000}))
+}
+
+async fn prove_address(State(liar): Shared, Path(lie): Path<Lie>) -> Json<EncodedProof> {
+    let mut answer = liar.old.get().unwrap().1.clone();
+    if lie == Lie::OwnAddressInProof {
+        let mut proof = Proof::from_bytes(&answer.proof).unwrap();
+        proof.newest.active = Some(liar.own.0);
+        answer.proof = proof.to_bytes();
+    }
+    Json(answer)
+}
+
+async fn prove_request(
+    State(liar): Shared,
+    Path((lie, account, id)): Path<(Lie, Key, federation::RequestId)>,
+) -> Result<Json<EncodedProof>, StatusCode> {
+    let request = match lie {
+        Lie::RefusesAndHides => return Err(StatusCode::NOT_FOUND),
+        Lie::KeepsAndBorrows => liar.accepted.clone(),
+        _ => SignedRequest { account, id, ..liar.accepted.clone() },
+    };
+    liar.honest.proof(Some(&request)).await.map(Json).map_err(|_| StatusCode::NOT_FOUND)
+}
+
+/// A depositor, who has a key file and the genesis file, and knows no replica.
+struct Depositor {
+    bank: Bank,
+    folder: tempfile::TempDir,
+    liar: String,
+}
+
+impl Depositor {
+    /// Runs `custody account`, and gives what it printed. `lies/` stands for the liar's URL.
+    async fn run(&self, line: &str) -> Result<Value, String> {
+        let line =
+            format!("account {} --json --passphrase-file passphrase", line.replace("lies/", &self.liar));
+        let mut command =
+            tokio::process::Command::from(self.bank.devnet.custody(&Vec::from_iter(line.split(' '))));
+        let output = command.current_dir(self.folder.path()).output().await.unwrap();
+        match output.status.success() {
+            true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+            false => Err(String::from_utf8_lossy(&output.stderr).lines().last().unwrap().into()),
+        }
+    }
+
+    async fn check(&self, line: &str) -> Result<Value, String> {
+        self.run(&format!("{line} --genesis genesis.toml")).await
+    }
+}
+
+#[track_caller]
+fn assert_fails(outcome: Result<Value, String>, words: &str) {
+    assert!(outcome.as_ref().is_err_and(|error| error.contains(words)), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_genesis_file() -> Result<()> {
+    let bank = Bank::open(Options { spares: 4, ..Options::quick() }.with("request_lifetime_s", 20)).await?;
+    let (folder, port, depositors) =
+        (tempfile::tempdir()?, service::free_ports(1)?, bank.devnet.depositors()?);
+    std::fs::copy(bank.devnet.dir().join("genesis.toml"), folder.path().join("genesis.toml"))?;
+    std::fs::copy(bank.devnet.dir().join("s1/passphrase"), folder.path().join("passphrase"))?;
+    let key_file = folder.path().join("account.key");
+    let passphrase = Passphrase::find(Some(&folder.path().join("passphrase")), &key_file)?;
+    AccountKey(depositors.secret(0)).create(key_file, &passphrase, WorkFactor::DEVNET)?;
+
+    let (honest, accepted, own) = (bank.gateways[0].clone(), bank.request(0, 10_000), depositors.account(2));
+    assert_eq!(verdict(&bank.ask(0, &accepted).await), "200");
+    let own = (own, bank.recorder.state().address(&own).to_string());
+    let liar = Arc::new(Liar { honest, own, accepted, old: OnceLock::new() });
+    let routes = Router::new()
+        .route("/{lie}/v1/withdrawals", post(submit))
+        .route("/{lie}/v1/transfers", post(submit))
+        .route("/{lie}/v1/status", get(status))
+        .route("/{lie}/v1/quote", get(quote))
+        .route("/{lie}/v1/proof", get(prove_address))
+        .route("/{lie}/v1/proof/{account}/{id}", get(prove_request));
+    let server = axum::serve(service::bind(port.address(0))?, routes.with_state(Arc::clone(&liar)));
+    let _server = AbortOnDropHandle::new(tokio::spawn(server.into_future()));
+    let depositor = Depositor { bank, folder, liar: format!("http://{}/", port.address(0)) };
+
+    let (to, payee) = (somebody(), AccountName(depositors.account(1)));
+    let [withdraw, transfer] = [format!("withdraw --to {to}"), format!("transfer --to {payee}")];
+    tokio::join!(
+        lies_about_requests(&depositor, &withdraw, "w"),
+        lies_about_requests(&depositor, &transfer, "t"),
+        lies_about_addresses(&depositor, &liar),
+    );
+
+    // All the members have been replaced since, and the state has forgotten the request.
+    let honest = &depositor.bank.devnet.manifest().gateways[1];
+    let receipt = depositor.check(&format!("follow w-hidden --until accepted --gateway {honest}")).await;
+    assert_eq!(receipt.unwrap()["proven"], true);
+    depositor.bank.close(2).await
+}
+
+async fn lies_about_requests(depositor: &Depositor, pay: &str, name: &str) {
+    // Each lie works on a depositor that does not check. Then the same request is sent again, and checked.
+    let twice = async |file, amount, lie: &str, patience| {
+        let line = format!("{pay} --amount {amount} --request {name}-{file} --gateway lies/{lie}");
+        (depositor.run(&line).await, depositor.check(&format!("{line} --patience {patience}")).await)
+    };
+    let hidden = async {
+        let (told, checked) = twice("hidden", 10_000, "RefusesAndHides", "3s").await;
+        assert_fails(told, "refused for good");
+        assert_fails(checked, "it may yet be paid");
+        let (_, checked) = twice("hidden", 10_000, "Refuses", "2min").await;
+        assert_eq!(checked.unwrap()["status"], "accepted");
+    };
+    let refused = async {
+        let (told, checked) = twice("refused", 1_000_000_000_000_000_u64, "Accepts", "2min").await;
+        assert_eq!(told.unwrap()["status"], "accepted");
+        assert_fails(checked, "refused for good, and nothing was paid: the account does not hold");
+    };
+    let kept = async {
+        let (told, checked) = twice("kept", 10_000, "Keeps", "2min").await;
+        assert_eq!(told.unwrap()["status"], "accepted");
+        assert_fails(checked, "refused for good, and nothing was paid: the request expired");
+        let (_, checked) = twice("kept", 10_000, "KeepsAndBorrows", "10s").await;
+        assert_fails(checked, "the proof does not mention this request");
+    };
+    tokio::join!(hidden, refused, kept);
+}
+
+async fn lies_about_addresses(depositor: &Depositor, liar: &Liar) {
+    let Bank { devnet, recorder, .. } = &depositor.bank;
+    let proof = eventually("a proof", async || liar.honest.proof(None).await.ok()).await.unwrap();
+    let status = liar.honest.status().await.unwrap();
+    let (old, _) = liar.old.get_or_init(|| (status, proof));
+    let deposit = |gateways: &str| format!("deposit --reserve --gateway {gateways}");
+    let fails = async |lie, words| {
+        assert_fails(depositor.check(&format!("{} --patience 5s --max-age 1s", deposit(lie))).await, words)
+    };
+
+    assert_eq!(depositor.run(&deposit("lies/OwnAddress")).await.unwrap()["address"], liar.own.1);
+    let checked = depositor.check(&format!("{} --patience 5s", deposit("lies/OwnAddress"))).await;
+    assert_fails(checked, "not the one that members vouch for");
+    fails("lies/OwnAddressInProof", "not signed by a threshold").await;
+
+    let rotation = devnet.rotate(&Rotation::to("s5-s8").unwrap()).await.unwrap();
+    let state = recorder.await_handover(&rotation).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(
+        depositor.run(&deposit("lies/OldAddress")).await.unwrap()["address"],
+        json!(old.deposit_address)
+    );
+    fails("lies/OldAddress", "s old").await;
+
+    depositor.bank.level(1).await.unwrap();
+    let one_is_honest = deposit(&format!("lies/OwnAddress,{}", devnet.manifest().gateways[1]));
+    let active = state.address(&state.active().unwrap().group_key).to_string();
+    assert_eq!(depositor.check(&one_is_honest).await.unwrap()["address"], active);
+}
