@@ -52,10 +52,10 @@ pub(crate) fn router(gateway: &Shared, probes: &Probes) -> Router {
         .routes(routes!(events::stream))
         .split_for_parts();
     schema::complete_responses(&mut openapi);
-    let (openapi, observed) = (Arc::new(openapi), Arc::clone(gateway));
+    let (served, observed) = (Arc::new(schema::for_generators(&openapi)), Arc::clone(gateway));
     let strict =
-        from_fn_with_state((Arc::clone(gateway), Arc::clone(&openapi)), layers::refuse_unknown_parameters);
-    api.route("/openapi.json", get(async move || Json(openapi)))
+        from_fn_with_state((Arc::clone(gateway), Arc::new(openapi)), layers::refuse_unknown_parameters);
+    api.route("/openapi.json", get(async move || Json(served)))
         .route_layer(strict)
         .merge(dashboard::router())
         .merge(probes.router_with(move || gauges::render(&observed)))

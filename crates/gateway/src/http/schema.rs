@@ -1,5 +1,6 @@
 //! The parts of the OpenAPI schema that belong to no single route.
 
+use serde_json::{Map, Value, json};
 use utoipa::{
     OpenApi,
     openapi::{self, Content, Ref, ResponseBuilder},
@@ -48,4 +49,29 @@ pub(super) fn complete_responses(schema: &mut openapi::OpenApi) {
             }
         }
     }
+}
+
+/// The schema as it is served. Generators of clients leave out a union whose variants have no names, or that is joined
+/// with other fields. So each variant gets a name, and each kind of event gets the fields that all events have.
+pub(super) fn for_generators(schema: &openapi::OpenApi) -> Value {
+    let mut schema = json!(schema);
+    let named = schema["components"]["schemas"].as_object_mut().expect("there are components");
+    let stamp = named["Event"]["allOf"][1].take();
+    named["Event"] = named.remove("EventPayload").expect("an event has one");
+    named.insert("EventStamp".into(), stamp);
+    name_variants(named, "Event", |variant| json!({"allOf": [Ref::from_schema_name("EventStamp"), variant]}));
+    name_variants(named, "Purpose", |variant| variant);
+    schema
+}
+
+fn name_variants(named: &mut Map<String, Value>, union: &str, complete: fn(Value) -> Value) {
+    let mut variants = named[union]["oneOf"].take();
+    for variant in variants.as_array_mut().into_iter().flatten() {
+        let tag = variant["properties"]["type"]["enum"][0].as_str().or(variant["required"][0].as_str());
+        if let Some(name) = tag.map(|tag| format!("{union}_{tag}")) {
+            let reference = json!(Ref::from_schema_name(&name));
+            named.insert(name, complete(std::mem::replace(variant, reference)));
+        }
+    }
+    named[union]["oneOf"] = variants;
 }

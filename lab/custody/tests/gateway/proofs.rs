@@ -1,5 +1,7 @@
 //! `custody account --genesis`, when its only gateway lies.
 
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
+
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,
@@ -17,7 +19,7 @@ use gateway::{
     Client,
     api::{AccountName, EncodedProof, SignedRequest, Status},
 };
-use harness::{Options, PATIENCE, Rotation};
+use harness::{Options, PATIENCE, Rotation, devnet::Amendment};
 use keys::{AccountKey, KeyFile, Passphrase, WorkFactor};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -144,7 +146,10 @@ fn assert_fails(outcome: Result<Value, String>, words: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_genesis_file() -> Result<()> {
-    let bank = Bank::open(Options { spares: 4, ..Options::quick() }.with("request_lifetime_s", 20)).await?;
+    let bank = Bank::open(
+        Options { spares: 4, spare_replicas: 4, ..Options::quick() }.with("request_lifetime_s", 20),
+    )
+    .await?;
     let (folder, port, depositors) =
         (tempfile::tempdir()?, service::free_ports(1)?, bank.devnet.depositors()?);
     std::fs::copy(bank.devnet.dir().join("genesis.toml"), folder.path().join("genesis.toml"))?;
@@ -226,8 +231,15 @@ async fn lies_about_addresses(depositor: &Depositor, liar: &Liar) {
     assert_fails(checked, "not the one that members vouch for");
     fails("lies/OwnAddressInProof", "not signed by a threshold").await;
 
-    let rotation = devnet.rotate(&Rotation::to("s5-s8").unwrap()).await.unwrap();
-    let state = recorder.await_handover(&rotation).await.unwrap();
+    // One vote replaces every member and every replica, and the founders' replicas are then switched off.
+    let (founders, next) = (["b1", "b2", "b3", "b4"], ["b5", "b6", "b7", "b8"].map(String::from));
+    let committee = Some(devnet.committee(&Rotation::to("s5-s8").unwrap()).unwrap());
+    let amendment = Amendment { replicas: Some(next.into()), committee, ..Amendment::default() };
+    let state = recorder.await_handover(&devnet.amend(amendment).await.unwrap()).await.unwrap();
+    depositor.bank.level(1).await.unwrap();
+    for replica in founders {
+        devnet.kill(replica).await.unwrap();
+    }
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(
         depositor.run(&deposit("lies/OldAddress")).await.unwrap()["address"],
@@ -235,7 +247,6 @@ async fn lies_about_addresses(depositor: &Depositor, liar: &Liar) {
     );
     fails("lies/OldAddress", "s old").await;
 
-    depositor.bank.level(1).await.unwrap();
     let one_is_honest = deposit(&format!("lies/OwnAddress,{}", devnet.manifest().gateways[1]));
     let active = state.address(&state.active().unwrap().group_key).to_string();
     assert_eq!(depositor.check(&one_is_honest).await.unwrap()["address"], active);

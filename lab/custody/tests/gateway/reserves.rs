@@ -1,5 +1,7 @@
 //! `custody audit --ledger`, before and after a threshold of members steals a coin.
 
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
+
 use anyhow::Result;
 use bitcoin::{Amount, Transaction};
 use federation::{Key, Planned, State, coin::Coin};

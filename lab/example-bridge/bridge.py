@@ -1,0 +1,212 @@
+"""A small bridge on top of the federation. Usage: bridge.py FOLDER GATEWAY_URL...
+
+It keeps an account at the federation for each of its users, and books that show what each may spend on the sidechain.
+Files stand in for the sidechain. In FOLDER:
+
+    users.json    {"alice": "<secret key in hex>", ...}
+    orders.jsonl  what users want paid, appended in order: {"user": "alice", "to": "<account or address>", "amount": 50000}
+    bridge.db     the books, the state of each order, and the deposit address to show
+
+It may be killed at any moment, and loses or doubles nothing, because of three rules:
+
+1. Each entry in the books is named by what caused it, so booking it again changes nothing.
+2. A request is on disk before it is sent, and an order gets a new one only once the last is refused for good.
+3. A cursor is saved in the same database transaction as the entries that it has passed.
+
+It believes its gateways, so they must be your own: a gateway checks the whole log for itself.
+"""
+
+import json
+import secrets
+import sqlite3
+import sys
+import time
+import uuid
+from pathlib import Path
+
+import httpx
+from embit import ec, hashes, script
+from embit.base import EmbitError
+
+# `openapi-python-client` generates this package from a gateway's /openapi.json. `main` in check.py shows how.
+from custody_api import Client
+from custody_api.api.default import account, deposits, quote, status, transfer, transfers, withdraw, withdrawal
+from custody_api.errors import UnexpectedStatus
+from custody_api.models import Problem, SignedRequest
+
+TABLES = """
+    CREATE TABLE IF NOT EXISTS entries (cause TEXT PRIMARY KEY, user TEXT, amount INTEGER);
+    CREATE TABLE IF NOT EXISTS orders (number INTEGER PRIMARY KEY, user TEXT, recipient TEXT, amount INTEGER,
+                                       state TEXT DEFAULT 'new', request TEXT, result TEXT);
+    CREATE TABLE IF NOT EXISTS held (txid TEXT, vout INTEGER, PRIMARY KEY (txid, vout));
+    CREATE TABLE IF NOT EXISTS notes (name TEXT PRIMARY KEY, value TEXT);
+"""
+# These end a request and not its order: another request may fare better.
+PASSING_REFUSALS = {"expired", "fee_too_low", "not_available", "insufficient_liquidity", "reserve_low"}
+
+
+class NoAnswer(Exception):
+    """No gateway can tell just now. That decides nothing, so the same step is taken again later."""
+
+
+class Bridge:
+    def __init__(self, folder, urls):
+        self.folder = folder
+        self.gateways = [Client(url, timeout=httpx.Timeout(5), raise_on_unexpected_status=True) for url in urls]
+        users = json.loads((folder / "users.json").read_text())
+        self.keys = {user: ec.PrivateKey(bytes.fromhex(secret)) for user, secret in users.items()}
+        self.users = {key.xonly().hex(): user for user, key in self.keys.items()}
+        self.db = sqlite3.connect(folder / "bridge.db")
+        self.db.row_factory = sqlite3.Row
+        self.db.executescript(TABLES)
+
+    def run(self):
+        while True:
+            self.read_orders()
+            for step in (self.show_address, self.follow_deposits, self.follow_held, self.follow_transfers):
+                self.attempt(step)
+            for order in self.db.execute("SELECT * FROM orders WHERE state NOT IN ('paid', 'failed')").fetchall():
+                self.attempt({"new": self.sign, "signed": self.send, "accepted": self.follow}[order["state"]], order)
+            time.sleep(0.2)
+
+    def attempt(self, step, *arguments):
+        """Each step is one database transaction."""
+        try:
+            with self.db:
+                step(*arguments)
+        except NoAnswer as reason:
+            print(f"{step.__name__} must wait: {reason}", file=sys.stderr)
+
+    def call(self, operation, *arguments, final=(), **options):
+        """The first gateway's answer that is a success, or a problem with one of the `final` statuses."""
+        for gateway in self.gateways:
+            try:
+                answer = operation.sync(*arguments, client=gateway, **options)
+            except (httpx.HTTPError, UnexpectedStatus, json.JSONDecodeError) as error:
+                answer = error
+            else:
+                if not isinstance(answer, Problem) or answer.status in final:
+                    return answer
+        self.gateways.append(self.gateways.pop(0))
+        raise NoAnswer(answer)
+
+    def note(self, name, value):
+        self.db.execute("REPLACE INTO notes VALUES (?, ?)", (name, value))
+
+    def book(self, cause, user, amount):
+        self.db.execute("INSERT OR IGNORE INTO entries VALUES (?, ?, ?)", (cause, user, amount))
+
+    # Money that comes in
+
+    def show_address(self):
+        """It changes with each handover. A gateway that is behind may not know, and an old one must not be shown."""
+        now = self.call(status)
+        if now.caught_up:
+            self.note("deposit_address", json.dumps({"address": now.deposit_address, "as_of": time.time()}))
+
+    def next_page(self, name, listing):
+        cursor = self.db.execute("SELECT value FROM notes WHERE name = ?", (name,)).fetchone()
+        after = cursor["value"] if cursor else ""
+        page = self.call(listing, after=after)
+        if page.history_after and not after:
+            self.gateways.append(self.gateways.pop(0))
+            raise NoAnswer("this gateway lacks the start of the list")
+        self.note(name, page.next_)
+        return page.items
+
+    def follow_deposits(self):
+        for deposit in self.next_page("deposits", deposits):
+            self.take_deposit(deposit)
+
+    def follow_held(self):
+        """The custodians may release a held deposit, to any account. It is behind the cursor by then."""
+        for (txid,) in self.db.execute("SELECT DISTINCT txid FROM held").fetchall():
+            for deposit in self.call(deposits, txid=txid).items:
+                self.take_deposit(deposit)
+
+    def take_deposit(self, deposit):
+        outpoint = (deposit.txid, deposit.vout)
+        if deposit.status == "held":
+            self.db.execute("INSERT OR IGNORE INTO held VALUES (?, ?)", outpoint)
+            return
+        self.db.execute("DELETE FROM held WHERE txid = ? AND vout = ?", outpoint)
+        if deposit.account in self.users:
+            self.book("deposit %s:%d" % outpoint, self.users[deposit.account], deposit.amount - deposit.fee)
+
+    def follow_transfers(self):
+        for paid in self.next_page("transfers", transfers):
+            if paid.to in self.users:
+                self.book(f"transfer {paid.sequence}", self.users[paid.to], paid.amount)
+
+    # Money that goes out: new -> signed -> accepted -> paid, or else failed
+
+    def read_orders(self):
+        # What follows the last newline is still being written.
+        lines = (self.folder / "orders.jsonl").read_text().split("\n")[:-1]
+        orders = ({"number": number, **json.loads(line)} for number, line in enumerate(lines))
+        columns = "(number, user, recipient, amount) VALUES (:number, :user, :to, :amount)"
+        with self.db:
+            self.db.executemany(f"INSERT OR IGNORE INTO orders {columns}", orders)
+
+    def advance(self, order, state, request=None, result=None):
+        changes = (state, request or order["request"], result, order["number"])
+        self.db.execute("UPDATE orders SET state = ?, request = ?, result = ? WHERE number = ?", changes)
+
+    def sign(self, order):
+        key, to, amount = self.keys[order["user"]], order["recipient"], order["amount"]
+        price = self.call(quote, amount=amount, address=to, final=[400])
+        pays = None if isinstance(price, Problem) else script_of(to)
+        if not pays:
+            return self.advance(order, "failed", result="malformed")
+        funds = self.call(account, key.xonly().hex())
+        if funds.balance < amount:
+            return self.advance(order, "failed", result="insufficient_balance")
+        if funds.available < min(funds.balance, amount + price.max_fee):
+            return  # A deposit is still seasoning.
+
+        # A UUIDv7: the time in milliseconds, the version, the variant, and chance.
+        id = uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | secrets.randbits(62))
+        federation = bytes.fromhex(self.call(status).federation_id)
+        message = federation + key.xonly() + id.bytes + amount.to_bytes(8, "big") + price.max_fee.to_bytes(8, "big") + pays
+        signature = key.schnorr_sign(hashes.tagged_hash("ledgerline/withdrawal/v2", message)).serialize().hex()
+        request = SignedRequest(
+            account=key.xonly().hex(), id=str(id), address=to, amount=amount, max_fee=price.max_fee, signature=signature
+        )
+        # It is sent by a later step, and so only after this is committed.
+        self.advance(order, "signed", request=json.dumps(request.to_dict()))
+
+    def send(self, order):
+        """Sending a request again is always safe, and gets its one answer however late that is."""
+        request = SignedRequest.from_dict(json.loads(order["request"]))
+        is_transfer = is_account(request.address)
+        answer = self.call(transfer if is_transfer else withdraw, body=request, final=[422])
+        if isinstance(answer, Problem):
+            self.advance(order, "new" if answer.code in PASSING_REFUSALS else "failed", result=answer.code)
+        else:
+            self.book(f"order {order['number']}", order["user"], -(request.amount + answer.fee))
+            self.advance(order, "paid" if is_transfer else "accepted")
+
+    def follow(self, order):
+        request = json.loads(order["request"])
+        payment = self.call(withdrawal, request["account"], request["id"])
+        if payment.status == "settled" and not payment.orphaned:
+            self.advance(order, "paid", result=f"{payment.txid}:{payment.vout}")
+
+
+def is_account(recipient):
+    """Orders name accounts in lower-case hex. People should see the checksummed form."""
+    return len(recipient) == 64 and all(digit in "0123456789abcdef" for digit in recipient)
+
+
+def script_of(recipient):
+    """What is signed for a recipient. For an account, that is the memo of a deposit to it."""
+    if is_account(recipient):
+        return bytes.fromhex("6a234c4c01" + recipient)
+    try:
+        return script.address_to_scriptpubkey(recipient).data
+    except EmbitError:
+        return None
+
+
+if __name__ == "__main__":
+    Bridge(Path(sys.argv[1]), sys.argv[2:]).run()

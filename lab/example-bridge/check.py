@@ -1,0 +1,243 @@
+"""Runs bridge.py against a devnet, kills it at the worst moments, and checks its books. Usage: check.py CUSTODY
+
+A proxy stands between the bridge and each gateway, so that the bridge needs no hooks for this.
+"""
+
+import collections
+import contextlib
+import http.server
+import json
+import os
+import sqlite3
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import devnet as devnets
+import httpx
+from embit import ec, networks, script
+
+LIFETIME_S = 6
+PARAMETERS = f"""block_interval_ms=250 confirmation_depth=3 grace_blocks=4 pool_coins=40 fee_cover_percent=125
+    seasoning_blocks=6 request_lifetime_s={LIFETIME_S}"""
+OPTIONS = ["--signers=4", "--spares=2", "--gateways=2", "--coins=60", *(f"--set={it}" for it in PARAMETERS.split())]
+PATIENCE_S = 120
+
+
+def eventually(what, look):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := look()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.1)
+    return found
+
+
+class Victim:
+    """The bridge's process, which is started again whenever it is killed."""
+
+    def __init__(self, folder, gateways):
+        self.folder, self.urls = folder, [self.proxy(gateway) for gateway in gateways]
+        # What happens to the bridge at its next requests, and how often each thing has happened.
+        self.faults, self.seen, self.lock = collections.deque(), collections.Counter(), threading.Lock()
+        self.pages = set()
+        self.start()
+
+    def start(self):
+        command = [sys.executable, "-B", Path(__file__).with_name("bridge.py"), self.folder, *self.urls]
+        self.process = subprocess.Popen(command, env=os.environ | {"NO_PROXY": "127.0.0.1"})
+
+    def kill(self, fault, down_s=0):
+        with self.lock:
+            self.seen[fault] += 1
+            assert self.process.poll() is None, "the bridge has crashed"
+            self.process.kill()
+            self.process.wait()
+            time.sleep(down_s)
+            self.start()
+
+    def relay(self, gateway, method, path, body):
+        """The answer to one call, or None to hang up."""
+        fault = self.faults.popleft() if method == "POST" and self.faults else None
+        if fault == "killed before sending":
+            return self.kill(fault)
+        if fault == "down until it expires unsent":
+            return self.kill(fault, LIFETIME_S + 1)
+        answer = httpx.request(method, gateway + path, content=body, trust_env=False)
+        if method == "POST":
+            self.seen[answer.json().get("code", "accepted")] += 1
+        if fault == "killed before the answer":
+            return self.kill(fault)
+        if fault == "down until it would have expired":
+            return self.kill(fault, LIFETIME_S + 1)
+        if fault == "answer lost":
+            self.seen[fault] += 1
+            return httpx.Response(502, text="Bad Gateway")
+        if fault == "killed as the answer arrives":
+            threading.Timer(0.002, self.kill, [fault]).start()
+        if "after=" in path and answer.json().get("items") and (path not in self.pages):
+            self.pages.add(path)
+            threading.Timer(0.002, self.kill, ["killed as a page arrives"]).start()
+        return answer
+
+    def proxy(self, gateway):
+        victim = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                with contextlib.suppress(OSError, httpx.HTTPError):
+                    if answer := victim.relay(gateway, self.command, self.path, body):
+                        self.send_response(answer.status_code)
+                        self.end_headers()
+                        self.wfile.write(answer.content)
+
+            do_POST = do_GET
+
+            def log_message(self, *_):
+                pass
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def rows(self, query):
+        with contextlib.closing(sqlite3.connect(self.folder / "bridge.db")) as db:
+            try:
+                return db.execute(query).fetchall()
+            except sqlite3.OperationalError:  # Its tables do not exist yet.
+                return []
+
+
+class Story:
+    def __init__(self, devnet):
+        self.devnet, self.folder, self.orders = devnet, devnet.folder / "bridge", []
+        keys = {user: ec.PrivateKey(os.urandom(32)) for user in ("alice", "bob", "carol")}
+        self.accounts = {user: key.xonly().hex() for user, key in keys.items()}
+        self.folder.mkdir()
+        (self.folder / "users.json").write_text(json.dumps({user: key.secret.hex() for user, key in keys.items()}))
+        (self.folder / "orders.jsonl").touch()
+        self.bridge = Victim(self.folder, devnet.manifest()["gateways"])
+
+    def shown_address(self):
+        notes = self.bridge.rows("SELECT value FROM notes WHERE name = 'deposit_address'")
+        return notes and json.loads(notes[0][0])["address"]
+
+    def deposit(self, user, amount, address):
+        coin = {"script": script.address_to_scriptpubkey(address).data.hex(), "amount": amount}
+        memo = {"script": "6a234c4c01" + self.accounts[user], "amount": 0}
+        return self.devnet.ledger("sim_pay", [coin, memo], True)["txid"]
+
+    def await_entry(self, cause):
+        eventually(cause, lambda: self.bridge.rows(f"SELECT 1 FROM entries WHERE cause LIKE '{cause}%'"))
+
+    def order(self, user, amount, to=None, ends="paid"):
+        to = to or script.p2wpkh(ec.PrivateKey(os.urandom(32)).get_public_key()).address(networks.NETWORKS["regtest"])
+        self.orders.append({"user": user, "to": to, "amount": amount, "ends": ends})
+        with open(self.folder / "orders.jsonl", "a") as file:
+            print(json.dumps(self.orders[-1]), file=file)
+
+    def await_orders(self, *states):
+        done = f"SELECT 1 FROM orders WHERE state IN {('paid', 'failed', *states)}"
+        eventually("the orders", lambda: len(self.bridge.rows(done)) == len(self.orders))
+
+    def release(self, txid, members):
+        """Has these members' custodians vote to release a held deposit."""
+        net = self.devnet.folder / "net"
+
+        def motion(*words):
+            command = [self.devnet.binary, "motion", *words, "--json"]
+            run = subprocess.run(command, cwd=net, capture_output=True, text=True)
+            assert run.returncode == 0, run.stderr
+            return json.loads(run.stdout)
+
+        eventually("its move", lambda: self.devnet.get(f"deposits?txid={txid}")["items"][0]["releasable"])
+        id = motion("new", "release", f"{txid}:0", "--out=late.motion")["id"]
+        for member in members:
+            key = [f"--key=custodians/{member}.key", "--passphrase-file=custodians/passphrase"]
+            motion("approve", "late.motion", f"--id={id}", f"--out={member}.approval", *key)
+        motion("submit", *(f"{member}.approval" for member in members))
+
+    def play(self):
+        devnet, faults, accounts = self.devnet, self.bridge.faults, self.accounts
+        old = eventually("an address", self.shown_address)
+        self.await_entry("deposit " + self.deposit("alice", 5_000_000, old))
+        self.deposit("bob", 3_000_000, old)
+        # Each of these meets a transfer and a withdrawal. The first orders also wait for seasoning.
+        for fault in ("killed before sending", "killed before the answer", "answer lost", "killed as the answer arrives"):
+            for to in (accounts["carol"], None):
+                faults.append(fault)
+                self.order("alice", 100_000 + len(self.orders), to)
+                self.await_orders("accepted")
+
+        devnet.custody("rotate", "--members=s3-s6")
+        for fault in ("down until it would have expired", "down until it expires unsent"):
+            faults.append(fault)
+            self.order("carol", 20_000 + len(self.orders))
+            self.await_orders("accepted")
+        for user in accounts:
+            self.order(user, 30_000)
+        self.order("alice", 10**12, ends="failed")
+        self.order("alice", 1, ends="failed")
+        self.order("alice", 30_000, "no address", ends="failed")
+
+        new = eventually("the new address", lambda: self.shown_address() != old and self.shown_address())
+        eventually("the retirement", lambda: devnet.get("epochs")["items"][0]["state"] == "retired")
+        late, timely = self.deposit("bob", 700_000, old), self.deposit("carol", 900_000, new)
+        self.await_entry(f"deposit {timely}")
+        eventually("the late deposit", lambda: self.bridge.rows("SELECT 1 FROM held"))
+        assert not self.bridge.rows(f"SELECT 1 FROM entries WHERE cause LIKE 'deposit {late}%'")
+        self.release(late, ["s3", "s4", "s5"])
+        self.await_entry(f"deposit {late}")
+
+        devnet.signal(["g1"], 9)
+        devnet.gateway = devnet.manifest()["gateways"][1]
+        self.order("bob", 40_000, accounts["alice"])
+        self.order("bob", 50_000)
+        self.await_orders()
+        self.await_entry("transfer 4")
+
+    def check(self):
+        """The ledger and the federation's balances are the judges, and not the bridge's own account of things."""
+        assert self.bridge.rows("SELECT state FROM orders ORDER BY number") == [(it["ends"],) for it in self.orders]
+        paid = [order for order in self.orders if order["ends"] == "paid"]
+        transfers = [(self.accounts[it["user"]], it["to"], it["amount"]) for it in paid if len(it["to"]) == 64]
+        assert [(it["account"], it["to"], it["amount"]) for it in self.devnet.get("transfers")["items"]] == transfers
+        withdrawals = [order for order in paid if len(order["to"]) != 64]
+        assert len(self.devnet.get("withdrawals")["items"]) == len(withdrawals)
+        taken = {it["txid"]: it["hex"] for it in self.devnet.ledger("sim_submissions", 0, 10_000) if it["accepted"]}
+        for order in withdrawals:
+            output = order["amount"].to_bytes(8, "little") + script.address_to_scriptpubkey(order["to"]).serialize()
+            assert sum(transaction.count(output.hex()) for transaction in taken.values()) == 1, order
+
+        books = dict(self.bridge.rows("SELECT user, SUM(amount) FROM entries GROUP BY user"))
+        assert books == {user: self.devnet.get(f"accounts/{key}")["balance"] for user, key in self.accounts.items()}
+        seen = self.bridge.seen
+        assert not self.bridge.faults and seen["expired"] and seen["dust"] and seen["killed as a page arrives"], seen
+        print(f"{len(transfers)} transfers and {len(withdrawals)} withdrawals, each paid once; the books are right")
+        print(dict(seen))
+
+
+def main(binary):
+    with devnets.running(binary, *OPTIONS) as devnet:
+        # The bridge imports this.
+        generator = Path(sys.executable).with_name("openapi-python-client")
+        schema = devnet.folder / "openapi.json"
+        schema.write_text(json.dumps(devnets.call(f"{devnet.gateway}/openapi.json")))
+        options = ["--meta=none", "--fail-on-warning", f"--path={schema}", f"--output-path={devnet.folder}/custody_api"]
+        subprocess.run([generator, "generate", *options], check=True)
+        os.environ["PYTHONPATH"] = str(devnet.folder)
+
+        story = Story(devnet)
+        try:
+            story.play()
+            story.check()
+        finally:
+            with story.bridge.lock:
+                story.bridge.process.kill()
+                story.bridge.process.wait()
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]).resolve())
