@@ -8,7 +8,7 @@ use follower::{Error, Federation, Options, audit};
 
 use crate::site::{Site, eventually, until};
 
-fn report(state: &State) -> Report {
+pub fn report(state: &State) -> Report {
     Report {
         position: state.position(),
         observation: Observation { tip: Height(0), fee_rate: FeeRate(1) },

@@ -7,6 +7,8 @@ mod anchor;
 mod archive;
 mod audit;
 mod dissent;
+mod forger;
+mod forks;
 mod member;
 mod restart;
 mod site;

@@ -51,13 +51,21 @@ pub struct Site {
     pub founder: Member,
     pub depositor: Secret,
     pub writer: Writer,
-    key: ReplicaKey,
+    pub key: ReplicaKey,
     ports: service::Ports,
     folder: TempDir,
 }
 
 impl Site {
     pub fn new() -> Self {
+        Self::with(Params {
+            snapshot_interval: SNAPSHOT_INTERVAL,
+            phase_deadline_ms: 90_000,
+            ..Params::default()
+        })
+    }
+
+    pub fn with(params: Params) -> Self {
         let (folder, ports) = (tempfile::tempdir().unwrap(), service::free_ports(3).unwrap());
         let (founder, key) = (Member::new("founder"), ReplicaKey::generate());
         let depositor = Secret::generate(&mut rand::thread_rng());
@@ -66,11 +74,7 @@ impl Site {
         let charter = Charter {
             rules: federation::RULES,
             network: Network::Regtest,
-            params: Params {
-                snapshot_interval: SNAPSHOT_INTERVAL,
-                phase_deadline_ms: 90_000,
-                ..Params::default()
-            },
+            params,
             balances: Some(balances),
             replicas: vec![genesis::Replica {
                 name: "b1".into(),

@@ -8,6 +8,7 @@ mod ledger;
 mod lying_gateway;
 mod lying_replica;
 mod vaults;
+mod volumes;
 
 use ::ledger::sim::{self, Sim};
 use anyhow::{Context, Result, bail, ensure};
