@@ -67,6 +67,7 @@ fn main() -> ExitCode {
             (None, FaultProfile::PatientLedger) => Scenario::patient_ledger(seed),
             (None, FaultProfile::Priced) => Scenario::priced(seed),
             (None, FaultProfile::Amendments) => Scenario::amendments(seed),
+            (None, FaultProfile::Braked) => Scenario::braked(seed),
             (None, FaultProfile::Greedy) => Scenario::greedy(seed),
         };
         let outcome = simulator::run(scenario, trace);

@@ -71,6 +71,11 @@ fn the_first_seeds_with_amendments_keep_every_promise() {
     (0..16).into_par_iter().map(Scenario::amendments).for_each(passes);
 }
 
+#[test]
+fn the_first_seeds_keep_to_the_outflow_limit_and_the_pause() {
+    (0..12).into_par_iter().map(Scenario::braked).for_each(passes);
+}
+
 fn passes(scenario: Scenario) {
     let seed = scenario.seed;
     let failures = run(scenario, Trace::Off).failures;

@@ -12,6 +12,7 @@ use sha2::{Digest, Sha256};
 use threshold::keygen::GroupKey;
 
 use super::{
+    brake::Brake,
     charges::Charges,
     failure::{Check, Failure, require},
     spending::Spending,
@@ -105,13 +106,16 @@ impl Auditor {
         self.counts.entries += entries.len() as u64;
         self.counts.junk_entries += (block.entries.len() - entries.len()) as u64;
         let (params, rate) = (self.state.params().clone(), self.state.price_rate());
+        let brake = Brake::of(&self.state);
         let events =
             Arc::make_mut(&mut self.state).apply(&block.hash, Timestamp(block.timestamp_ms), entries);
         if self.state.is_snapshot_due() {
             let (checkpoint, _) = Snapshot { state: Arc::clone(&self.state), hash: block.hash }.encode();
             self.snapshots.insert(checkpoint.position, checkpoint);
         }
-        self.check(&events, &params, rate).map_err(|reason| Failure::at(position, reason))
+        self.check(&events, &params, rate)
+            .and(brake.check(&params, &events, &self.state))
+            .map_err(|reason| Failure::at(position, reason))
     }
 
     /// Adds up every account and coin afresh, which is too slow to do at each block. A dispute that has passed does no

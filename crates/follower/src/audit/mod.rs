@@ -4,6 +4,7 @@
 //! [`Auditor`] then checks what the state machine did, from the outside.
 
 mod auditor;
+mod brake;
 mod charges;
 mod failure;
 mod spending;

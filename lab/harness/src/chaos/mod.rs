@@ -7,6 +7,7 @@
 //! The greedy profile has no script: its parties attack throughout, and every honest request must be accepted.
 //! A seed fixes the faults, the liars and the load. It cannot fix the system's timing.
 
+mod brake;
 mod faults;
 mod greedy;
 mod handover;
@@ -133,6 +134,9 @@ pub async fn run(
     let endure = async {
         match &greed {
             Some(greed) => greed.endure(&world, plan).await,
+            None if plan.profile == FaultProfile::Braked => {
+                world.braking(plan, world.endure(plan, &mut script)).await
+            }
             None => world.endure(plan, &mut script).await,
         }
     };
@@ -162,6 +166,9 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
             Options { spare_replicas: options.spare_replicas.max(plan.handovers), ..options.clone() },
             plan,
         );
+    }
+    if plan.profile == FaultProfile::Braked {
+        return (brake::with_limit(options), plan);
     }
     if !plan.profile.is_hostile_ledger() {
         let regions = options.regions || plan.profile == FaultProfile::ThinLinks;
@@ -231,6 +238,9 @@ impl World {
             report.failures.extend(failures);
         }
         report.judge(&history);
+        if plan.profile == FaultProfile::Braked {
+            report.failures.extend(brake::missed(&history));
+        }
         if plan.profile.is_hostile_ledger() {
             let breaches = hostile::judge(&history, &lock(&self.upsets_us));
             report.failures.extend(breaches.iter().map(ToString::to_string));

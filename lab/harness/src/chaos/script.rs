@@ -81,6 +81,9 @@ pub enum FaultProfile {
     Greedy,
     /// The classic faults, while each handover's vote also replaces a replica and changes the fee.
     Amendments,
+    /// The classic faults, while accounts transfer, one that has split itself presses on the outflow limit, and
+    /// members pause and unpause.
+    Braked,
 }
 
 /// What can go wrong.
@@ -152,7 +155,7 @@ impl FaultProfile {
     /// The kinds that it draws from.
     pub(super) fn kinds(self) -> Vec<Kind> {
         match self {
-            Self::Classic | Self::ThinLinks | Self::Amendments => {
+            Self::Classic | Self::ThinLinks | Self::Amendments | Self::Braked => {
                 let all = <Kind as clap::ValueEnum>::value_variants().iter().copied();
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }

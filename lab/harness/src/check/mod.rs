@@ -5,6 +5,7 @@
 
 mod amendments;
 pub(crate) mod books;
+mod brake;
 mod coins;
 mod deposits;
 mod keys;
@@ -31,7 +32,8 @@ pub enum Promise {
     P2,
     /// A deposit is credited exactly once, less its fee, after the confirmation depth, or held and reported.
     P3,
-    /// An accepted withdrawal is paid, in order, and its account pays the price.
+    /// An accepted withdrawal is paid, in order, and its account pays the price. So is a transfer, and neither is
+    /// accepted against the outflow limit or a pause.
     P4,
     /// Nothing reveals a signing key.
     P5,
@@ -63,7 +65,14 @@ pub fn check(history: &History) -> Vec<Violation> {
         (Promise::P3, [deposits::check(history, &terms), prices::check_deposits(history, &terms)].concat()),
         (
             Promise::P4,
-            [withdrawals::check(history, &ledger), prices::check_withdrawals(history, &terms)].concat(),
+            [
+                withdrawals::check(history, &ledger),
+                prices::check_withdrawals(history, &terms),
+                prices::check_transfers(history, &terms),
+                brake::check_limit(history, &terms),
+                brake::check_pause(history, &ceremonies),
+            ]
+            .concat(),
         ),
         (Promise::P5, secrets::check(history, &ledger, &ceremonies)),
     ];

@@ -148,6 +148,35 @@ fn further_vbytes(params: &Params, books: Books, amount: Amount, inputs: u64) ->
     (inputs * INPUT_VBYTES + pieces).min(limit.max(inputs) * INPUT_VBYTES)
 }
 
+/// A transfer goes to the account that was signed for, and is no cheaper than a withdrawal or a deposit.
+pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
+    let (mut found, mut credited) = (Vec::new(), HashSet::new());
+    for (params, Rates(least, most), event) in events(history, terms) {
+        match event {
+            Event::DepositCredited { deposit } => credited.extend(deposit.account),
+            Event::DepositReleased { account, .. } => drop(credited.insert(*account)),
+            Event::Transferred { request, to, sequence, fee } => {
+                let opens = credited.insert(*to) && history.opening.balance(to).is_none();
+                let vbytes = 9 + request.script.len() as u64 + if opens { PAYOUT_VBYTES } else { 0 };
+                let [least, most] =
+                    [least, most].map(|rate| params.withdrawal_fee + cover(params, rate.of(vbytes)));
+                let most = most.min(request.max_fee.unwrap_or(params.withdrawal_fee));
+                if !(least..=most).contains(fee) {
+                    found.push(format!("transfer {sequence} is charged {fee}, not {least} to {most}"));
+                }
+                if request.script.as_bytes() != [&b"\x6a\x23LL\x01"[..], &to.0].concat() {
+                    found.push(format!("transfer {sequence} goes to an account that was not signed for"));
+                }
+                if opens && request.amount < params.min_deposit {
+                    found.push(format!("transfer {sequence} opens an account with only {}", request.amount));
+                }
+            }
+            _ => {}
+        }
+    }
+    found
+}
+
 /// The credits that have not waited for `seasoning_blocks` yet.
 #[derive(Default)]
 pub(super) struct YoungCredit {

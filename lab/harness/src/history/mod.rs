@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bitcoin::{Block, OutPoint, Transaction};
 use federation::{
-    Amount, Entry, Event, Genesis, Height, Key, Position, Request, Sequence, accounts::Accounts,
+    Amount, Entry, Event, Genesis, Height, Key, Position, Request, Sequence, Uptime, accounts::Accounts,
 };
 
 pub use self::waits::{ENDLESS, Wait};
@@ -60,6 +60,8 @@ pub struct LogBlock {
     pub hash: [u8; 32],
     /// Its timestamp.
     pub time_us: u64,
+    /// The log's running time, which the outflow limit refills by.
+    pub uptime: Uptime,
     /// Its well-signed entries.
     pub entries: Vec<Entry>,
     /// What the state machine made of it. To the checker these are claims.

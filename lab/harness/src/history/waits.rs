@@ -32,7 +32,7 @@ pub struct Wait {
 }
 
 impl History {
-    /// The wait of every request, in the order of the schedule.
+    /// The wait of every withdrawal, in the order of the schedule.
     pub fn waits(&self) -> Vec<Wait> {
         of(self, &Ledger::of(self))
     }
@@ -52,7 +52,7 @@ pub(crate) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
         }
     }
     let mut waits = Vec::new();
-    for exchange in &history.exchanges {
+    for exchange in history.exchanges.iter().filter(|it| it.request.payee().is_none()) {
         let scheduled_us = exchange.scheduled_us;
         let since =
             |time_us: Option<u64>| time_us.map_or(ENDLESS, |it| it.saturating_sub(scheduled_us) as f64 / 1e3);

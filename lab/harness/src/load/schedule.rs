@@ -8,7 +8,7 @@ use std::{
 
 use bitcoin::{Address, Network, PubkeyHash, ScriptBuf, ScriptHash, WPubkeyHash, WScriptHash, hashes::Hash};
 use federation::{Amount, Digest, Key, Request, RequestId, State, Timestamp};
-use gateway::api::SignedRequest;
+use gateway::api::{AccountName, Recipient, SignedRequest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
@@ -87,12 +87,15 @@ pub fn quoted(request: Request, state: &State) -> Request {
 impl Pen {
     /// The request as the API takes it.
     pub fn sign(&self, request: &Request) -> SignedRequest {
-        let address = Address::from_script(&request.script, self.network).expect("the script is standard");
+        let to: &dyn Recipient = match request.payee() {
+            Some(payee) => &AccountName(payee),
+            None => &Address::from_script(&request.script, self.network).expect("the script is standard"),
+        };
         SignedRequest::with_id(
             &self.federation,
             &self.secret,
             request.id,
-            &address,
+            to,
             request.amount,
             request.max_fee,
         )

@@ -118,7 +118,14 @@ fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
     kept.clock_offset_us = Some(kept.clock_offset_us.map_or(offset_us, |least| least.min(offset_us)));
     // The founding ceremony is bound to the first block.
     if !entries.is_empty() || !events.is_empty() || block.height == 1 {
-        kept.blocks.push(LogBlock { position: state.position(), hash: block.hash, time_us, entries, events });
+        kept.blocks.push(LogBlock {
+            position: state.position(),
+            hash: block.hash,
+            time_us,
+            uptime: state.uptime(),
+            entries,
+            events,
+        });
     }
 }
 

@@ -18,6 +18,7 @@ use federation::{
 };
 use follower::Federation;
 use futures::future::try_join_all;
+use gateway::api::{AccountName, Recipient};
 use gateway::api::{DepositStatus, SignedRequest};
 use tokio::task::{JoinSet, block_in_place};
 
@@ -163,7 +164,9 @@ impl Recorder {
 
     /// Sends a request until it is decided, or patience runs out. It is recorded if its address can be read.
     pub async fn withdraw(&self, signed: &SignedRequest) -> Answer {
-        let Ok(address) = Address::from_str(&signed.address) else {
+        let payee = signed.address.parse().map(|payee: AccountName| payee.script());
+        let address = Address::from_str(&signed.address).map(|it| it.assume_checked().script_pubkey());
+        let Ok(script) = payee.or(address) else {
             return self
                 .depositor
                 .clients
@@ -173,7 +176,6 @@ impl Recorder {
                 .pop()
                 .unwrap_or(Answer::None);
         };
-        let script = address.assume_checked().script_pubkey();
         let request = Request {
             account: signed.account,
             id: signed.id,

@@ -6,7 +6,11 @@ use std::{
     time::Duration,
 };
 
-use federation::{Digest, Event, Height, Purpose, State, ceremony::Exclusion, withdrawals::Refusal};
+use federation::{
+    Digest, Event, Height, Purpose, State,
+    ceremony::Exclusion,
+    withdrawals::{Deferral, Refusal},
+};
 use follower::audit::{Auditor, Failure};
 use harness::{
     History, Promise,
@@ -72,6 +76,9 @@ impl World {
             }
             if self.scenario.is_greedy {
                 self.mind_the_honest(event);
+            }
+            if matches!(event, Event::Retired { .. }) && block.state.is_paused() {
+                self.findings.count("handovers completed in a pause");
             }
             milestone(event).into_iter().for_each(|what| self.findings.count(what));
         }
@@ -158,6 +165,7 @@ impl World {
             (settled > self.people.last_order_tip, "blocks do not settle"),
             (self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
             (self.has_amended(state), "an amendment has not been carried"),
+            (!state.is_paused(), "P4 is broken: a pause goes on that no honest member wants"),
             (self.people.undecided.is_empty(), "a request is undecided"),
             (stuck.count() == 0, "a planned transaction has not settled"),
         ];
@@ -186,7 +194,8 @@ impl World {
             );
         }
         if self.scenario.params.fee_cover_percent > 0
-            || self.faults.forked_at.is_none() && !self.scenario.amendments.is_empty()
+            || self.faults.forked_at.is_none()
+                && (self.scenario.is_braked() || !self.scenario.amendments.is_empty())
         {
             failures.extend(self.audit().err().map(|failure| format!("Audit is broken: {failure}")));
         }
@@ -329,6 +338,9 @@ fn records(branch: &Branch) -> impl Iterator<Item = LogBlock> {
 fn milestone(event: &Event) -> Option<&'static str> {
     Some(match event {
         Event::Accepted { .. } => "withdrawals accepted",
+        Event::Transferred { .. } => "transfers accepted",
+        Event::Paused => "pauses",
+        Event::Deferred { reason: Deferral::Limited, .. } => "withdrawals deferred by the limit",
         Event::Refused { reason: Refusal::FeeTooLow, .. } => "withdrawals refused for their price",
         Event::Refused { reason: Refusal::NotAvailable, .. } => "withdrawals refused for young credit",
         Event::Refused { .. } => "withdrawals refused",

@@ -2,6 +2,7 @@
 //! agenda to one of them, until the judge says that the run is over.
 
 mod amendments;
+mod brake;
 mod capacity;
 mod chain;
 mod faults;
@@ -68,6 +69,9 @@ impl World {
                 }
                 if self.scenario.is_greedy {
                     self.be_greedy();
+                }
+                if self.scenario.is_braked() {
+                    self.vote_on_pausing();
                 }
                 self.watch_progress();
                 self.after(ms(250), Due::Round);

@@ -101,6 +101,7 @@ impl World {
         match order {
             Order::Withdraw { request, pen, .. } => {
                 let request = self.choose_recipient(request);
+                let request = self.transfer_instead(request, &state);
                 let request = self.overreach(quoted(request, &state), &state);
                 let signed = pen.sign(&request);
                 let entry = request.seal(&signed.signature);

@@ -1,6 +1,7 @@
 //! All that a seed fixes before a run starts.
 
 mod amendments;
+mod braked;
 mod faults;
 mod greedy;
 mod hostile;

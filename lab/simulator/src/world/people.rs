@@ -34,6 +34,10 @@ pub(crate) struct People {
     pub next_vote: Time,
     /// When operators last saw no need to pay into the reserve, or had just done so.
     pub content_at: Time,
+    /// While honest operators want a pause: how many epochs had retired when they began to.
+    pub pausing_since: Option<usize>,
+    /// Every vote on a pause that has been signed.
+    pub pause_votes: Vec<Vec<u8>>,
 }
 
 /// One member's keys, and its newest card.
@@ -71,6 +75,8 @@ impl People {
             undecided: BTreeMap::new(),
             next_vote: Time::ZERO,
             content_at: Time::ZERO,
+            pausing_since: None,
+            pause_votes: Vec::new(),
         }
     }
 
