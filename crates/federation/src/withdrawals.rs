@@ -112,7 +112,14 @@ impl State {
         }
         match verdict {
             Ok((way, fee)) => self.accept(request, way, fee),
-            Err(Rejection::Deferred(reason)) => self.emit(Event::Deferred { request, reason }),
+            Err(Rejection::Deferred(reason)) => {
+                // Accounts can have the limit spoil their own waiting requests, which must not keep their rank. Anyone
+                // can replay a deferred request, so this counts only once.
+                if reason == Deferral::Limited && self.accounts.refusals(&request.account) == 0 {
+                    self.accounts.count_refusal(request.account);
+                }
+                self.emit(Event::Deferred { request, reason });
+            }
             Err(Rejection::Refused(reason, price)) => {
                 self.withdrawals.decided.insert(&request);
                 self.accounts.count_refusal(request.account);

@@ -61,6 +61,11 @@ fn what_does_not_fit_is_deferred_until_it_does_and_what_never_could_is_refused()
         "time in which the log stood refills nothing"
     );
     assert_eq!(world.balance(world.account()), balance);
+    assert_eq!(
+        world.state.accounts().refusals(&world.account()),
+        1,
+        "it loses its rank, but a replay adds nothing"
+    );
     world.wait(WINDOW_MS / 2);
     assert!(matches!(world.ask(&request), Some(Event::Accepted { .. })));
 }

@@ -14,7 +14,7 @@ use threshold::Secret;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Plan, World};
+use super::{Plan, World, machines::TWIN};
 use crate::{
     Answer, History, Options, Role,
     devnet::layout::{KEY_FILE, PASSPHRASE},
@@ -97,7 +97,7 @@ impl World {
     async fn pause_now_and_then(&self, mut rng: ChaCha8Rng, ended: &CancellationToken) -> Result<()> {
         let devnet = &self.machines.devnet;
         let mut identities = HashMap::new();
-        for name in devnet.names(Role::Signer) {
+        for name in devnet.names(Role::Signer).into_iter().filter(|name| name != TWIN) {
             let folder = devnet.dir().join(&name);
             let keys = SignerKeys::unlock(folder.join(KEY_FILE), Some(&folder.join(PASSPHRASE)))?;
             identities.insert(name, keys.identity);
