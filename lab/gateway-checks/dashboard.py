@@ -38,6 +38,17 @@ class Watcher:
         print(f"dashboard: {moment}")
 
 
+def pause(watcher, devnet):
+    watcher.sees("#brake", re.compile("1,000.00000000 BTC in 24 h.*Not paused.*nobody"))
+    voters = ["s1", "s2", "s3", "s4", "s5", "s6"]
+    devnet.vote_to_pause(voters)
+    watcher.sees("#brake", re.compile("Paused.*6 votes.*" + ", ".join(voters)))
+    watcher.sees("#alarms", "paused")
+    watcher.shoot("0-paused")
+    devnet.vote_to_pause(voters, "--withdraw")
+    watcher.sees("#brake", "Not paused")
+
+
 def at_rest(watcher, devnet):
     watcher.sees("#freshness", "Live")
     watcher.sees("#address", devnet.get("status")["deposit_address"])
@@ -99,6 +110,7 @@ def check(devnet, folder):
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
         watcher = Watcher(browser, devnet, folder)
         first = devnet.withdraw(devnet.request())
+        pause(watcher, devnet)
         with devnet.load(rate=30):
             at_rest(watcher, devnet)
             rotation(watcher, devnet)

@@ -42,6 +42,11 @@ class Devnet:
     def custody(self, verb, *options):
         subprocess.run([self.binary, "devnet", verb, self.folder / "net", *options], check=True)
 
+    def vote_to_pause(self, names, *options):
+        for name in names:
+            config = self.folder / "net" / name / "config.toml"
+            subprocess.run([self.binary, "pause", "--config", config, *options], check=True)
+
     def manifest(self):
         return json.loads((self.folder / "net/devnet.json").read_text())
 

@@ -14,6 +14,7 @@ import schema
 
 OPTIONS = "--signers 16 --spares 3 --coins 6000".split()
 PARAMETERS = "block_interval_ms=500 block_vbytes=40000 grace_blocks=20 phase_deadline_ms=4000 presence_ms=5000".split()
+PARAMETERS += ["outflow_limit=100000000000"]
 CHECKS = "no_fault_of_the_server,status_code_conformance,content_type_conformance,response_schema_conformance"
 FIRST_SEED = int(os.environ.get("SEED", 1))
 

@@ -8,6 +8,7 @@ use super::{Scenario, pick};
 
 impl Scenario {
     /// The same seed's scenario, with a limit that the load runs into, and credit that stays young for a while.
+    /// Half of the seeds have prices on.
     pub fn braked(seed: u64) -> Self {
         let (scenario, rng) = (Self::draw(seed), &mut ChaCha8Rng::seed_from_u64(seed));
         rng.set_stream(7);
@@ -17,8 +18,10 @@ impl Scenario {
             // What the limit or a pause holds up for longer is given up.
             request_lifetime_s: 60,
             seasoning_blocks: rng.gen_range(0..=3),
+            fee_cover_percent: pick(rng, &[0, 125]),
             ..scenario.params
         };
+        let params = Params { min_deposit: params.least_min_deposit().max(params.min_deposit), ..params };
         Self { params, withdrawals_per_s: scenario.withdrawals_per_s.max(3.0), ..scenario }
     }
 
