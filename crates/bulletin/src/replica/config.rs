@@ -88,9 +88,9 @@ impl Preset {
         };
         Timing {
             leaders,
-            pace_ms: 25,
+            pace_ms: super::trial::setting("pace").unwrap_or(25),
             idle_interval_ms: 100,
-            leader_timeout_ms,
+            leader_timeout_ms: super::trial::setting("timeout").unwrap_or(leader_timeout_ms),
             view_timeout_ms,
             max_clock_skew_ms: 1000,
         }
