@@ -82,15 +82,15 @@ pub enum Preset {
 impl Preset {
     /// The timing that it stands for.
     pub fn timing(self) -> Timing {
-        let (leaders, leader_timeout_ms, view_timeout_ms) = match self {
-            Self::OneSite => (Leaders::All, 200, 300),
-            Self::Regions => (Leaders::First, 350, 900),
+        let (leaders, pace_ms, leader_timeout_ms, view_timeout_ms) = match self {
+            Self::OneSite => (Leaders::All, 25, 200, 300),
+            Self::Regions => (Leaders::First, 50, 250, 900),
         };
         Timing {
             leaders,
-            pace_ms: super::trial::setting("pace").unwrap_or(25),
+            pace_ms,
             idle_interval_ms: 100,
-            leader_timeout_ms: super::trial::setting("timeout").unwrap_or(leader_timeout_ms),
+            leader_timeout_ms,
             view_timeout_ms,
             max_clock_skew_ms: 1000,
         }
@@ -103,7 +103,7 @@ impl Preset {
 pub enum Leaders {
     /// Every one.
     All,
-    /// The first `f + 1` of the cluster, which should be the nearest to its writers.
+    /// The first `f + 1` of the cluster, which should be the nearest to its writers. They propose early while no view fails.
     First,
 }
 

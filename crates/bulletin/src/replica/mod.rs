@@ -33,7 +33,6 @@ mod shelf;
 mod slow_clock;
 mod slow_runtime;
 mod status;
-mod trial;
 
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},

@@ -38,6 +38,9 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Observer<R> 
     type Activity = R::Activity;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
+        if let Activity::Nullification(_) = activity {
+            self.proposer.view_failed(activity.view());
+        }
         match &activity {
             Activity::Notarization(_) | Activity::Nullification(_) => {
                 let mut clock = lock(&self.clock);

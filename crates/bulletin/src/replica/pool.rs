@@ -201,11 +201,6 @@ impl Pool {
         }
     }
 
-    /// The first entry of each queue that is sure of its turn.
-    pub fn firsts(&self) -> [Option<Hash>; 2] {
-        [CONTROL, BULK].map(|queue| self.queues[queue].entries().next().copied())
-    }
-
     pub fn queued_bytes(&self) -> usize {
         self.queues.iter().map(Queue::bytes).sum()
     }

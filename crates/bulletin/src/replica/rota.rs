@@ -4,19 +4,17 @@
 //! detect it. That takes no more than `f + 1` leaders, of which one is honest. Across regions a far leader's turn is the
 //! slowest of the round, and so sets the longest waits; there the turns go to the first `f + 1` replicas.
 
-use std::{num::NonZeroU32, time::Duration};
-
 use commonware_consensus::{
     simplex::{
         elector::{Config, Elector, Scheduled, Terms},
         scheme::ed25519::Scheme,
     },
-    types::{Participant, Round, TermLength, ViewDelta},
+    types::{Participant, Round},
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
 
-use super::{Leaders, trial::setting};
+use super::Leaders;
 use crate::{Cluster, InvalidCluster, certificate::participants};
 
 /// Once in this many views everyone has a turn, or an entry that reached no leader would wait for ever.
@@ -58,18 +56,10 @@ impl Elector<Scheme> for Rota {
     type Mode = Scheduled;
 
     fn terms(&self) -> Terms {
-        let Some(length) = setting("term").and_then(|views| NonZeroU32::new(views as u32)) else {
-            return Terms::rotating();
-        };
-        let ahead = ViewDelta::new(setting("ahead").unwrap_or(0));
-        Terms::stable(TermLength::new(length), Duration::from_secs(2), ahead)
+        Terms::rotating()
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
-        if setting("term").is_some() {
-            let term = round.view().term_index(self.terms().length()).max(1) - 1;
-            return self.replicas[(term % self.leaders) as usize];
-        }
         self.replicas[self.place(round.view().get())]
     }
 }

@@ -69,6 +69,22 @@ async fn four_regions_go_on_without_one() {
     load.check(&net).await;
 }
 
+/// The second leader's blocks reach only the first, which builds on them early. Such a block fails with its parent.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn across_regions_a_leader_that_shows_its_blocks_only_to_the_next_cannot_spoil_all_of_that_ones() {
+    let (mut net, to_the_voters) = (Testnet::new(4), Route::new(0));
+    divert(&mut net, |a, b| (a.min(b) == 1).then(|| to_the_voters.clone()));
+    net.setups.iter_mut().for_each(|setup| setup.config.preset = Preset::Regions);
+    net.start_all();
+    let load = Load::start(&net.cluster).await;
+    // Leaders propose early only after a run of views without a failure.
+    load.flows(100).await;
+    to_the_voters.cut(true);
+    load.flows(10).await;
+    to_the_voters.cut(false);
+    load.check(&net).await;
+}
+
 /// A leader that never gets an entry is one that censors it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn across_regions_an_entry_passes_a_leader_that_leaves_it_out_within_a_few_blocks() {
