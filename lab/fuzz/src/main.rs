@@ -9,6 +9,9 @@ mod targets;
 
 // The ideal members and ledger of the state machine's own tests, which check the books and P1 after every block.
 #[allow(dead_code)]
+#[path = "../../../crates/federation/tests/federation/history.rs"]
+mod history;
+#[allow(dead_code)]
 #[path = "../../../crates/federation/tests/federation/members.rs"]
 mod members;
 #[allow(dead_code)]

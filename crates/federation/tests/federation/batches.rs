@@ -1,6 +1,7 @@
 //! When a batch closes.
 
 use federation::{Params, Request, RequestId, Timestamp};
+use rand::Rng;
 
 use crate::world::{BTC, World};
 
@@ -20,7 +21,7 @@ fn after_a_payout(coins: usize, ago_ms: u64) -> World {
 /// Returns how long after the last block it is due.
 fn open(world: &mut World, id_ms: i64) -> u64 {
     let last_block = world.state.now();
-    let id = RequestId::new(Timestamp(last_block.0.saturating_add_signed(id_ms)), rand::random());
+    let id = RequestId::new(Timestamp(last_block.0.saturating_add_signed(id_ms)), world.rng.r#gen());
     let request = Request { id, ..world.request(10_000) };
     world.post(&request);
     world.step_by(25);

@@ -50,7 +50,8 @@ fn run_each_seed(run: impl Fn(u64) + Sync + RefUnwindSafe) {
     };
     let failed: Vec<u64> = thread::scope(|scope| {
         let count = thread::available_parallelism().unwrap().get().min(16);
-        let workers: Vec<_> = (0..count).map(|_| scope.spawn(work)).collect();
+        let named = || thread::Builder::new().name(thread::current().name().unwrap().into());
+        let workers: Vec<_> = (0..count).map(|_| named().spawn_scoped(scope, work).unwrap()).collect();
         workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
     });
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());

@@ -1,16 +1,21 @@
-//! The rules' version, and the recorded log that pins what it means.
+//! The rules' version, and the recording that pins what it means.
 
-use std::{fs, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    env, fs,
+    process::Command,
+};
 
 use federation::{
-    Basis, Entry, FeeRate, Genesis, Height, Params, RULES, Request, Rules, State, Statement, Timestamp,
-    accounts::Accounts, genesis::BadGenesis, governance::Action, rules::OtherRules, settlement::Memo,
+    Basis, Digest, FeeRate, Genesis, Height, Params, RULES, Request, Rules, Statement, genesis::BadGenesis,
+    governance::Action, rules::OtherRules, settlement::Memo,
 };
 use rand::Rng;
-use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
-use crate::world::{BTC, World, hash_at, sats};
+use crate::{
+    history::PLAYED,
+    world::{BTC, World, sats},
+};
 
 #[test]
 fn a_genesis_file_or_a_snapshot_of_other_rules_is_refused() {
@@ -24,53 +29,57 @@ fn a_genesis_file_or_a_snapshot_of_other_rules_is_refused() {
     assert!(world.state.restore(&[&postcard::to_stdvec(&next).unwrap(), rest].concat()).is_err());
 }
 
-#[derive(Serialize, Deserialize)]
-struct Recording {
-    genesis: String,
-    balances: Vec<u8>,
-    log: Vec<(Timestamp, Vec<Vec<u8>>)>,
-    /// The start of the hash of the whole state, after each block.
-    states: Vec<[u8; 8]>,
-}
-
-impl Recording {
-    fn path() -> PathBuf {
-        PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/rules-{RULES}.recording"))
-    }
-
-    fn replay(&self) -> impl Iterator<Item = [u8; 8]> {
-        let genesis = Genesis::parse(&self.genesis).expect("the genesis file's format is part of the rules");
-        let opening = Accounts::opening(genesis.charter.balances.as_ref().unwrap(), &self.balances[..]);
-        let mut state = State::new(&genesis, opening.unwrap());
-        self.log.iter().map(move |(time, entries)| {
-            let entries: Vec<_> = entries.iter().flat_map(|bytes| Entry::open(bytes, &genesis.id)).collect();
-            state.apply(&hash_at(*time), *time, &entries);
-            *Sha256::digest(state.snapshot()).first_chunk().unwrap()
-        })
-    }
-}
-
-/// With `RECORD_RULES=1` it first records the log of a version that has none. It never replaces one.
+/// Plays all the other tests again, and compares every history with the recording. `RECORD_RULES=1` replaces that.
 #[test]
-fn the_recorded_log_gives_the_recorded_states() {
-    let path = Recording::path();
-    if std::env::var_os("RECORD_RULES").is_some() && !path.exists() {
-        let World { genesis, balances, log, .. } = a_short_life();
-        let mut recording = Recording { genesis, balances, log, states: Vec::new() };
-        recording.states = recording.replay().collect();
-        fs::write(&path, postcard::to_stdvec(&recording).unwrap()).unwrap();
+fn the_recorded_logs_give_the_recorded_states() {
+    let path = format!("{}/tests/rules-{RULES}.recording", env!("CARGO_MANIFEST_DIR"));
+    let played = play_every_history();
+    if env::var_os("RECORD_RULES").is_some() {
+        fs::write(&path, played.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap();
     }
-    let advice = "see \"Changing the rules\" in CONTRIBUTING.md";
-    let bytes = fs::read(&path).unwrap_or_else(|_| panic!("version {RULES} has no recorded log: {advice}"));
-    let recording: Recording = postcard::from_bytes(&bytes).unwrap();
-    for (position, (replayed, recorded)) in (1..).zip(recording.replay().zip(&recording.states)) {
-        assert!(replayed == *recorded, "block {position} no longer does what version {RULES} did: {advice}");
-    }
+    let recorded: BTreeSet<String> =
+        fs::read_to_string(&path).unwrap_or_default().lines().map(Into::into).collect();
+    let tests: BTreeSet<_> =
+        played.symmetric_difference(&recorded).flat_map(|line| line.split(' ').next()).collect();
+    assert!(
+        tests.is_empty(),
+        "{} tests have not played what version {RULES} recorded, so they or the rules have changed: {:#?}\n\
+         See \"Changing the rules\" in CONTRIBUTING.md before you run \
+         `RECORD_RULES=1 cargo test -p federation the_recorded_log`.",
+        tests.len(),
+        tests.iter().take(10).collect::<Vec<_>>()
+    );
 }
 
-/// Keeps the script in working order for whoever has to record it next.
+/// A line for each test: its name, and one digest of all its worlds, in whatever order they ended.
+fn play_every_history() -> BTreeSet<String> {
+    let file = format!("{}/histories-{}", env!("CARGO_TARGET_TMPDIR"), std::process::id());
+    fs::write(&file, "").unwrap();
+    // With one thread, tests would run on the main one, which has not their name.
+    let threads = std::thread::available_parallelism().unwrap().get().max(2);
+    let mut tests = Command::new(env::current_exe().unwrap());
+    tests.args(["--quiet", "--skip=the_recorded_logs", &format!("--test-threads={threads}")]);
+    let output = tests
+        .env(PLAYED, &file)
+        .env_remove("CHAOS_SEEDS")
+        .env_remove("SEASONING_HISTORIES")
+        .output()
+        .unwrap();
+    let lines = fs::read_to_string(&file).unwrap();
+    fs::remove_file(file).unwrap();
+    assert!(output.status.success(), "other tests fail, so nothing is compared or recorded");
+
+    let mut digests = BTreeMap::<&str, BTreeSet<&str>>::new();
+    for (test, digest) in lines.lines().flat_map(|line| line.split_once(' ')) {
+        digests.entry(test).or_default().insert(digest);
+    }
+    assert!(!digests.is_empty());
+    let line = |(test, digests)| format!("{test} {:.16}", Digest::of("test/histories", &digests).to_string());
+    digests.into_iter().map(line).collect()
+}
+
 #[test]
-fn the_script_of_the_recording_plans_every_kind_of_transaction() {
+fn a_short_life_plans_every_kind_of_transaction() {
     let world = a_short_life();
     let purposes: Vec<_> = world.planned().map(|planned| format!("{:?}", planned.purpose)).collect();
     for purpose in ["Payout", "Sweep", "Split", "Child", "Move"] {

@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use threshold::Secret;
 
-use crate::members::Member;
+use crate::{history::History, members::Member};
 
 pub const BTC: u64 = 100_000_000;
 pub const STEP_MS: u64 = 25;
@@ -70,6 +70,7 @@ pub struct World {
     pub unsigned: BTreeSet<Epoch>,
     /// Whether a retired epoch's operators switch off, for good.
     pub operators_leave: bool,
+    history: History,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
     next_paid: Sequence,
@@ -122,6 +123,7 @@ impl World {
             market: FeeRate(1),
             unsigned: BTreeSet::new(),
             operators_leave: false,
+            history: History::default(),
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
             next_paid: Sequence(0),
@@ -162,6 +164,7 @@ impl World {
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
         let events = self.state.apply(&hash_at(self.now), self.now, &entries);
+        self.history.add_block(&outbox, &events, &self.state);
         self.log.push((self.now, outbox));
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.apply(&hash_at(self.now), self.now, &entries).len(), events.len());
