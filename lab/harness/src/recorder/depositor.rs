@@ -21,6 +21,8 @@ pub(super) struct Depositor {
     pub(super) ledger: Sim,
     pub(super) state: watch::Receiver<Arc<State>>,
     pub(super) exchanges: Mutex<Vec<Exchange>>,
+    /// How long after its time each scheduled request was signed, and handed to the client.
+    pub(super) schedule_lags_ms: Mutex<Vec<f64>>,
 }
 
 impl Depositor {
@@ -29,6 +31,8 @@ impl Depositor {
             Order::Withdraw { request, pen, repeat } => {
                 let request = quoted(request, &self.state.borrow());
                 let signed = pen.sign(&request);
+                let lag_us = service::now_us().saturating_sub(scheduled_us);
+                lock(&self.schedule_lags_ms).push(lag_us as f64 / 1e3);
                 self.withdraw(request, &signed, scheduled_us, repeat, habits).await;
             }
             Order::Deposit { account, amount, stale } => {

@@ -73,6 +73,7 @@ impl Recorder {
                 ledger: devnet.ledger().clone(),
                 state: states.clone(),
                 exchanges: Mutex::default(),
+                schedule_lags_ms: Mutex::default(),
             }),
             log: kept,
             ledger: Arc::default(),
@@ -234,6 +235,11 @@ impl Recorder {
         Ok(Load::start(schedule, move |time_us, order| {
             Arc::clone(&depositor).carry_out(time_us, order, habits)
         }))
+    }
+
+    /// How late the load generator handed each request to its client.
+    pub fn schedule_lags_ms(&self) -> Vec<f64> {
+        lock(&self.depositor.schedule_lags_ms).clone()
     }
 
     /// Waits until all that has been accepted is settled, and gives the history. The ledger must be mining.

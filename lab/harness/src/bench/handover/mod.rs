@@ -141,7 +141,9 @@ pub struct Report {
     /// The most that one of them has received, divided by the log's bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replica_received_per_log_byte: Option<f64>,
-    /// How late the load generator was with its sends. It is part of the waits.
+    /// How late the load generator handed its requests to the client.
+    pub schedule_lag_p99_ms: f64,
+    /// How late they were sent, which adds their time in the client's own queue. It is part of the waits.
     pub send_lag_p99_ms: f64,
     /// The latest that it was.
     pub send_lag_max_ms: f64,
@@ -231,6 +233,7 @@ pub async fn run(
         replicas,
         replica_received_per_log_byte: most_received
             .map(|bytes| figures::rounded(bytes as f64 / log.log_bytes as f64)),
+        schedule_lag_p99_ms: super::percentile(recorder.schedule_lags_ms().into_iter(), 99),
         send_lag_p99_ms: super::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 99),
         send_lag_max_ms: super::percentile(run.waits.iter().map(|wait| wait.send_lag_ms), 100),
         retries: count_retries(&history),
