@@ -3,34 +3,73 @@
 use std::fs;
 
 use crate::founders::Founders;
+use crate::machine::{Machine, eventually};
 
 const BOB: usize = 1;
 const CAROL: usize = 2;
+const DAVE: usize = 3;
+
+async fn wipe(machine: &mut Machine, role: &'static str) {
+    machine.kill(role).await;
+    fs::remove_dir_all(machine.file(&format!("{role}-data"))).unwrap();
+    machine.start(role);
+}
 
 #[tokio::test]
-async fn new_nodes_start_from_a_bookmark_and_the_log_answers_for_an_older_request() {
+async fn the_first_volume_is_archived_and_pruned_and_nodes_that_lack_it_come_back() {
     let mut founders = Founders::found_with("--set snapshot_interval=100").await;
     founders.assert_pays().await;
     let paid = founders.alice().json("list withdrawals").await["items"][0].clone();
     let key = founders.alice().json("audit --genesis genesis.toml").await["epochs"][0]["group_key"].clone();
-    let (source, account) = (founders.operators[BOB].replica_url(), founders.account.clone());
-
-    let alice = &mut founders.operators[0].hot;
-    alice.set("SOURCE", source).set("GROUP_KEY", key.as_str().unwrap()).retry("bookmark").await;
-    for role in ["signer", "gateway"] {
-        alice.kill(role).await;
-        fs::remove_dir_all(alice.file(&format!("{role}-data"))).unwrap();
-        alice.start(role);
-    }
-    alice.await_json("status", "/caught_up", true).await;
-    let found =
-        alice.set("ACCOUNT", account).set("REQUEST_ID", paid["id"].as_str().unwrap()).step("find").await;
-    assert!(
-        found.contains("accepted, as withdrawal 0") && found.contains(paid["txid"].as_str().unwrap()),
-        "{found}"
-    );
-
-    // Now the key needs Alice.
+    let (source, account) = (founders.operators[DAVE].replica_url(), founders.account.clone());
+    founders.alice().step("end-volume").await;
+    founders.alice().retry("review").await;
     founders.operators[CAROL].hot.kill("signer").await;
+    founders.vote_unchecked([0, BOB, DAVE]).await;
+
+    for operator in &mut founders.operators {
+        let hot = operator.hot.set("SOURCE", &source).set("GROUP_KEY", key.as_str().unwrap());
+        assert!(hot.step("prune").await.contains("Pruned 0"));
+        assert!(hot.step("archive").await.contains("1 withdrawals"));
+        let end = hot.json("audit --genesis genesis.toml --log archive/*.log").await["position"].as_u64();
+        eventually("a later bookmark", async || {
+            hot.retry("bookmark").await;
+            let names = fs::read_dir(hot.file("bookmarks")).unwrap().map(|file| file.unwrap().file_name());
+            let position = |name: std::ffi::OsString| name.to_str()?.split('-').next()?.parse::<u64>().ok();
+            (names.filter_map(position).max() > end).then_some(())
+        })
+        .await;
+    }
+    for operator in &founders.operators {
+        eventually("a pruning", async || operator.hot.step("prune").await.contains("Pruned 1").then_some(()))
+            .await;
+        assert!(!operator.hot.file("bulletin-data/bulletin/log").exists());
+    }
+    assert!(founders.alice().step("archive").await.contains("continued from"));
+    let alice =
+        founders.operators[0].hot.set("ACCOUNT", account).set("REQUEST_ID", paid["id"].as_str().unwrap());
+    let found = alice.step("find").await;
+    assert!(found.contains("as withdrawal 0") && found.contains(paid["txid"].as_str().unwrap()), "{found}");
+
+    // Only Carol, whose signer stopped in volume 0, keeps the archive.
+    for index in [0, BOB, DAVE] {
+        fs::remove_dir_all(founders.operators[index].hot.file("archive")).unwrap();
+    }
+    founders.operators[CAROL].hot.start("signer");
+    wipe(&mut founders.operators[0].hot, "gateway").await;
+    let bob = &mut founders.operators[BOB];
+    wipe(&mut bob.hot, "signer").await;
+    wipe(&mut bob.hot, "bulletin").await;
+    eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
+    eventually("a pruning", async || bob.hot.step("prune").await.contains("Pruned 1").then_some(())).await;
+    bob.hot.step("restore").await;
+    founders.alice().await_json("status", "/caught_up", true).await;
+    let repeated = founders.depositor.attempt("timeout 20 custody account follow *.request").await;
+    println!("{repeated:?}");
+
+    // Now the log needs Bob, and the key both Bob and Carol.
+    founders.operators[DAVE].hot.kill("signer").await;
+    founders.operators[DAVE].hot.kill("bulletin").await;
     founders.assert_pays().await;
+    founders.alice().step("end-volume").await;
 }
