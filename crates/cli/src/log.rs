@@ -80,7 +80,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             let Pruned { pruned, first_kept, reason } = &done;
             format.print_as(
                 &done,
-                format!("Pruned {} volumes. Volume {first_kept} is kept: {reason}.", pruned.len()),
+                format!("Volumes pruned: {}. Volume {first_kept} is kept: {reason}.", pruned.len()),
             )
         }
         Command::Bookmark { common, from, key } => {

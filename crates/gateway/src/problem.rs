@@ -48,7 +48,9 @@ pub(crate) enum Fault {
     Busy,
     #[error("the request was passed on, and has no decision yet")]
     Undecided,
-    #[error("this gateway's history begins after position {0}; ask an older gateway, or the archive")]
+    #[error(
+        "this gateway's history begins after position {0}; ask an older gateway, or the archive with `custody log find`"
+    )]
     Archived(Position),
 }
 

@@ -284,7 +284,7 @@ pub async fn follow(
                 told = Some(withdrawal.status);
                 tell(&withdrawal);
             }
-            Err(error) if !error.is_undecided() => return Err(error.into()),
+            Err(error) if !error.is_undecided() || error.is_archived() => return Err(error.into()),
             // Another gateway may not have heard of it yet, or none may answer for a while.
             _ => {}
         }

@@ -21,6 +21,13 @@ impl Federation {
         if folder.exists() { Store::at(folder).list() } else { Ok(Vec::new()) }
     }
 
+    /// Takes in the volumes of the newest bookmark, for a caller that follows no log.
+    pub fn learn_from_bookmark(&self, opening: &State) -> Result<(), Error> {
+        let bookmark = self.open_bookmark(|_| true, opening)?;
+        bookmark.iter().flat_map(|it| it.state.volumes()).for_each(|volume| self.learn(volume));
+        Ok(())
+    }
+
     /// The newest bookmark whose position is `wanted`. One that cannot be used costs only time, and is left where it is.
     pub(super) fn open_bookmark(
         &self,

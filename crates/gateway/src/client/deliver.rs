@@ -65,7 +65,7 @@ async fn repeat<T, F: Future<Output = Result<T, Error>>>(
             slot = Some(timeout_at(deadline, window.acquire()).await.map_err(|_| Error::Queued)?);
         }
         let error = match send().await {
-            Err(error) if error.is_undecided() => error,
+            Err(error) if error.is_undecided() && !error.is_archived() => error,
             answer => return answer,
         };
         // A request keeps its slot while the gateway is in trouble, so that the calls do not grow with the backlog.

@@ -81,6 +81,11 @@ impl Error {
     pub fn is_undecided(&self) -> bool {
         self.problem().is_none_or(|problem| problem.status >= 500)
     }
+
+    /// Whether the gateway lacks the history to tell, so that asking it again is no use.
+    pub fn is_archived(&self) -> bool {
+        self.problem().is_some_and(|problem| problem.code == "archived")
+    }
 }
 
 /// Sends withdrawals to all its gateways, and reads from one that works. Use one for all your requests: it holds them
@@ -280,7 +285,10 @@ impl Client {
             Ok(answer) => return Ok(answer),
             Err(errors) => errors,
         };
-        Err(errors.into_iter().min_by_key(Error::is_undecided).expect("there is a gateway"))
+        Err(errors
+            .into_iter()
+            .min_by_key(|error| (error.is_undecided(), error.is_archived()))
+            .expect("there is a gateway"))
     }
 
     fn url(&self, gateway: usize) -> &str {

@@ -62,7 +62,8 @@ struct Checker<'a> {
 impl Checker<'_> {
     fn genesis(&mut self, config: &follower::Config) -> Result<Federation> {
         let federation = config.load(self.file).context("follower.genesis")?;
-        let opened = federation.opening_state().map(|state| format!("federation {}", state.id()));
+        let opened = federation.opening_state().and_then(|state| federation.learn_from_bookmark(&state));
+        let opened = opened.map(|()| format!("federation {}", federation.genesis.id));
         self.checks.require("follower.genesis", opened.map_err(Into::into));
         Ok(federation)
     }

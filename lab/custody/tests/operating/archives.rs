@@ -29,7 +29,7 @@ async fn the_first_volume_is_archived_and_pruned_and_nodes_that_lack_it_come_bac
 
     for operator in &mut founders.operators {
         let hot = operator.hot.set("SOURCE", &source).set("GROUP_KEY", key.as_str().unwrap());
-        assert!(hot.step("prune").await.contains("Pruned 0"));
+        assert!(hot.step("prune").await.contains("pruned: 0"));
         assert!(hot.step("archive").await.contains("1 withdrawals"));
         let end = hot.json("audit --genesis genesis.toml --log archive/*.log").await["position"].as_u64();
         eventually("a later bookmark", async || {
@@ -41,8 +41,10 @@ async fn the_first_volume_is_archived_and_pruned_and_nodes_that_lack_it_come_bac
         .await;
     }
     for operator in &founders.operators {
-        eventually("a pruning", async || operator.hot.step("prune").await.contains("Pruned 1").then_some(()))
-            .await;
+        eventually("a pruning", async || {
+            operator.hot.step("prune").await.contains("pruned: 1").then_some(())
+        })
+        .await;
         assert!(!operator.hot.file("bulletin-data/bulletin/log").exists());
     }
     assert!(founders.alice().step("archive").await.contains("continued from"));
@@ -61,11 +63,10 @@ async fn the_first_volume_is_archived_and_pruned_and_nodes_that_lack_it_come_bac
     wipe(&mut bob.hot, "signer").await;
     wipe(&mut bob.hot, "bulletin").await;
     eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
-    eventually("a pruning", async || bob.hot.step("prune").await.contains("Pruned 1").then_some(())).await;
-    bob.hot.step("restore").await;
+    eventually("a pruning", async || bob.hot.step("prune").await.contains("pruned: 1").then_some(())).await;
+    assert!(!bob.hot.step("restore").await.contains("cannot reach"));
     founders.alice().await_json("status", "/caught_up", true).await;
-    let repeated = founders.depositor.attempt("timeout 20 custody account follow *.request").await;
-    println!("{repeated:?}");
+    founders.depositor.assert_fails("custody account follow *.request", "custody log find").await;
 
     // Now the log needs Bob, and the key both Bob and Carol.
     founders.operators[DAVE].hot.kill("signer").await;
