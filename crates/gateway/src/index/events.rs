@@ -1,16 +1,14 @@
 //! Events as the index keeps them, and as `/v1/events` gives them: the state machine's own, each with its place in the log.
 //!
-//! A withdrawal appears in four events. It is kept once, as its decision, and the others are put together again from that.
+//! A withdrawal appears in four events, and its payout in three. Each is kept once, and the events are put together from that.
 
 use std::ops::Range;
 
-use federation::{Event, Position, Timestamp, transaction::Payment};
+use federation::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::records::Decision;
-
-const PAYMENTS: &str = "/transaction/payments";
 
 /// Which event of which block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,7 +40,7 @@ impl Place {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Stored {
     Decided(Decision),
-    /// Any other event. Its JSON lacks the payments with these sequence numbers.
+    /// Any other event. If `payments` has any sequence numbers, its JSON lacks the transaction that pays them.
     Other {
         time: Timestamp,
         json: String,
@@ -51,22 +49,14 @@ pub(super) enum Stored {
 }
 
 impl Stored {
-    /// The caller has the decisions of `payments`, which are all of the event's, or none.
-    pub fn other(event: &Event, time: Timestamp, payments: Range<u64>) -> Self {
-        let mut json = json!(event);
-        if !payments.is_empty() {
-            *json.pointer_mut(PAYMENTS).expect("the event has payments") = json!([]);
-        }
-        Self::Other { time, json: json.to_string(), payments }
-    }
-
-    pub fn into_json(self, place: Place, look_up: impl FnOnce(Range<u64>) -> Vec<Payment>) -> String {
+    /// `transaction` gives the JSON of the payout with these payments.
+    pub fn into_json(self, place: Place, transaction: impl FnOnce(Range<u64>) -> Value) -> String {
         let (time, mut json) = match self {
             Self::Decided(decision) => (decision.time, json!(decision.into_event())),
             Self::Other { time, json, payments } => {
                 let mut json: Value = json.parse().expect("the store holds only what we wrote");
                 if !payments.is_empty() {
-                    *json.pointer_mut(PAYMENTS).expect("the event has payments") = json!(look_up(payments));
+                    json["transaction"] = transaction(payments);
                 }
                 (time, json)
             }

@@ -8,6 +8,7 @@ use std::{
 
 use federation::{Epoch, Key, RequestId, Sequence, books::Tally, transaction::Payment};
 use fjall::{Keyspace, Readable, Slice};
+use serde_json::{Value, json};
 
 use super::{
     events::{Place, Stored},
@@ -80,18 +81,21 @@ impl Snapshot {
         let after = Some(Table::Events.numbered(after.number()));
         self.scan(Table::Events.key(&[]), after, false).map(|(key, bytes)| {
             let place = Place::of_number(number_in(&key));
-            (place, decode::<Stored>(&bytes).into_json(place, |sequences| self.payments(sequences)))
+            (place, decode::<Stored>(&bytes).into_json(place, |sequences| self.transaction(sequences)))
         })
     }
 
-    fn payments(&self, sequences: Range<u64>) -> Vec<Payment> {
+    fn transaction(&self, sequences: Range<u64>) -> Value {
+        let outline: String = decode(&self.follow(&Table::Outlines.numbered(sequences.start)));
+        let mut outline: Value = outline.parse().expect("the store holds only what we wrote");
         let accepted = self.accepted(sequences.start.checked_sub(1).map(Sequence), false);
         let payment = |(sequence, Decision { request, .. })| Payment {
             sequence: Sequence(sequence),
             amount: request.amount,
             script: request.script,
         };
-        sequences.zip(accepted).map(payment).collect()
+        outline["payments"] = json!(Vec::from_iter(sequences.zip(accepted).map(payment)));
+        outline
     }
 
     /// Where the index begins.

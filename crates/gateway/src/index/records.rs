@@ -24,6 +24,8 @@ pub(super) enum Table {
     Sequences,
     /// The sequence of a payout's last payment → [`Payout`]
     Payouts,
+    /// The sequence of a payout's first payment → the payout as events show it, without its payments
+    Outlines,
     /// A deposit's number, which is that of its event → [`DepositRecord`]
     Deposits,
     /// The number of a deposit that is held now → nothing

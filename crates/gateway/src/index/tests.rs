@@ -156,8 +156,10 @@ fn events_come_back_as_they_were_although_a_withdrawal_is_kept_once() {
     events.extend([
         Event::Refused { request: request(9), reason, price },
         Event::Planned { transaction: payout(0..3) },
-        Event::Broadcast { transaction: payout(3..5) },
-        Event::Settled { transaction: payout(5..6), height: Height(7) },
+        Event::Planned { transaction: payout(3..6) },
+        Event::Broadcast { transaction: payout(3..6) },
+        Event::Settled { transaction: payout(0..3), height: Height(7) },
+        Event::Settled { transaction: payout(3..6), height: Height(7) },
         Event::Planned { transaction: payout(0..0) },
     ]);
     add(&mut index, 1, &events);

@@ -1,6 +1,6 @@
 //! What each event changes in the index.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use federation::{
     Amount, Event, Height, Key, Planned, Purpose, Timestamp,
@@ -8,6 +8,7 @@ use federation::{
 };
 use fjall::{Database, Keyspace, Result};
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
 
 use super::{
     events::{Place, Stored},
@@ -32,7 +33,7 @@ impl<'a> Batch<'a> {
         let number = Place { position: self.head.position, index }.number();
         let stored = match Decision::of(event, self.head.position, self.time) {
             Some(decision) => self.decide(decision, number),
-            None => Stored::other(event, self.time, self.known_payments(event)),
+            None => self.store_other(event),
         };
         self.put(Table::Events.numbered(number), &stored);
         match event {
@@ -69,16 +70,23 @@ impl<'a> Batch<'a> {
         Stored::Decided(decision)
     }
 
-    /// The sequence numbers of the event's payments, if the index has all their decisions.
-    fn known_payments(&self, event: &Event) -> Range<u64> {
-        let (Event::Planned { transaction }
+    /// A payout that is planned from decisions in this index goes in a table of its own, without its payments.
+    fn store_other(&mut self, event: &Event) -> Stored {
+        let (mut json, mut payments) = (json!(event), 0..0);
+        if let Event::Planned { transaction }
         | Event::Broadcast { transaction }
-        | Event::Settled { transaction, .. }) = event
-        else {
-            return 0..0;
-        };
-        let first = transaction.payments.first().filter(|first| first.sequence >= self.head.start.sequence);
-        first.map_or(0..0, |first| first.sequence.0..first.sequence.0 + transaction.payments.len() as u64)
+        | Event::Settled { transaction, .. } = event
+            && let Some(first) =
+                transaction.payments.first().filter(|it| it.sequence >= self.head.start.sequence)
+        {
+            payments = first.sequence.0..first.sequence.0 + transaction.payments.len() as u64;
+            let mut outline = json["transaction"].take();
+            outline["payments"].take();
+            if matches!(event, Event::Planned { .. }) {
+                self.put(Table::Outlines.numbered(payments.start), &outline.to_string());
+            }
+        }
+        Stored::Other { time: self.time, json: json.to_string(), payments }
     }
 
     fn advance_payout(
