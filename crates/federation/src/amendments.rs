@@ -74,6 +74,7 @@ impl State {
             number,
             base,
             parent,
+            opened: self.now,
             namespace: Digest(threshold::tagged_hash("custody/volume/v1", &named)),
             rules: amendment.rules,
             replicas: amendment.replicas.clone(),

@@ -12,7 +12,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, Digest, Genesis, Position, Rules,
+    Committee, Digest, Genesis, Position, Rules, Timestamp,
     genesis::Replica,
     params::{BadSetting, OutOfRange},
 };
@@ -31,6 +31,8 @@ pub struct Volume {
     pub base: Position,
     /// The hash of the block at `base`, or zeros in volume 0.
     pub parent: Digest,
+    /// The log's clock at that block, or 0.
+    pub opened: Timestamp,
     /// What its replicas sign under. It commits to the whole log before it.
     pub namespace: Digest,
     /// The rules that its blocks are applied under.
@@ -88,6 +90,7 @@ impl Volume {
             number: 0,
             base: Position(0),
             parent: Digest([0; 32]),
+            opened: Timestamp(0),
             namespace: *id,
             rules: charter.rules,
             replicas: charter.replicas.clone(),

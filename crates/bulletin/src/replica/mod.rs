@@ -45,7 +45,7 @@ pub use error::ReplicaError;
 use shelf::Shelf;
 pub use shelf::Volume;
 pub use status::Status;
-use tokio::{net::TcpListener, sync::watch};
+use tokio::{net::TcpListener, sync::watch, time::Instant};
 
 use crate::{Admission, Cluster, ReplicaKey, cluster::split_address};
 
@@ -74,7 +74,7 @@ impl Replica {
         key: ReplicaKey,
         admission: Arc<dyn Admission>,
     ) -> Result<Self, ReplicaError> {
-        let volumes = watch::Sender::new(vec![Volume { number: 0, cluster, last: None }]);
+        let volumes = watch::Sender::new(vec![Volume { number: 0, cluster, opened_ms: 0, last: None }]);
         Self::start_with_volumes(config, volumes.subscribe(), key, admission)
     }
 
@@ -91,7 +91,15 @@ impl Replica {
         }
         describe_metrics();
         let (listed, status, nodes) = (volumes.borrow().clone(), Status::default(), watch::Sender::default());
-        let shelf = Arc::new(Shelf { config, key: key.signer(), admission, status, volumes, nodes });
+        let shelf = Arc::new(Shelf {
+            config,
+            key: key.signer(),
+            admission,
+            status,
+            started: Instant::now(),
+            volumes,
+            nodes,
+        });
         let nodes: Vec<_> = listed.into_iter().map(|volume| shelf.open(volume)).collect::<Result<_, _>>()?;
         let info = nodes.iter().rev().find_map(|node| node.cluster.replicas.get(node.me?));
         let peer_address = listen_address(shelf.config.peer_listen, info.map(|it| &*it.peer_address))?;

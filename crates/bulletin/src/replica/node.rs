@@ -3,7 +3,10 @@
 use std::sync::{Arc, Mutex};
 
 use commonware_cryptography::ed25519;
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use super::{Config, Status, Volume, log::Log, pool::Pool};
 use crate::{
@@ -34,6 +37,8 @@ pub(super) struct Node {
     /// Wakes a leader that waits for an entry.
     pub arrived: Notify,
     pub status: Status,
+    /// When the replica started, which may be long before this volume did.
+    pub started: Instant,
 }
 
 impl Node {
@@ -51,7 +56,7 @@ impl Node {
         Ok(())
     }
 
-    fn has_ended(&self) -> bool {
+    pub fn has_ended(&self) -> bool {
         self.volume.borrow().last.is_some()
     }
 

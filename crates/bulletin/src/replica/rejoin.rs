@@ -7,6 +7,8 @@
 //!
 //! Any leader's block will do, and no leader can hold the log's clock back for long. So a liar cannot keep it waiting.
 //!
+//! A volume that opened well after this replica's start needs none of that: no earlier run can have voted in it.
+//!
 //! If the log stands still instead, the others need its vote. It then votes on what its disk says; if
 //! that was wrong, it is one of the `f` faulty replicas. A liar whose vote the others need can be the only one to hold
 //! certificates, and show them or hand them out as slowly as it likes. So only fresh blocks that `f + 1` replicas have
@@ -60,6 +62,21 @@ pub(super) fn has_voted(node: &Node) -> io::Result<bool> {
 
 pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     let has_voted = has_voted(node)?;
+    if !is_older_than_the_volume(node) {
+        outwait_lost_votes(node, has_voted).await;
+    }
+    if has_voted { Ok(()) } else { service::write_atomically(voted_file(node), []) }
+}
+
+/// The margin is that of [`follow_past`]. A volume that seems to open in the future shows that our clock was rolled back.
+fn is_older_than_the_volume(node: &Node) -> bool {
+    let (now_ms, skew_ms) = (node.now_ms(), node.config.timing().max_clock_skew_ms);
+    let start_ms = now_ms.saturating_sub(node.started.elapsed().as_millis() as u64);
+    let opened_ms = node.volume.borrow().opened_ms;
+    start_ms + 2 * skew_ms < opened_ms && opened_ms <= now_ms + 2 * skew_ms
+}
+
+async fn outwait_lost_votes(node: &Node, has_voted: bool) {
     let view_timeout = Duration::from_millis(node.config.timing().view_timeout_ms);
 
     let started = Instant::now();
@@ -76,7 +93,6 @@ pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
         () = catch_up => {}
         () = standstill(node, others.common, patience) => tracing::warn!(lost_disk, "the log stands still without this replica"),
     }
-    if has_voted { Ok(()) } else { service::write_atomically(voted_file(node), []) }
 }
 
 /// Resolves once the log has a certified block that no honest replica can have voted for before we `started`.
@@ -131,10 +147,10 @@ async fn survey(node: &Node, patience: Duration) -> Survey {
     let (mut survey, mut tips) = (Survey::default(), Vec::new());
     for head in heads.into_iter().flatten().flatten() {
         survey.answers += 1;
-        survey.any_live |= head.live;
         if let Some((header, certificate)) = head.certified
             && node.verifier.certifies(&certificate, &header.hash())
         {
+            survey.any_live |= head.live;
             tips.push(Tip { height: header.height, timestamp_ms: header.timestamp_ms });
         }
     }

@@ -13,6 +13,7 @@ use commonware_cryptography::{Signer, ed25519};
 use tokio::{
     sync::{Notify, watch},
     task::{JoinSet, spawn_blocking},
+    time::Instant,
 };
 
 use super::{Config, ReplicaError, Status, log::Log, node::Node, pool::Pool, rejoin};
@@ -30,6 +31,8 @@ pub struct Volume {
     pub number: u64,
     /// Its replicas.
     pub cluster: Cluster,
+    /// The timestamp of a final block that had to exist before anyone could know its namespace, or 0.
+    pub opened_ms: u64,
     /// The height at which it has ended. Any later blocks serve only as proof.
     pub last: Option<u64>,
 }
@@ -39,6 +42,7 @@ pub(super) struct Shelf {
     pub key: ed25519::PrivateKey,
     pub admission: Arc<dyn Admission>,
     pub status: Status,
+    pub started: Instant,
     /// What the application wants kept, oldest first.
     pub volumes: watch::Receiver<Vec<Volume>>,
     /// Those of them that are open.
@@ -69,6 +73,7 @@ impl Shelf {
             pool: Mutex::new(Pool::new(&cluster)),
             arrived: Notify::new(),
             status: self.status.clone(),
+            started: self.started,
             cluster,
         }))
     }
@@ -76,7 +81,7 @@ impl Shelf {
     /// Keeps `nodes` in step with `volumes`, and fills their logs.
     pub async fn keep(self: Arc<Self>) -> Result<Infallible, ReplicaError> {
         let (mut volumes, mut keepers) = (self.volumes.clone(), JoinSet::new());
-        self.nodes.borrow().iter().for_each(|node| _ = keepers.spawn(self.clone().keep_log(node.clone())));
+        let mut unkept = self.nodes.borrow().clone();
         loop {
             let (wanted, mut nodes) = (volumes.borrow_and_update().clone(), Vec::new());
             for volume in wanted {
@@ -88,12 +93,13 @@ impl Shelf {
                     let shelf = self.clone();
                     let node =
                         spawn_blocking(move || shelf.open(volume)).await.map_err(io::Error::other)??;
-                    keepers.spawn(self.clone().keep_log(node.clone()));
+                    unkept.push(node.clone());
                     nodes.push(node);
                 }
             }
             metrics::gauge!("bulletin_volume").set(nodes.last().map_or(0, |node| node.number) as f64);
             self.nodes.send_replace(nodes);
+            unkept.drain(..).for_each(|node| _ = keepers.spawn(self.clone().keep_log(node)));
             tokio::select! {
                 Ok(()) = volumes.changed() => {}
                 Some(kept) = keepers.join_next() => kept.map_err(io::Error::other)??,
@@ -105,7 +111,7 @@ impl Shelf {
     async fn keep_log(self: Arc<Self>, node: Arc<Node>) -> Result<(), ReplicaError> {
         let fill = async {
             tokio::select! {
-                Err(fork) = follow(&node) => return Err(fork),
+                Err(fork) = self.follow(&node) => return Err(fork),
                 () = node.holds_the_end() => *lock(&node.pool) = Pool::new(&node.cluster),
             }
             Ok(())
@@ -114,6 +120,43 @@ impl Shelf {
             Err(error) = node.log.clone().keep_flushing() => Err(error.into()),
             Err(fork) = fill => Err(fork.into()),
             () = self.gives_up(&node) => Ok(()),
+        }
+    }
+
+    /// Fills the log from whichever replica is ahead. Mostly none is, and the reader follows this one.
+    async fn follow(&self, node: &Node) -> Result<Infallible, Fork> {
+        let mut volume = node.volume.subscribe();
+        loop {
+            self.let_newer_copies_finish(node).await;
+            let (cluster, (height, hash)) = (volume.borrow_and_update().cluster.clone(), node.log.last());
+            let mut reader = Reader::start_with(
+                cluster,
+                height,
+                Some(hash),
+                Scrutiny::EveryCertificate,
+                PATIENCE_BESIDE_A_REPLICA,
+            );
+            loop {
+                tokio::select! {
+                    record = reader.next_record() => {
+                        node.log.room().await;
+                        node.accept(&record?)?;
+                    }
+                    // It may have other mirrors now.
+                    _ = volume.changed() => break,
+                }
+            }
+        }
+    }
+
+    /// History is copied one volume at a time, or it would take this address's whole ration from the live log. The oldest
+    /// come last, since they may be nowhere to be had.
+    async fn let_newer_copies_finish(&self, node: &Node) {
+        let is_ahead =
+            |other: &&Arc<Node>| other.number > node.number && other.has_ended() && may_leave(node);
+        let ahead: Vec<_> = self.nodes.borrow().iter().filter(is_ahead).cloned().collect();
+        for other in ahead {
+            other.holds_the_end().await;
         }
     }
 
@@ -141,6 +184,10 @@ impl Shelf {
         let has_ended = async {
             node.last().await;
             if !may_leave(node) {
+                tracing::info!(
+                    volume = node.number,
+                    "this volume has ended; voting on until its last block is on disk"
+                );
                 node.holds_the_end().await;
             }
         };
@@ -155,29 +202,4 @@ impl Shelf {
 fn may_leave(node: &Node) -> bool {
     let last = node.volume.borrow().last;
     last.is_some_and(|last| !rejoin::has_voted(node).unwrap_or(true) || node.log.proves_durably(last))
-}
-
-/// Fills the log from whichever replica is ahead. Mostly none is, and the reader follows this one.
-async fn follow(node: &Node) -> Result<Infallible, Fork> {
-    let mut volume = node.volume.subscribe();
-    loop {
-        let (cluster, (height, hash)) = (volume.borrow_and_update().cluster.clone(), node.log.last());
-        let mut reader = Reader::start_with(
-            cluster,
-            height,
-            Some(hash),
-            Scrutiny::EveryCertificate,
-            PATIENCE_BESIDE_A_REPLICA,
-        );
-        loop {
-            tokio::select! {
-                record = reader.next_record() => {
-                    node.log.room().await;
-                    node.accept(&record?)?;
-                }
-                // It may have other mirrors now.
-                _ = volume.changed() => break,
-            }
-        }
-    }
 }

@@ -1,4 +1,4 @@
-//! The bulletin, tested from outside. All but `in_process` run each replica as a process of its own.
+//! The bulletin, tested from outside. All but `in_process` and `volumes` run each replica as a process of its own.
 
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
@@ -15,3 +15,4 @@ mod networks;
 mod replays;
 mod testnet;
 mod thin_links;
+mod volumes;

@@ -30,6 +30,7 @@ pub(super) fn list(federation: &Federation, data_dir: &Path) -> Vec<bulletin::Vo
     let describe = |volume: Arc<Volume>| bulletin::Volume {
         number: volume.number,
         cluster: federation.cluster_of(&volume),
+        opened_ms: volume.opened.0,
         last: federation.end_of(&volume).map(|end| end.since(volume.base)),
     };
     let known = federation.volumes();

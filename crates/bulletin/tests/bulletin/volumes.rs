@@ -1,0 +1,86 @@
+//! A replica that keeps a series of bulletins, in the test's own process.
+
+use std::{sync::Arc, time::Duration};
+
+use bulletin::{AdmitAll, Cluster, Config, Reader, Replica, ReplicaInfo, ReplicaKey, Volume, block_at};
+use tempfile::TempDir;
+use tokio::{sync::watch, time::sleep};
+
+use crate::{load::eventually, testnet::BYTES_PER_S};
+
+/// Only the first of four replicas ever runs.
+struct Site {
+    keys: Vec<ReplicaKey>,
+    ports: service::Ports,
+    folder: TempDir,
+}
+
+impl Site {
+    fn new() -> Self {
+        let keys = (0..4).map(|_| ReplicaKey::generate(&mut rand::thread_rng())).collect();
+        Self { keys, ports: service::free_ports(8).unwrap(), folder: tempfile::tempdir().unwrap() }
+    }
+
+    fn volume(&self, number: u8, replicas: usize, opened_ms: u64) -> Volume {
+        let info = |(i, key): (usize, &ReplicaKey)| ReplicaInfo {
+            name: format!("b{i}"),
+            key: key.public(),
+            peer_address: self.ports.address(2 * i).to_string(),
+            client_address: self.ports.address(2 * i + 1).to_string(),
+        };
+        let replicas = self.keys.iter().enumerate().take(replicas).map(info).collect();
+        let cluster =
+            Cluster { namespace: [number; 32], replicas, bytes_per_s: BYTES_PER_S, mirrors: Vec::new() };
+        Volume { number: number.into(), cluster, opened_ms, last: None }
+    }
+
+    fn start(&self, volumes: &watch::Sender<Vec<Volume>>) -> Replica {
+        let (config, key) = (Config::new(self.folder.path()), self.keys[0].clone());
+        Replica::start_with_volumes(config, volumes.subscribe(), key, Arc::new(AdmitAll)).unwrap()
+    }
+}
+
+/// Its follower may have learnt of the end from another replica, which could then fail.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_votes_in_a_volume_until_it_holds_the_end_also_after_a_restart() {
+    let site = Site::new();
+    let (old, new) = (site.volume(0, 1, 0), site.volume(1, 1, 0));
+    let volumes = watch::Sender::new(vec![old.clone()]);
+    let replica = site.start(&volumes);
+    let last = 20 + eventually("a live log", Reader::live_height(old.cluster.clone())).await;
+    volumes.send_replace(vec![Volume { last: Some(last), ..old.clone() }, new.clone()]);
+    drop(replica);
+
+    let _replica = site.start(&volumes);
+    eventually("the next volume", block_at(new.cluster, 1)).await.unwrap();
+    eventually("the old one's end", block_at(old.cluster.clone(), last)).await.unwrap();
+    assert_eq!(old.cluster.is_live(&old.cluster.replicas[0]).await, Some(false));
+}
+
+/// It asks nobody in that case, so no liar can make it wait.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_votes_at_once_only_in_a_volume_that_opened_after_its_start() {
+    let site = Site::new();
+    let volumes = watch::Sender::new(vec![site.volume(0, 4, 0)]);
+    let before_ms = service::now_ms();
+    let replica = site.start(&volumes);
+    let open = |number, opened_ms| {
+        volumes.send_modify(|volumes| {
+            volumes.last_mut().unwrap().last = Some(1);
+            volumes.push(site.volume(number, 4, opened_ms));
+        });
+    };
+    // An earlier run may have voted in these: by the leader's clock, or if ours has been rolled back.
+    for (number, opened_ms) in [(1, before_ms + 1_900), (2, before_ms + 3_600_000)] {
+        open(number, opened_ms);
+        sleep(Duration::from_millis(1_100)).await;
+        assert!(!replica.status().is_voting());
+    }
+    open(3, service::now_ms());
+    let voting = async {
+        while !replica.status().is_voting() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    eventually("a vote", voting).await;
+}
