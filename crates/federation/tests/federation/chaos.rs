@@ -32,7 +32,12 @@ fn random_histories_keep_every_promise_with_seasoning() {
 
 #[test]
 fn random_histories_keep_every_promise_with_amendments() {
-    run_each_seed(|seed| Chaos { amends: true, ..Chaos::new(seed, seed % 3) }.run());
+    run_each_seed(|seed| Chaos { amendments: Some(random_params), ..Chaos::new(seed, seed % 3) }.run());
+}
+
+#[test]
+fn random_histories_keep_every_promise_while_prices_and_limits_are_amended() {
+    run_each_seed(|seed| Chaos { amendments: Some(random_prices), ..Chaos::new(seed, seed % 3) }.run());
 }
 
 fn run_seeds(seasoning_blocks: fn(u64) -> u64) {
@@ -94,6 +99,19 @@ fn random_params(rng: &mut ChaCha20Rng) -> Params {
     Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
 }
 
+fn random_prices(rng: &mut ChaCha20Rng) -> Params {
+    let params = Params {
+        fee_cover_percent: [0, 50, 100, 150][rng.gen_range(0..4)],
+        outflow_limit: sats(magnitude(rng, 1_000 * BTC) * rng.gen_range(0..2)),
+        outflow_window_s: 1 + magnitude(rng, 86_399),
+        max_coins: 20 + magnitude(rng, 50_000),
+        ..random_params(rng)
+    };
+    Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
+}
+
+type Draw = fn(&mut ChaCha20Rng) -> Params;
+
 struct Chaos {
     world: World,
     /// Others' transactions from lost blocks, which return only much later.
@@ -102,7 +120,7 @@ struct Chaos {
     premature: BTreeSet<Txid>,
     /// Withdrawals and deposits are up to this large.
     scale: u64,
-    amends: bool,
+    amendments: Option<Draw>,
 }
 
 impl Chaos {
@@ -117,14 +135,16 @@ impl Chaos {
         world.rng = rng;
         world.twin = Some(world.state.clone());
         world.operators_leave = world.rng.r#gen();
-        Self { world, strays: Vec::new(), premature: BTreeSet::new(), scale, amends: false }
+        Self { world, strays: Vec::new(), premature: BTreeSet::new(), scale, amendments: None }
     }
 
     fn run(mut self) {
         for _ in 0..150 {
             self.happen();
-            if self.amends && self.world.rng.gen_ratio(1, 8) {
-                self.amend();
+            if let Some(draw) = self.amendments
+                && self.world.rng.gen_ratio(1, 8)
+            {
+                self.amend(draw);
             }
         }
         self.heal();
@@ -202,10 +222,10 @@ impl Chaos {
     }
 
     /// Draws every parameter that can change afresh, in a block with withdrawals.
-    fn amend(&mut self) {
+    fn amend(&mut self, draw: Draw) {
         self.withdraw();
         let world = &mut self.world;
-        let drawn = toml::Table::try_from(random_params(&mut world.rng)).unwrap();
+        let drawn = toml::Table::try_from(draw(&mut world.rng)).unwrap();
         let free = drawn.into_iter().filter(|(name, _)| !FIXED.contains(&name.as_str()));
         let params = free.map(|(name, value)| (name, value.try_into().unwrap())).collect();
         world.vote(Action::Amend(Amendment { params, ..world.state.amendment() }.into()));

@@ -191,7 +191,9 @@ impl World {
     fn is_priced_gift(&self, coin: OutPoint) -> bool {
         let is_it =
             |event: &Event| matches!(event, Event::ReserveFunded { deposit } if deposit.outpoint == coin);
-        self.state.params().are_prices_on() && self.events.iter().any(is_it)
+        // A coin from before an amendment has not paid today's prices either.
+        self.state.params().are_prices_on()
+            && (self.events.iter().any(is_it) || self.state.volume().number > 0)
     }
 
     pub fn step(&mut self) -> Vec<Event> {
@@ -301,7 +303,8 @@ impl World {
     pub fn request(&mut self, amount: u64) -> Request {
         let id = RequestId::new(self.now, self.rng.r#gen());
         let is_priced = self.state.params().fee_cover_percent > 0;
-        let max_fee = is_priced.then(|| self.state.quote(sats(amount), &recipient()).max_fee);
+        let max_fee =
+            is_priced.then(|| self.state.quote(sats(amount).min(Amount::MAX_MONEY), &recipient()).max_fee);
         Request { account: self.account(), id, amount: sats(amount), max_fee, script: recipient() }
     }
 
