@@ -10,6 +10,7 @@ from pathlib import Path
 
 import dashboard
 import devnet as devnets
+import proofs
 import schema
 
 OPTIONS = "--signers 16 --spares 3 --coins 6000".split()
@@ -60,6 +61,7 @@ def main(binary, screenshots):
     with devnets.running(binary, *OPTIONS, *(f"--set={parameter}" for parameter in PARAMETERS)) as devnet:
         dashboard.check(devnet, screenshots)
         schema.check(devnet)
+        proofs.check(devnet)
         fuzz(devnet)
         lint_metrics(devnet)
 
