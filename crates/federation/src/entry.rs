@@ -33,12 +33,12 @@ pub struct Basis(#[serde(with = "hex")] pub Vec<u8>);
 pub struct Seal {
     pub(crate) author: Key,
     signature: Signature,
-    basis: Basis,
+    basis: Vec<u8>,
 }
 
 impl Seal {
     pub(crate) fn covers(&self, federation: &Digest, statement: &Statement) -> bool {
-        let body = [&crate::encode(statement)[..], &self.basis.0].concat();
+        let body = [&crate::encode(statement)[..], &self.basis].concat();
         self.author.signed(&statement_message(federation, &self.author, &body), &self.signature)
     }
 }
@@ -240,7 +240,7 @@ impl Entry {
     }
 
     pub(crate) fn seal(&self) -> Seal {
-        Seal { author: self.author, signature: self.signature, basis: self.basis.clone() }
+        Seal { author: self.author, signature: self.signature, basis: self.basis.0.clone() }
     }
 }
 
