@@ -248,3 +248,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `e2ab960` | `.ci/run`, whole, on 32 vCPUs with most dependencies already built | All passed, in 25 minutes. An earlier run at `ca1c316` had failed on thin-links seed 195 and on the greedy campaign, both of which have rows above |
 | `bc88275` | `.ci/run` from a fresh clone | **Failed:** the test of nonces ran out of file descriptors. The test beside it, which searches paused nodes for keys, had used them up. Since `mimalloc`, each node reserves a gigabyte, so the search kept the nodes paused while its clients' calls piled up in its relays: 5,356 descriptors after 24 s in a rerun. It now skips pages that were never touched, and the whole test takes 8 s and 990 descriptors |
 | `1708019` | `lab/chaos thin 1 18`, with the client that hardly backs off [restored](23-client-and-overload.md#does-it-still-stand) | All passed. The longest waits were 6 to 35 s |
+| `b64d3ce` | The profile `braked`: 600 simulator seeds, `lab/chaos braked 1 3`, and eight planted bugs | All seeds passed, and all eight were caught. The first try of the three real runs **failed** at their start, because the harness looked for the key of a twin that did not exist yet. Their longest waits then were up to 54 s, with pauses and the limit on top of the faults |
+| `b64d3ce` | The dashboard through a pause, and the API against its schema | **Failed:** the events `paused` and `unpaused` had no payload, which that check does not allow. They now carry the count of votes, and it passes |

@@ -39,7 +39,7 @@ class Watcher:
 
 
 def pause(watcher, devnet):
-    watcher.sees("#brake", re.compile("1,000.00000000 BTC in 24 h.*Not paused.*nobody"))
+    watcher.sees("#brake", re.compile("Not paused.*nobody.*1,000.00000000 BTC in 24 h"))
     voters = ["s1", "s2", "s3", "s4", "s5", "s6"]
     devnet.vote_to_pause(voters)
     watcher.sees("#brake", re.compile("Paused.*6 votes.*" + ", ".join(voters)))

@@ -86,9 +86,9 @@ pub enum Event {
     /// A member now votes to pause, or no longer does.
     PauseVoted { member: String, pause: bool },
     /// Alarm: enough members vote to pause, so no request is accepted.
-    Paused,
+    Paused { votes: usize },
     /// Too few members vote to pause now.
-    Unpaused,
+    Unpaused { votes: usize },
 
     /// A withdrawal is accepted, for good, and its account has paid `fee` on top of the amount.
     Accepted {

@@ -78,7 +78,8 @@ impl State {
     fn count_pause_votes(&mut self) {
         if self.pause.is_on != self.has_votes_to_pause() {
             self.pause.is_on = !self.pause.is_on;
-            self.emit(if self.pause.is_on { Event::Paused } else { Event::Unpaused });
+            let votes = self.pause.votes.len();
+            self.emit(if self.pause.is_on { Event::Paused { votes } } else { Event::Unpaused { votes } });
         }
     }
 }

@@ -42,9 +42,9 @@ export function drawBrake({ status }) {
   ];
   show(
     "brake",
-    left === null ? empty("There is no outflow limit.") : limit,
     spread(h("h3", "Withdrawals and transfers"), pause.paused ? pill("bad", "Paused") : pill("good", "Not paused")),
     pause.votes_needed && h("p.note", `It takes ${count(pause.votes_needed, "vote")} to pause. Voting now: ${pause.votes.join(", ") || "nobody"}.`),
+    left === null ? empty("There is no outflow limit.") : limit,
   );
 }
 

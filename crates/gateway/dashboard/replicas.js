@@ -18,6 +18,6 @@ function replica({ name, reachable, voting, idle_ms, switch_off, switch_off_reas
     `div.tile.${tone}`,
     { title: switch_off_reason },
     spread(h("b", name), h("small.verdict", health)),
-    h("small", voting ? (switch_off === "no" ? "must stay" : "may pause") : `for ${duration(idle_ms)}`),
+    h("small", voting ? (switch_off === "no" ? "must stay" : "may restart") : `for ${duration(idle_ms)}`),
   );
 }

@@ -4,7 +4,7 @@ import { count, duration, h, number, pill, show, spread } from "./dom.js";
 
 /** Tips differ by a block or two merely because reports are not made at the same moment. */
 const TIP_SLACK_BLOCKS = 3;
-const SWITCH_OFF = { for_good: "may leave", briefly: "may pause", no: "must stay" };
+const SWITCH_OFF = { for_good: "may leave", briefly: "may restart", no: "must stay" };
 
 export function drawSigners({ status, members }) {
   // One that may leave drops out of sight a little after its last report.

@@ -132,7 +132,7 @@ fn it_takes_more_votes_than_there_can_be_liars_and_they_stand_until_withdrawn() 
     world.vote_to_pause([0], false);
     assert!(matches!(world.ask(&requests[0]), Some(Event::Accepted { .. })));
     assert!(matches!(world.ask(&requests[1]), Some(Event::Transferred { .. })));
-    assert_eq!(world.count(|event| matches!(event, Event::Paused | Event::Unpaused)), 2);
+    assert_eq!(world.count(|event| matches!(event, Event::Paused { .. } | Event::Unpaused { .. })), 2);
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn a_handover_that_replaces_the_voters_does_not_end_the_pause() {
     let mut world = World::small();
     world.vote_to_pause([0, 1], true);
     world.rotate(1..5);
-    assert!(voters(&world) == 4 && world.count(|event| matches!(event, Event::Unpaused)) == 0);
+    assert!(voters(&world) == 4 && world.count(|event| matches!(event, Event::Unpaused { .. })) == 0);
     world.vote_to_pause([1, 2], false);
     assert!(world.state.is_paused());
     world.vote_to_pause([3], false);

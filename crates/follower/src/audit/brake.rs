@@ -22,7 +22,9 @@ impl Brake {
         let mut withdrawn = Amount::ZERO;
         for event in events {
             match event {
-                Event::Paused | Event::Unpaused => self.is_paused = matches!(event, Event::Paused),
+                Event::Paused { .. } | Event::Unpaused { .. } => {
+                    self.is_paused = matches!(event, Event::Paused { .. })
+                }
                 Event::Accepted { request, .. } | Event::Transferred { request, .. } if self.is_paused => {
                     return Err(format!("request {} is accepted during a pause", request.id));
                 }

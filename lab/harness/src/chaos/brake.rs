@@ -42,7 +42,7 @@ pub(super) fn missed(history: &History) -> impl Iterator<Item = String> {
     let has = |test: fn(&Event) -> bool| history.events().any(|(_, event)| test(event));
     let all = [
         (has(|event| matches!(event, Event::Transferred { .. })), "a transfer"),
-        (has(|event| matches!(event, Event::Unpaused)), "a pause"),
+        (has(|event| matches!(event, Event::Unpaused { .. })), "a pause"),
         (has(|event| matches!(event, Event::Deferred { reason: Deferral::Limited, .. })), "the limit"),
     ];
     all.into_iter().filter(|(has, _)| !has).map(|(_, what)| format!("the run never met {what}"))

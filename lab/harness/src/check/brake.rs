@@ -106,8 +106,8 @@ impl<'a> Pause<'a> {
     fn take(&mut self, block: &LogBlock, event: &Event) -> Result<(), String> {
         match event {
             Event::PauseVoted { member, pause } => self.take_vote(block, member, *pause),
-            Event::Paused | Event::Unpaused => {
-                self.is_on = matches!(event, Event::Paused);
+            Event::Paused { .. } | Event::Unpaused { .. } => {
+                self.is_on = matches!(event, Event::Paused { .. });
                 let is_voted = |event: &Event| matches!(event, Event::PauseVoted { .. });
                 match self.handed_over == Some(block.position) && !block.events.iter().any(is_voted) {
                     true => Err("a handover ends the pause".into()),

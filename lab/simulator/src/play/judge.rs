@@ -339,7 +339,7 @@ fn milestone(event: &Event) -> Option<&'static str> {
     Some(match event {
         Event::Accepted { .. } => "withdrawals accepted",
         Event::Transferred { .. } => "transfers accepted",
-        Event::Paused => "pauses",
+        Event::Paused { .. } => "pauses",
         Event::Deferred { reason: Deferral::Limited, .. } => "withdrawals deferred by the limit",
         Event::Refused { reason: Refusal::FeeTooLow, .. } => "withdrawals refused for their price",
         Event::Refused { reason: Refusal::NotAvailable, .. } => "withdrawals refused for young credit",
