@@ -24,10 +24,15 @@ impl LogRate {
             |(kind, bytes): (&&'static str, &u64)| (*kind, bytes - start.bytes.get(kind).unwrap_or(&0));
         let mut bytes: BTreeMap<_, _> = end.bytes.iter().map(since_start).filter(|(_, it)| *it > 0).collect();
         let folder = tempfile::tempdir()?;
-        let (file, first) = (folder.path().join("export"), start.position.0 + 1);
-        export::write(&devnet.federation().cluster(), first..=end.position.0.max(first), &file, PATIENCE)
-            .await?;
-        let all_bytes = file.metadata()?.len();
+        let (federation, file, mut all_bytes) = (devnet.federation(), folder.path().join("export"), 0);
+        for volume in federation.volumes() {
+            let last = federation.end_of(&volume).map_or(end.position, |it| it.min(end.position));
+            let heights = start.position.since(volume.base) + 1..=last.since(volume.base);
+            if !heights.is_empty() {
+                export::write(&federation.cluster_of(&volume), heights, &file, PATIENCE).await?;
+                all_bytes += file.metadata()?.len();
+            }
+        }
         bytes.insert("headers_and_certificates", all_bytes - bytes.values().sum::<u64>());
 
         let per_s = |bytes: u64| bytes * 1_000 / (end.time.0 - start.time.0).max(1);
