@@ -284,7 +284,9 @@ impl<'a> World<'a> {
                     self.meter.planned(transaction);
                     self.relayer.sign(transaction);
                 }
-                Event::DepositCredited { deposit } => self.paid_in -= deposit.fee,
+                Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
+                    self.paid_in -= deposit.fee
+                }
                 Event::BlockSettled { height, .. } => self.miner.prune_up_to(*height),
                 // It is no longer ours.
                 Event::CoinLeft { coin, .. } => drop(self.miner.coins.remove(&coin.outpoint)),
