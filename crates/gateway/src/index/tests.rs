@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc};
 use bitcoin::{ScriptBuf, Txid, hashes::Hash};
 use federation::{transaction::Payment, *};
 
-use super::{Error, FOLDER, Index, Place, Table, count_blocks, records::Payout};
+use super::{Error, FOLDER, Index, Place, Start, Table, count_blocks, records::Payout};
 use crate::api::WithdrawalStatus;
 
 const BLOCKS: u64 = 40;
@@ -172,6 +172,14 @@ fn events_come_back_as_they_were_although_a_withdrawal_is_kept_once() {
         stamp.into_iter().for_each(|(name, value)| expected[name] = value.into());
         assert_eq!(json.parse::<serde_json::Value>().unwrap(), expected);
     }
+}
+
+#[test]
+fn an_id_from_just_after_the_start_may_have_been_decided_before_it() {
+    let start = Start { position: Position(7), time: Timestamp(1_000), ..Start::default() };
+    let latest = start.time.0 + withdrawals::MAX_CLOCK_LEAD_MS;
+    assert!(start.may_lack(request(latest).id) && !start.may_lack(request(latest + 1).id));
+    assert!(!Start::default().may_lack(request(0).id));
 }
 
 #[test]

@@ -39,7 +39,7 @@ async fn a_request_from_before_the_bookmark_is_never_called_expired_or_paid_agai
     let state = bank.recorder.wait_for("a held deposit", |state| state.held_deposits().count() == 1).await?;
     let held = state.held_deposits().next().expect("there is one").deposit.outpoint;
 
-    // The second is from as far in the future as the log allows, which is after the bookmark's own time.
+    // The second is from as far in the future as the log allows.
     let early = |lead_ms| bank.sign(0, id_at(now_ms() + lead_ms), &somebody(), 10_000);
     let (paid, ahead, refused, unsent) = (early(0), early(MAX_CLOCK_LEAD_MS), bank.request(0, 1), early(0));
     let (accepted, _) = (bank.ask(0, &paid).await?, bank.ask(0, &ahead).await?);
