@@ -113,32 +113,40 @@ impl Session {
         let (frames, write) = wire::split(stream, MAX_REQUEST_BYTES)?;
         let (waiter, finals) = mpsc::channel(QUEUED_ANSWERS);
         let mut session = Self { server, from, frames, write, waiter };
-        match session.converse(seat, finals).await {
-            // An error frame must not land in the middle of a record, so a feed just closes.
-            Ok((node, from)) => session.feed(&node, from).await,
+        match session.attend(seat, finals).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 metrics::counter!("bulletin_malformed_requests_total").increment(1);
                 session.send([Response::Error(error.to_string())]).await
             }
-            Err(error) => Err(error),
+            other => other,
         }
     }
 
-    /// Answers requests until one asks for a feed, and returns its volume and first height.
-    async fn converse(
-        &mut self,
-        seat: Seat,
-        mut finals: mpsc::Receiver<(u64, u64)>,
-    ) -> io::Result<(Arc<Node>, u64)> {
+    /// Serves the volume that the client names, until that is pruned: no client may keep its files on the disk.
+    async fn attend(&mut self, seat: Seat, finals: mpsc::Receiver<(u64, u64)>) -> io::Result<()> {
         let hello = parse(timeout(HELLO_TIMEOUT, self.frames.next()).await?)?;
         let node = self.server.find(&hello).await.ok_or(Malformed(wire::OTHER_NAMESPACE))?;
         seat.set_in_use();
+        let shelf = self.server.shelf.clone();
+        let serve = async {
+            let from = self.converse(&node, finals).await?;
+            // An error frame must not land in the middle of a record, so a feed just closes.
+            self.feed(&node, from).await.map_err(io::Error::other)
+        };
+        tokio::select! {
+            served = serve => served,
+            () = shelf.gives_up(&node) => Ok(()),
+        }
+    }
+
+    /// Answers requests until one asks for a feed, and returns its first height.
+    async fn converse(&mut self, node: &Node, mut finals: mpsc::Receiver<(u64, u64)>) -> io::Result<u64> {
         let mut answers = Vec::new();
         loop {
             tokio::select! {
                 frame = timeout(IDLE_TIMEOUT, self.frames.next()) => {
-                    if let Some(from) = self.on_requests(&node, parse(frame?)?).await? {
-                        return Ok((node, from));
+                    if let Some(from) = self.on_requests(node, parse(frame?)?).await? {
+                        return Ok(from);
                     }
                 }
                 _ = finals.recv_many(&mut answers, 1024) => {

@@ -160,7 +160,8 @@ impl Shelf {
         }
     }
 
-    async fn gives_up(&self, node: &Node) {
+    /// Resolves once the application no longer wants this volume kept.
+    pub async fn gives_up(&self, node: &Node) {
         let lacks_it = |volumes: &Vec<Volume>| volumes.iter().all(|volume| volume.number != node.number);
         if self.volumes.clone().wait_for(lacks_it).await.is_err() {
             std::future::pending().await

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use federation::{Position, State};
+use federation::{Checkpoint, Position, State};
 use follower::{
     Error, Follower, Options,
     anchor::{Anchor, AnchorFile},
@@ -54,18 +54,23 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
         );
     }
     fs::write(file, whole).unwrap();
+    // No client keeps the files open by staying connected.
+    let mut idle = bulletin::Reader::new(site.afresh().cluster(), None);
+    patiently(idle.next()).await.unwrap();
     assert_eq!(site.prune("b1").unwrap().pruned, [0]);
     released(&site).await;
     end_volume(&site).await;
     assert!(!log.exists());
     assert_eq!(site.afresh().archive().await.unwrap(), [site.path("archive/volume-00001.log")]);
 
-    // A node that has only just stopped would start in that volume.
-    let is_later = |it: &federation::Checkpoint| it.position > site.federation.volume().base;
-    for later in site.snapshots("b1").into_iter().filter(is_later) {
-        fs::remove_file(site.snapshot_path("b1", later)).unwrap();
-    }
-    assert_eq!(site.prune("b1").unwrap().reason, "no snapshot has been taken since it ended");
+    // A replica that holds no block needs no archive. But one whose last snapshot ends a volume keeps that.
+    fs::remove_dir_all(site.path("archive")).unwrap();
+    fs::create_dir_all(site.path("new/snapshots")).unwrap();
+    fs::copy(site.path("b1/volumes.json"), site.path("new/volumes.json")).unwrap();
+    let at_the_end = Checkpoint { position: site.federation.volume().base, ..site.snapshots("b1")[0] };
+    fs::write(site.snapshot_path("new", at_the_end), []).unwrap();
+    let done = site.prune("new").unwrap();
+    assert_eq!((done.pruned, done.reason), (vec![0], "no snapshot has been taken since it ended"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

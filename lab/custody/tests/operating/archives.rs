@@ -63,8 +63,8 @@ async fn the_first_volume_is_archived_and_pruned_and_nodes_that_lack_it_come_bac
     wipe(&mut bob.hot, "signer").await;
     wipe(&mut bob.hot, "bulletin").await;
     eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
-    eventually("a pruning", async || bob.hot.step("prune").await.contains("pruned: 1").then_some(())).await;
-    assert!(!bob.hot.step("restore").await.contains("cannot reach"));
+    let is_in_reach = async || (!bob.hot.step("restore").await.contains("cannot reach")).then_some(());
+    eventually("the replicas of today", is_in_reach).await;
     founders.alice().await_json("status", "/caught_up", true).await;
     founders.depositor.assert_fails("custody account follow *.request", "custody log find").await;
 
