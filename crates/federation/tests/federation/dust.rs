@@ -1,7 +1,7 @@
 //! Anyone can send us any number of small coins, cheaply while fees are low. The reserve pays for handling them.
 
 use bitcoin::SignedAmount;
-use federation::{Event, FeeRate, Key, Params, Planned, settlement::Memo};
+use federation::{Event, FeeRate, Key, Params, Planned, Purpose, settlement::Memo};
 
 use crate::world::{BTC, World, sats};
 
@@ -239,4 +239,26 @@ fn no_coin_that_we_made_of_dust_is_left_in_a_later_handover() {
             assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0, "{amount} sat");
         }
     }
+}
+
+/// Found by the simulator: the key was swept meanwhile, so the join's only child could not bid the maximum.
+#[test]
+fn a_join_that_two_rises_overtake_holds_up_no_retirement() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
+    world.rotate(4..8);
+    world.advance(7);
+    world.pay(&world.address(0), &[10_000], Some(Memo::Reserve));
+    world.pay(&world.address(1), &[60_000], MALLORY);
+    while !world.planned().any(|planned| planned.purpose == Purpose::Merge) {
+        world.advance(1);
+    }
+    world.market = FeeRate(50);
+    world.rotate(8..12);
+    for rate in [50; 12].into_iter().chain([499; 12]) {
+        world.market = FeeRate(rate);
+        world.mine_these(Vec::new());
+        world.report();
+    }
+    world.advance(40);
+    assert!(world.is_retired(1));
 }

@@ -1,0 +1,291 @@
+//! The protocol's fixed limits, each at the last value that passes and the first that does not.
+
+use std::sync::Arc;
+
+use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, WScriptHash, hashes::Hash};
+use federation::{
+    Checkpoint, Committee, Digest, Event, FeeRate, Height, Params, PlanNumber, Purpose, Request, RequestId,
+    Statement, Timestamp,
+    governance::{Action, Motion},
+    settlement::{Memo, Observation, Report, Stuck},
+    withdrawals::Refusal,
+};
+
+use crate::world::{BTC, STEP_MS, World, sats};
+
+fn is_approved(world: &mut World, custodian: usize, motion: Motion) -> bool {
+    world.custodian_says(custodian, Statement::Propose(motion));
+    world.step().iter().any(|event| matches!(event, Event::MotionApproved { .. }))
+}
+
+/// These members all say this.
+fn all_report(world: &mut World, members: std::ops::Range<usize>, report: Report) {
+    members.for_each(|member| world.say(member, Statement::Report(report.clone())));
+    world.step();
+}
+
+#[test]
+fn a_motion_expires_from_now_to_thirty_days_on() {
+    let mut world = World::small();
+    for (ms, is_taken) in [(-1, false), (0, true), (2_592_000_000, true), (2_592_000_001, false)] {
+        let expires = Timestamp((world.now + STEP_MS).0.strict_add_signed(ms));
+        let motion = Motion { expires, ..world.motion(world.rotation(4..8)) };
+        assert_eq!(is_approved(&mut world, 0, motion), is_taken, "{ms} ms");
+    }
+}
+
+#[test]
+fn each_custodian_may_have_sixteen_open_motions_of_a_kind() {
+    let mut world = World::small();
+    for (custodian, count) in [0, 1].into_iter().flat_map(|custodian| (1..=17).map(move |n| (custodian, n))) {
+        let motion = world.motion(world.rotation(4..8));
+        assert_eq!(is_approved(&mut world, custodian, motion), count <= 16);
+    }
+}
+
+#[test]
+fn a_motion_that_was_open_at_an_activation_is_void() {
+    let mut world = World::small();
+    world.vote(world.rotation(0..4));
+    let motion = world.motion(Action::Abort);
+    assert!(is_approved(&mut world, 0, motion));
+    world.finish_ceremony();
+    assert_eq!(world.state.open_motions().count(), 0);
+}
+
+#[test]
+fn no_malformed_committee_is_proposed() {
+    let edits: [fn(&mut Committee); 11] = [
+        |it| it.members.clear(),
+        |it| it.threshold = 4,
+        |it| (it.threshold, it.min_ready) = (7, 7),
+        |it| it.min_ready = 4,
+        |it| it.min_ready = 7,
+        |it| it.members[0].name = it.members[1].name.clone(),
+        |it| it.members[0].custodian = it.members[1].identity,
+        |it| it.members[0].name = "s".repeat(33),
+        |it| it.members[0].name = "s 1".into(),
+        |it| it.members[0].endpoint = "a host:1".into(),
+        |it| it.members[0].endpoint = "host".into(),
+    ];
+    let mut world = World::small();
+    let Action::Rotate { parent, committee } = world.rotation(0..6) else { unreachable!() };
+    for (index, edit) in edits.into_iter().chain([(|_| ()) as fn(&mut Committee)]).enumerate() {
+        let mut committee = Committee::clone(&committee);
+        edit(&mut committee);
+        let motion = world.motion(Action::Rotate { parent, committee: Arc::new(committee) });
+        assert_eq!(is_approved(&mut world, 0, motion), index == edits.len(), "edit {index}");
+    }
+}
+
+#[test]
+fn an_amendment_keeps_to_the_ranges_of_parameters_and_the_form_of_addresses() {
+    let mut world = World::small();
+    let mut is_taken = |edit: &dyn Fn(&mut federation::Amendment)| {
+        let mut amendment = world.state.amendment();
+        edit(&mut amendment);
+        let motion = world.motion(Action::Amend(amendment.into()));
+        is_approved(&mut world, 0, motion)
+    };
+    for (name, most) in [("fee_cover_percent", 150), ("outflow_window_s", 30 * 86_400)] {
+        for value in [most, most + 1] {
+            let params = [(name.into(), value), ("min_deposit".into(), 100_000)];
+            assert_eq!(is_taken(&|it| it.params = params.clone().into()), value == most, "{name}");
+        }
+    }
+    let host_of = |length: usize| format!("{}{}:1", "a.".repeat(100), "b".repeat(length - 200));
+    for (address, is_good) in
+        [(host_of(253), true), (host_of(254), false), ("-a:1".into(), false), ("a-:1".into(), false)]
+    {
+        assert_eq!(is_taken(&|it| it.replicas[0].client_address = address.clone()), is_good, "{address}");
+    }
+}
+
+#[test]
+fn the_market_is_the_lower_median_of_a_threshold_that_is_present() {
+    let mut world = World::small();
+    let mut hear = |after_ms: u64, rates: &[u64]| {
+        world.wait(after_ms);
+        for (member, rate) in rates.iter().enumerate() {
+            let observation = Observation { fee_rate: FeeRate(*rate), ..world.observation() };
+            world.say(member, Statement::Report(Report { observation, ..world.honest_report() }));
+        }
+        world.step_by(250);
+        world.state.market_fee_rate().0
+    };
+    assert_eq!(hear(0, &[5, 9, 2, 7]), 5);
+    assert_eq!(hear(14_750, &[30, 20]), 7, "the last two are just still present");
+    assert_eq!(hear(0, &[30, 20]), 7, "two are no threshold");
+    assert_eq!(hear(0, &[30, 10, 20]), 20);
+}
+
+#[test]
+fn a_report_with_too_much_in_it_is_not_heard() {
+    let mut world = World::small();
+    (0..40).for_each(|_| world.mine());
+    for (blocks, stuck, is_heard) in [(32, 1_000, true), (33, 0, false), (0, 1_001, false)] {
+        let mut report = world.honest_report();
+        report.blocks.resize(blocks, report.blocks[0].clone());
+        report.stuck = (0..stuck).map(|number| Stuck { number: PlanNumber(number), missing: true }).collect();
+        all_report(&mut world, 0..1, report.clone());
+        let heard = world.state.heard(&world.members[0].card.identity).unwrap();
+        assert_eq!(*heard.report == report, is_heard, "{blocks} blocks and {stuck} flights");
+    }
+}
+
+#[test]
+fn at_most_64_blocks_are_agreed_ahead_and_only_by_votes_that_fit() {
+    let mut world = World::small();
+    world.pay(&world.address(0), &[BTC], Some(Memo::Reserve));
+    (0..100).for_each(|_| world.mine());
+    let agreed = world.state.agreed_height();
+    let misfits: [fn(&mut Report); 2] =
+        [|it| it.watched_keys += 1, |it| it.blocks[0].parent = bitcoin::BlockHash::all_zeros()];
+    for edit in misfits {
+        let mut report = world.honest_report();
+        edit(&mut report);
+        all_report(&mut world, 0..4, report);
+        assert_eq!(world.state.agreed_height(), agreed);
+    }
+    for _ in 0..4 {
+        world.post_reports();
+        world.step();
+    }
+    assert_eq!(world.state.agreed_height(), world.state.settled_height() + 64);
+}
+
+#[test]
+fn a_checkpoint_is_heard_only_from_members_of_the_active_committee() {
+    let mut world = World::small();
+    let mut is_signed = |members: std::ops::Range<usize>| {
+        let checkpoint = Checkpoint { position: world.state.position(), bytes: 1, digest: Digest([1; 32]) };
+        members.for_each(|member| world.say(member, Statement::Checkpoint(checkpoint)));
+        world.step().iter().any(|event| matches!(event, Event::CheckpointSigned { .. }))
+    };
+    assert!(!is_signed(2..8) && is_signed(1..4));
+}
+
+#[test]
+fn snapshots_grow_rarer_with_remembered_requests_and_in_a_ceremony() {
+    let mut world = World::funded(Params { snapshot_interval: 10, ..Params::default() }, &[BTC]);
+    let interval = |world: &mut World| {
+        while !world.state.is_snapshot_due() {
+            world.step();
+        }
+        world.step();
+        world.state.until_snapshot() + 1
+    };
+    assert_eq!(interval(&mut world), 10);
+    for _ in 0..32 * 12 {
+        let dust = world.request(1);
+        world.post(&dust);
+    }
+    assert_eq!(interval(&mut world), 12);
+    world.vote(world.rotation(4..8));
+    assert_eq!(interval(&mut world), 24);
+}
+
+#[test]
+fn every_standard_script_is_paid_and_an_id_may_be_two_seconds_ahead() {
+    let mut world = World::small();
+    let scripts = [
+        ScriptBuf::new_p2pkh(&PubkeyHash::all_zeros()),
+        ScriptBuf::new_p2sh(&ScriptHash::all_zeros()),
+        ScriptBuf::new_p2wsh(&WScriptHash::all_zeros()),
+    ];
+    for (script, lead_ms) in scripts.into_iter().flat_map(|it| [(it.clone(), 2_000), (it, 2_001)]) {
+        let id = RequestId::new(world.now + STEP_MS + lead_ms, [0; 10]);
+        let request = Request { id, script, ..world.request(1_000) };
+        assert_eq!(matches!(world.ask(&request), Some(Event::Accepted { .. })), lead_ms == 2_000);
+    }
+}
+
+#[test]
+fn a_request_waits_for_coins_until_its_patience_is_up() {
+    let mut world = World::funded(Params::default(), &[190_000]);
+    world.withdraw(10_000);
+    for (age_ms, is_deferred) in [(19_999, true), (20_000, false)] {
+        let id = RequestId::new(Timestamp(world.now.0 + STEP_MS - age_ms), [0; 10]);
+        let request = Request { id, ..world.request(10_000) };
+        assert_eq!(matches!(world.ask(&request), Some(Event::Deferred { .. })), is_deferred);
+    }
+}
+
+fn priced(params: Params, coins: &[u64]) -> World {
+    World::funded(Params { fee_cover_percent: 100, ..params }, coins)
+}
+
+/// An ordinary amount is below 150 inputs of 0.01 BTC, or of half a piece if that is less.
+#[test]
+fn an_oversized_request_waits_for_a_merge_only_if_it_is_ordinary_and_patient() {
+    for (pool_coins, ordinary) in [(20, 150_000_000), (1_000, 75_000_000)] {
+        let mut world = priced(Params { pool_coins, ..Params::default() }, &[BTC / 400; 4_000]);
+        for (amount, age_ms, waits) in
+            [(ordinary, 0, false), (ordinary - 1, 20_000, false), (ordinary - 1, 0, true)]
+        {
+            let id = RequestId::new(Timestamp(world.now.0 - age_ms), [0; 10]);
+            let request = Request { id, max_fee: Some(sats(100_000)), ..world.request(amount) };
+            match world.ask(&request).unwrap() {
+                Event::Refused { reason: Refusal::FeeTooLow, .. } if !waits => {}
+                answer => assert!(waits && matches!(answer, Event::Deferred { .. }), "{amount}: {answer:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_deposit_pays_at_most_a_twentieth_for_its_pieces() {
+    let mut world = priced(Params::default(), &[150_000; 40]);
+    world.market = FeeRate(500);
+    world.pay(&world.address(0), &[1_000_000], Some(Memo::Account(federation::Key([9; 32]))));
+    world.settle();
+    assert_eq!(world.balance(federation::Key([9; 32])), 1_000_000 - 58 * 500 - 50_000);
+}
+
+#[test]
+fn at_most_64_children_are_planned_in_a_block_of_the_log() {
+    let params = Params { batch_interval_ms: 0, pool_coins: 200, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 200]);
+    for _ in 0..70 {
+        world.report();
+        world.withdraw(10_000);
+        world.wait(1_000);
+    }
+    world.market = FeeRate(50);
+    world.mine_these(Vec::new());
+    world.post_reports();
+    let mut children = || world.step().iter().filter(|event| matches!(event, Event::Planned { .. })).count();
+    assert_eq!((children(), children()), (64, 6));
+}
+
+#[test]
+fn merges_wait_while_three_blocks_of_them_are_in_flight() {
+    let params = Params { block_vbytes: 2_000, pool_coins: 20, max_coins: 20, ..Params::default() };
+    let world = World::funded(params, &[vec![BTC; 20], vec![50_000; 1_000]].concat());
+    let merging = world.state.vault().flights().filter(|flight| flight.planned.purpose == Purpose::Merge);
+    let vbytes: u64 = merging.map(|flight| flight.planned.vbytes).sum();
+    assert!((6_000..6_600).contains(&vbytes), "{vbytes} vB");
+}
+
+/// The payout is not the orphan, but spends its change.
+#[test]
+fn an_orphan_that_a_payout_descends_from_gets_a_child_as_soon_as_a_payout_would() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
+    world.rotate(4..8);
+    let fork = world.tip();
+    world.advance(30);
+    let mut lost = world.reorganise((world.tip().0 - fork.0) as usize);
+    for _ in 0..31 {
+        world.mine_these(Vec::new());
+    }
+    world.withdraw(10_000);
+    let payout = world.planned().last().unwrap().clone();
+    world.report();
+    world.vote(Action::Resume { height: Height(fork.0) });
+    world.mempool.extend(lost.drain(..).map(|transaction| (transaction, 2, None)));
+    world.market = FeeRate(50);
+    world.mine_these(Vec::new());
+    world.report();
+    let parents: Vec<_> = world.planned().filter_map(|planned| planned.parent()).collect();
+    assert_eq!(parents, [payout.inputs[0].outpoint.txid, payout.txid]);
+}
