@@ -223,6 +223,7 @@ async fn execute(command: Command) -> Result<(String, serde_json::Value)> {
                 committee: rotation.map(|rotation| devnet.committee(&rotation)).transpose()?,
             };
             let vote = devnet.amend(amendment).await?;
+            devnet.list_mirrors()?;
             carried(format!("volume {} is open", vote.volume), &vote)
         }
         Command::Renew { folder, members } => {

@@ -1,5 +1,6 @@
 //! `custody bench`: measurements that anyone can repeat.
 
+mod decade;
 mod handover;
 mod ledger;
 mod recovery;
@@ -19,6 +20,8 @@ pub enum Command {
     Vault(vault::Args),
     /// Measure how soon a killed signer, and a wiped one, sign again after a long log.
     Recovery(Box<recovery::Args>),
+    /// Live through ten years of rotations and amendments under load, until no founder is left.
+    Decade(Box<decade::Args>),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -26,6 +29,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Handover(args) => handover::run(*args),
         Command::Signing(args) => signing::run(args),
         Command::Recovery(args) => recovery::run(*args),
+        Command::Decade(args) => decade::run(*args),
         Command::Vault(args) => vault::run(args),
         Command::Ledger(args) => ledger::run(args),
     }

@@ -3,7 +3,7 @@
 //! It takes the worst case three times over. The log is written fast, so that the state still remembers every
 //! request. The signer dies just before a snapshot is due. And no signer is to spare, so nothing is paid without it.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{OutPoint, ScriptBuf, WPubkeyHash, hashes::Hash};
@@ -18,6 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use super::size_of_folder;
 use crate::{Depositors, Devnet, Role, devnet::Metrics, patiently};
 
 /// Requests go straight to the bulletin, this many at a time, with a few batches under way.
@@ -224,13 +225,4 @@ impl<'a> Client<'a> {
         };
         patiently("the payout to be signed", taken).await
     }
-}
-
-fn size_of_folder(folder: &Path) -> Result<u64> {
-    let size = |entry: std::fs::DirEntry| match entry.metadata() {
-        Ok(folder) if folder.is_dir() => size_of_folder(&entry.path()),
-        // A running node may have just deleted it.
-        file => Ok(file.map_or(0, |file| file.len())),
-    };
-    std::fs::read_dir(folder)?.map(|entry| size(entry?)).sum()
 }

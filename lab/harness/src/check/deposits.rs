@@ -242,7 +242,12 @@ fn check_listings(history: &History, log: &Log, found: &mut Vec<String>) {
                 found.push(format!("a gateway lists deposit {coin} twice, or not as the log has it"));
             }
         }
-        let due = log.claims.values().filter(|claim| claim.position <= listing.position);
+        let is_known = |claim: &&Claim| {
+            let is_held =
+                matches!(claim.fate, Some(Fate::Held(_))) && !log.released.contains(&claim.deposit.outpoint);
+            claim.position > listing.history_after || is_held
+        };
+        let due = log.claims.values().filter(|claim| claim.position <= listing.position).filter(is_known);
         for claim in
             due.filter(|claim| claim.fate != Some(Fate::Reserve) && !listed.contains(&claim.deposit.outpoint))
         {

@@ -124,6 +124,13 @@ impl Devnet {
         .await
     }
 
+    /// Lists today's replicas beside the genesis file, for nodes and commands that start once the founders' are gone.
+    pub fn list_mirrors(&self) -> Result<()> {
+        let replicas = self.federation.cluster().replicas.into_iter();
+        let lines: String = replicas.map(|replica| replica.client_address + "\n").collect();
+        Ok(service::write_atomically(self.dir.join(follower::MIRRORS), lines)?)
+    }
+
     /// Aborts the running ceremony.
     pub async fn abort(&self) -> Result<Carried> {
         self.vote(Action::Abort).await

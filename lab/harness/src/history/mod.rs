@@ -121,6 +121,8 @@ pub struct Reading {
 pub struct Listing {
     /// The gateway had reached this position before the list was read.
     pub position: Position,
+    /// It started from a bookmark here, or else this is 0. Of earlier deposits it knows those that were still held.
+    pub history_after: Position,
     /// Each deposit, and whether it was shown as credited.
     pub deposits: Vec<(OutPoint, bool)>,
 }

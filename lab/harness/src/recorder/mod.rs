@@ -321,7 +321,7 @@ async fn read_gateway(
     gateway: &gateway::Client,
     accounts: &BTreeSet<Key>,
 ) -> Result<(Vec<Reading>, Listing)> {
-    let position = gateway.status().await?.position;
+    let gateway::api::Status { position, history_after, .. } = gateway.status().await?;
     let deposits = gateway.all_deposits(None).await?;
     let describe =
         |it: &gateway::api::Deposit| (OutPoint::new(it.txid, it.vout), it.status == DepositStatus::Credited);
@@ -330,5 +330,5 @@ async fn read_gateway(
         anyhow::Ok(Reading { account, position: answer.position, balance: answer.balance })
     };
     let readings = try_join_all(accounts.iter().map(read)).await?;
-    Ok((readings, Listing { position, deposits: deposits.iter().map(describe).collect() }))
+    Ok((readings, Listing { position, history_after, deposits: deposits.iter().map(describe).collect() }))
 }

@@ -36,7 +36,7 @@ use crate::{
 #[command(about = None, long_about = None)]
 pub struct Plan {
     /// Withdrawals a second, on average.
-    #[arg(long, value_name = "N", default_value_t = 50.0, value_parser = rate)]
+    #[arg(long, value_name = "N", default_value_t = 50.0, value_parser = super::rate)]
     pub rate: f64,
     /// Fixes the load [default: a new one].
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
@@ -45,7 +45,7 @@ pub struct Plan {
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub steady: Option<u32>,
     /// With --steady: send at this rate in the middle third of the run.
-    #[arg(long, value_name = "N", requires = "steady", value_parser = rate)]
+    #[arg(long, value_name = "N", requires = "steady", value_parser = super::rate)]
     pub surge: Option<f64>,
     /// What a client does when it is told 503 [default: give-up with --surge, or else retry].
     #[arg(long = "on-503", value_enum, value_name = "CHOICE")]
@@ -103,13 +103,6 @@ impl Plan {
             Ok(())
         }
     }
-}
-
-fn rate(text: &str) -> Result<f64, &'static str> {
-    text.parse()
-        .ok()
-        .filter(|rate| (0.01..=1e6).contains(rate))
-        .ok_or("a rate is a number from 0.01 to 1000000")
 }
 
 /// What the benchmark found.
