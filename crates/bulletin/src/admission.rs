@@ -27,6 +27,11 @@ pub trait Admission: Send + Sync {
     fn deadline_ms(&self) -> Option<u64> {
         None
     }
+
+    /// What the application says of itself to anyone who asks, in at most a hundred bytes. It must not block.
+    fn health(&self) -> Vec<u8> {
+        Vec::new()
+    }
 }
 
 /// How an admitted entry is treated.

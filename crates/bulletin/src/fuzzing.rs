@@ -19,11 +19,13 @@ pub fn frames(mut records: &[u8]) -> Vec<Bytes> {
         Request::Head { challenge: [3; 16] },
         Request::Follow { from: 1 },
         Request::Enquire { tag: 1, entry_hash: [4; 32] },
+        Request::Health,
     ];
     let mut responses = vec![
         Response::Final { tag: 1, height: 2 },
         Response::Refused { tag: 1, refusal: Refusal::permanent("no") },
         Response::Held { tag: 1, is_held: true },
+        Response::Health("{}".into()),
         Response::Error("no".into()),
     ];
     while let Ok(record) = read_record(&mut records) {

@@ -63,6 +63,19 @@ impl Cluster {
         }
     }
 
+    /// What the application at this replica's address [says of itself](crate::Admission::health). It is not signed.
+    pub async fn health_of(&self, replica: &ReplicaInfo) -> io::Result<bytes::Bytes> {
+        let ask = async {
+            let (mut frames, mut write) = wire::connect(&replica.client_address, self.namespace).await?;
+            write.write_all(&Request::Health.frame()).await?;
+            match wire::receive(&mut frames).await? {
+                Response::Health(health) => Ok(health),
+                other => Err(other.unexpected()),
+            }
+        };
+        tokio::time::timeout(PATIENCE, ask).await?
+    }
+
     /// Whether this replica says that it votes and has just seen the log grow, if it answers.
     pub async fn is_live(&self, replica: &ReplicaInfo) -> Option<bool> {
         Some(tokio::time::timeout(PATIENCE, self.head_of(replica)).await.ok()?.ok()?.live)

@@ -56,6 +56,8 @@ pub(crate) enum Request {
         tag: u64,
         entry_hash: Hash,
     },
+    /// Asks what the application says of itself.
+    Health,
 }
 
 /// From a replica to a client.
@@ -79,6 +81,7 @@ pub(crate) enum Response {
         tag: u64,
         is_held: bool,
     },
+    Health(Bytes),
     /// Why the replica is closing the connection.
     Error(String),
 }
@@ -107,6 +110,7 @@ impl Request {
                 buf.put_u64(*tag);
                 buf.put_slice(entry_hash);
             }
+            Self::Health => buf.put_u8(0x06),
         })
     }
 
@@ -117,6 +121,7 @@ impl Request {
             0x03 => Self::Head { challenge: take_array(&mut buf)? },
             0x04 => Self::Follow { from: buf.try_get_u64()? },
             0x05 => Self::Enquire { tag: buf.try_get_u64()?, entry_hash: take_array(&mut buf)? },
+            0x06 => Self::Health,
             _ => return Err(Malformed("unknown request or version")),
         };
         if buf.is_empty() { Ok(request) } else { Err(Malformed("bytes after the last field")) }
@@ -163,6 +168,10 @@ impl Response {
                 buf.put_u64(*tag);
                 buf.put_u8((*is_held).into());
             }),
+            Self::Health(health) => frame(|buf| {
+                buf.put_u8(0x87);
+                buf.put_slice(health);
+            }),
             Self::Error(reason) => frame(|buf| {
                 buf.put_u8(0x85);
                 buf.put_slice(clip(reason.as_bytes()));
@@ -191,6 +200,7 @@ impl Response {
             }
             0x85 => Self::Error(printable(&buf)),
             0x86 => Self::Held { tag: buf.try_get_u64()?, is_held: buf.try_get_u8()? != 0 },
+            0x87 => Self::Health(buf),
             _ => return Err(Malformed("unknown response")),
         })
     }

@@ -1,6 +1,6 @@
 //! `custody audit`: replays the log, with no secrets, and checks every key, coin and balance.
 
-use std::path::PathBuf;
+use std::{fs, path::PathBuf};
 
 use federation::Height;
 use follower::{
@@ -8,8 +8,9 @@ use follower::{
     audit::{Failure, Report},
 };
 use operator::reserves::Reserves;
+use tempfile::TempDir;
 
-use crate::print::Format;
+use crate::{print::Format, release::hand_over};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,23 +26,37 @@ pub struct Args {
     /// Look up every coin at this ledger node of your own, as http://user:password@host:port.
     #[arg(long, value_name = "URL", env = "CUSTODY_LEDGER", hide_env_values = true)]
     ledger: Option<String>,
+    /// The folder in which one release leaves an audit for the next, where no --progress is given.
+    #[arg(long, hide = true, overrides_with = "scratch")]
+    scratch: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
 
+/// Where the rules change, the next release takes the audit over, and this does not return.
+async fn replay(federation: &Federation, args: &Args) -> anyhow::Result<Report> {
+    let scratch = args.scratch.clone().map_or_else(|| tempfile::tempdir().map(TempDir::keep), Ok)?;
+    let left_there = scratch.join("audit-progress");
+    let progress = Some(args.progress.as_deref().unwrap_or(&left_there));
+    let report = match &args.log[..] {
+        [] => follower::audit::live(federation, progress).await,
+        files => follower::audit::exports(federation, files, progress),
+    };
+    let report = report.map_err(|error| hand_over(error.into(), &["--scratch".as_ref(), scratch.as_ref()]));
+    let _best_effort = (fs::remove_file(left_there), fs::remove_dir(scratch));
+    report
+}
+
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let federation = Federation::load(args.genesis)?;
+    let federation = Federation::load(&args.genesis)?;
     let ledger = args.ledger.as_deref().map(chain::Client::new).transpose()?;
     // Read before the log, which then holds the plan of all that we had spent by this height.
     let known_to = match &ledger {
         Some(ledger) if args.log.is_empty() => ledger.get_blockchain_info().await?.tip().height,
         _ => 0,
     };
-    let mut report = match &args.log[..] {
-        [] => follower::audit::live(&federation, args.progress.as_deref()).await?,
-        files => follower::audit::exports(&federation, files, args.progress.as_deref())?,
-    };
+    let mut report = replay(&federation, &args).await?;
     let mut reserves = None;
     if let Some(ledger) = ledger.filter(|_| report.ok) {
         let found = operator::reserves::check(&report.state, &ledger, Height(known_to.into())).await?;

@@ -19,6 +19,7 @@ pub mod options;
 mod pause;
 pub mod print;
 mod rehearse;
+mod release;
 pub mod runtime;
 mod status;
 mod watch;

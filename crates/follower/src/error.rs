@@ -3,7 +3,7 @@
 use std::{fmt::Display, io, path::PathBuf};
 
 use bulletin::Fork;
-use federation::{Checkpoint, Digest, Position, rules::OtherRules};
+use federation::{Checkpoint, Digest, Position, rules::OtherRules, state::BadSnapshot};
 
 /// Every one of these ends the node.
 #[derive(Debug, thiserror::Error)]
@@ -11,8 +11,10 @@ use federation::{Checkpoint, Digest, Position, rules::OtherRules};
 pub enum Error {
     #[error("{}: {problem}", file.display())]
     File { file: PathBuf, problem: String },
-    #[error(transparent)]
+    #[error("this release can go no further")]
     Rules(#[from] OtherRules),
+    #[error("cannot start from snapshot {0}")]
+    Snapshot(Checkpoint, #[source] BadSnapshot),
     #[error(transparent)]
     Cluster(#[from] bulletin::InvalidCluster),
     #[error(transparent)]

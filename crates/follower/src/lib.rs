@@ -39,7 +39,7 @@ pub use crate::{
     follower::{Follower, Options, Progress},
     genesis::{Federation, MIRRORS},
     reader::Reader,
-    release::{hand_over, next_release},
+    release::next_release,
     update::Update,
     writer::Writer,
 };

@@ -32,6 +32,10 @@ impl Machine {
                 break error;
             }
         };
+        // The next release starts from the last snapshot.
+        if let (Error::Rules(_), Some(taker)) = (&error, self.taker) {
+            taker.finish();
+        }
         // Nobody hears this if the reason is that the follower was dropped.
         let _ = self.output.blocking_send(Err(error));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bulletin::Refused;
-use federation::{Event, Position, State};
+use federation::{Event, Position, RULES, State};
 use follower::{Federation, Follower, Options, Update};
 use tokio::time::timeout;
 
@@ -24,6 +24,9 @@ impl Log {
     pub async fn open(federation: Federation) -> Result<Self> {
         let follower = Follower::start(&federation, Options::default()).await?;
         let mut log = Self { state: follower.state(), federation, follower };
+        let advice =
+            "after an upgrade, commands need the new release, and need a bookmark from after the change";
+        log.state.volume().rules.check().context(advice)?;
         let head = log.head().await?;
         while log.state.position() < head {
             log.read_block().await?;
@@ -46,10 +49,10 @@ impl Log {
         Ok(self.federation.live_position().await?)
     }
 
-    /// Reads on, and gives the events on the way.
+    /// Reads on, and gives the events on the way. It stops where this release can go no further.
     pub(crate) async fn read_to(&mut self, position: Position) -> Result<Vec<Event>> {
         let mut events = Vec::new();
-        while self.state.position() < position {
+        while self.state.position() < position && self.state.volume().rules == RULES {
             events.extend(self.read_block().await?);
         }
         Ok(events)

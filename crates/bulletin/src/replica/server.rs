@@ -180,6 +180,7 @@ impl Session {
         self.send(refusals).await?;
         match next {
             Some(Request::Head { challenge }) => self.send([node.head(&challenge)]).await?,
+            Some(Request::Health) => self.send([Response::Health(node.admission.health().into())]).await?,
             Some(Request::Follow { from }) => return Ok(Some(from)),
             Some(Request::Enquire { tag, entry_hash }) => {
                 let is_held = lock(&node.pool).join(&entry_hash, tag, &self.waiter);

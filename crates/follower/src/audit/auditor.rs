@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bulletin::{Block, Hash};
 use federation::{
     CeremonyId, Checkpoint, Entry, Epoch, Event, FeeRate, Key, Params, Position, State, Timestamp,
-    transaction::Payment,
+    state::BadSnapshot, transaction::Payment,
 };
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -72,13 +72,13 @@ impl Auditor {
     }
 
     /// Goes on from what [`Self::save`] gave, if that was for the federation of `opening`.
-    pub(super) fn resume(saved: &[u8], opening: &State) -> Option<Self> {
-        let (bytes, _) =
-            saved.split_last_chunk::<32>().filter(|(bytes, sum)| Sha256::digest(bytes)[..] == sum[..])?;
+    pub(super) fn resume(saved: &[u8], opening: &State) -> Result<Self, BadSnapshot> {
+        let sound =
+            saved.split_last_chunk::<32>().filter(|(bytes, sum)| Sha256::digest(bytes)[..] == sum[..]);
         let ((checkpoint, snapshot), counts, spending, charges, snapshots) =
-            postcard::from_bytes(bytes).ok()?;
-        let Snapshot { state, hash } = Snapshot::decode(checkpoint, snapshot, opening)?;
-        Some(Self { state, hash, counts, spending, charges, snapshots })
+            sound.and_then(|(bytes, _)| postcard::from_bytes(bytes).ok()).ok_or(BadSnapshot::Damaged)?;
+        let Snapshot { state, hash } = Snapshot::try_decode(checkpoint, snapshot, opening)?;
+        Ok(Self { state, hash, counts, spending, charges, snapshots })
     }
 
     /// The hash of the last block.

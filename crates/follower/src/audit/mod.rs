@@ -16,7 +16,7 @@ use std::{
 };
 
 use bulletin::{Block, export};
-use federation::{Digest, Position, Rules, State, books::Books};
+use federation::{Digest, Position, Rules, State, books::Books, state::BadSnapshot};
 use futures::FutureExt;
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -101,7 +101,10 @@ fn audit(
     let mut auditor = match progress.filter(|path| path.exists()) {
         Some(path) => {
             let bytes = fs::read(path).map_err(|error| Error::file(path, error))?;
-            Auditor::resume(&bytes, &opening).ok_or_else(|| Error::file(path, NOT_PROGRESS))?
+            Auditor::resume(&bytes, &opening).map_err(|bad| match bad {
+                BadSnapshot::Rules(other) => other.into(),
+                _ => Error::file(path, NOT_PROGRESS),
+            })?
         }
         None => Auditor::new(opening),
     };
@@ -113,6 +116,8 @@ fn audit(
         Err(Stop::Unable(error)) => return Err(error),
     };
     if failure.is_none() {
+        // Position 0 may be under an earlier release's rules, which could not read our encoding.
+        let progress = progress.filter(|_| auditor.state().position() > continued_from);
         progress.map_or(Ok(()), |path| service::write_atomically(path, auditor.save()))?;
         handed_over?;
     }

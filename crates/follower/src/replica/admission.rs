@@ -3,8 +3,18 @@
 use std::{collections::HashSet, net::IpAddr, sync::Arc};
 
 use bulletin::{Admission, Admitted, Class, Refusal};
-use federation::{Body, Entry, Request, State, Statement};
+use federation::{Body, Entry, Position, Request, Rules, State, Statement};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+
+/// What a replica says of itself. It guides custodians before an amendment, and no decision of a node.
+#[derive(Serialize, Deserialize)]
+pub struct Health {
+    /// How far its own state has come. Only that tells it of a new volume.
+    pub position: Position,
+    /// The next version of the rules, if the release for it is installed.
+    pub next_release: Option<Rules>,
+}
 
 /// Judges by the newest state that the replica's own follower has, which may lag the log.
 pub(super) struct Hook {
@@ -34,6 +44,12 @@ impl Admission for Hook {
 
     fn deadline_ms(&self) -> Option<u64> {
         Some(self.state.borrow().as_ref()?.batch_deadline()?.0)
+    }
+
+    fn health(&self) -> Vec<u8> {
+        let position = self.state.borrow().as_ref().map(|state| state.position()).unwrap_or_default();
+        let health = Health { position, next_release: crate::next_release() };
+        serde_json::to_vec(&health).expect("it is plain data")
     }
 }
 

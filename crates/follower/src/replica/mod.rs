@@ -27,7 +27,7 @@ use tokio::sync::watch;
 
 use self::admission::Hook;
 pub use self::{
-    admission::{admit, admit_all},
+    admission::{Health, admit, admit_all},
     prune::{Pruned, prune},
 };
 use crate::{Federation, Follower, Options, snapshots};

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
-use federation::{Checkpoint, Position, State, Timestamp, succession::Succession};
+use federation::{Checkpoint, Position, RULES, State, Timestamp, succession::Succession};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 
@@ -55,7 +55,8 @@ async fn signed_after(
     let mut succession = Succession::after(&trusted.state);
     let mut reader = Reader::after(federation, &trusted.state, trusted.hash);
     let (started, mut signed) = (Instant::now(), VecDeque::new());
-    while !reader.is_caught_up() {
+    // Another release reads on where the rules change.
+    while !reader.is_caught_up() && succession.volume().rules == RULES {
         let block = reader.next().await?;
         succession.apply(&block.hash, Timestamp(block.timestamp_ms), &block.entries);
         reader.turn_to(succession.volume());

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bulletin::Hash;
-use federation::{Checkpoint, Digest, Position, State};
+use federation::{Checkpoint, Digest, Position, State, state::BadSnapshot};
 use sha2::{Digest as _, Sha256};
 
 /// A state, and the hash of its last block.
@@ -26,10 +26,23 @@ impl Snapshot {
 
     /// The snapshot that `checkpoint` names, if these are its bytes. Nothing is parsed before that is known.
     pub fn decode(checkpoint: Checkpoint, bytes: &[u8], opening: &State) -> Option<Self> {
-        let (state, hash) =
-            bytes.split_last_chunk().filter(|_| name(checkpoint.position, bytes) == checkpoint)?;
-        let state = opening.restore(state).ok().filter(|state| state.position() == checkpoint.position)?;
-        Some(Self { state: Arc::new(state), hash: *hash })
+        Self::try_decode(checkpoint, bytes, opening).ok()
+    }
+
+    /// The same, and why not.
+    pub(crate) fn try_decode(
+        checkpoint: Checkpoint,
+        bytes: &[u8],
+        opening: &State,
+    ) -> Result<Self, BadSnapshot> {
+        let named = bytes.split_last_chunk().filter(|_| name(checkpoint.position, bytes) == checkpoint);
+        let (state, hash) = named.ok_or(BadSnapshot::Damaged)?;
+        let snapshot = Self { state: Arc::new(opening.restore(state)?), hash: *hash };
+        if snapshot.state.position() == checkpoint.position {
+            Ok(snapshot)
+        } else {
+            Err(BadSnapshot::Damaged)
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{Checkpoint, Digest, Key, Position, State};
+use federation::{Checkpoint, Digest, Key, Position, State, state::BadSnapshot};
 use threshold::Secret;
 
 use super::Snapshot;
@@ -57,12 +57,16 @@ impl Store {
     }
 
     /// The newest sound snapshot at or before `limit`. Damaged ones are deleted; the replay takes them again.
+    /// One that another release must go on from is an error, and stays.
     pub fn newest(&self, limit: Position, opening: &State) -> Result<Option<Snapshot>, Error> {
         for checkpoint in self.list()?.into_iter().filter(|checkpoint| checkpoint.position <= limit) {
             let file = fs::read(self.path(checkpoint)).unwrap_or_default();
             let bytes = self.authenticate(checkpoint, &file);
-            if let Some(snapshot) = bytes.and_then(|bytes| Snapshot::decode(checkpoint, bytes, opening)) {
-                return Ok(Some(snapshot));
+            match Snapshot::try_decode(checkpoint, bytes.unwrap_or_default(), opening) {
+                Ok(snapshot) => return Ok(Some(snapshot)),
+                Err(BadSnapshot::Rules(other)) => return Err(other.into()),
+                Err(error @ BadSnapshot::Inconvertible) => return Err(Error::Snapshot(checkpoint, error)),
+                Err(BadSnapshot::Damaged) => {}
             }
             tracing::warn!(%checkpoint, "deleting a snapshot that is damaged, or that this signer did not make");
             metrics::counter!("follower_damaged_snapshots_total").increment(1);

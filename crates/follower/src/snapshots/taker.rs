@@ -7,7 +7,7 @@ use std::{
 };
 
 use bulletin::Writer;
-use federation::{Checkpoint, Event, State, Statement};
+use federation::{Checkpoint, Event, RULES, State, Statement};
 use parking_lot::Mutex;
 use threshold::Secret;
 use tokio::{runtime::Handle, sync::mpsc::WeakSender, time::timeout};
@@ -29,6 +29,7 @@ struct Inbox {
 pub(crate) struct Taker {
     inbox: Arc<Mutex<Inbox>>,
     bell: mpsc::SyncSender<()>,
+    thread: thread::JoinHandle<()>,
 }
 
 impl Taker {
@@ -40,10 +41,10 @@ impl Taker {
         failures: WeakSender<Result<Update, Error>>,
     ) -> Result<Self, Error> {
         let (bell, rings) = mpsc::sync_channel(1);
-        let taker = Self { inbox: Arc::default(), bell };
-        let inbox = Arc::clone(&taker.inbox);
+        let shared = Arc::<Mutex<Inbox>>::default();
+        let inbox = Arc::clone(&shared);
         let worker = Worker { store, federation: federation.clone(), identity, runtime: Handle::current() };
-        thread::Builder::new().name("snapshots".into()).spawn(move || {
+        let thread = thread::Builder::new().name("snapshots".into()).spawn(move || {
             // Not the idle class: a killed node keeps its folder and ports until this thread has had the processor.
             service::set_thread_niceness(19);
             let outcome = rings.iter().try_for_each(|()| {
@@ -54,7 +55,13 @@ impl Taker {
                 let _ = failures.blocking_send(Err(error));
             }
         })?;
-        Ok(taker)
+        Ok(Self { inbox: shared, bell, thread })
+    }
+
+    /// Blocks until the snapshot that is due has been written.
+    pub fn finish(self) {
+        drop(self.bell);
+        self.thread.join().expect("a panic ends the process");
     }
 
     pub fn observe(&self, update: &Update) {
@@ -89,7 +96,10 @@ impl Worker {
         tracing::info!(%checkpoint, "took a snapshot");
         metrics::gauge!("follower_snapshot_position").set(checkpoint.position.0 as f64);
         metrics::gauge!("follower_snapshot_bytes").set(checkpoint.bytes as f64);
-        self.vote(&snapshot.state, checkpoint);
+        // The next release has other bytes for the snapshot that it takes over from.
+        if snapshot.state.volume().rules == RULES {
+            self.vote(&snapshot.state, checkpoint);
+        }
         Ok(())
     }
 

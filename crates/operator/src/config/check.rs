@@ -35,7 +35,10 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
             let config: follower::replica::Config = load(file)?;
             let federation = checker.genesis(&config.follower)?;
             let key = checker.unlock(&config.key_file, &config.passphrase_file);
-            checker.checks.require("key_file", key.and_then(|key| whose_replica_key(&key, &federation)));
+            match key {
+                Ok(key) => checker.checks.advise("key_file", whose_replica_key(&key, &federation)),
+                Err(error) => checker.checks.require("key_file", Err(error)),
+            }
             let ports = [
                 ("peer_listen", config.peer_listen),
                 ("client_listen", config.client_listen),
@@ -125,7 +128,9 @@ fn whose_signer_keys(keys: &SignerKeys, federation: &Federation) -> Result<Strin
 fn whose_replica_key(key: &ReplicaKey, federation: &Federation) -> Result<String> {
     match federation.volume().replicas.iter().find(|replica| replica.key == replica_public_key(key)) {
         Some(replica) => Ok(format!("the key of replica {}", replica.name)),
-        None => bail!("the genesis file lists no replica with this key: one of the two is the wrong file"),
+        None => {
+            bail!("the genesis file lists no replica with this key, so it is a spare unless an amendment has")
+        }
     }
 }
 

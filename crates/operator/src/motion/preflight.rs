@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
 use federation::governance::{Action, Motion};
 use federation::{Amendment, Card, Rules, State, genesis::Replica};
+use follower::replica::Health;
 use futures::future::join_all;
 use tokio::{net::TcpStream, time::timeout};
 
@@ -15,6 +16,8 @@ use crate::words::sat;
 use crate::{founding, rehearsal};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica that is caught up may be a second or two behind this command.
+const LAG_BLOCKS: u64 = 100;
 
 /// Checks that the motion still applies. For a rotation it also calls every proposed member, and prices the sweep.
 /// For an amendment it calls every replica, and rehearses an upgrade. To pass a payout, there must be members who can
@@ -45,14 +48,6 @@ async fn check_amendment(log: &Log, amendment: &Amendment, checks: &mut Checks) 
     let sound = founding::check_for_real_coins(state.network(), next.params(), members.unwrap_or(0));
     checks.require("parameters", sound.map(|()| "all are within their ranges".into()));
 
-    let (replicas, today) = (&amendment.replicas, &state.volume().replicas);
-    let callees = replicas.iter().map(|card| Callee {
-        name: format!("replica {}", card.name),
-        is_new: !today.contains(card),
-        answer: call_replica(log, card),
-    });
-    call_all("replicas", callees, replicas.len() - (replicas.len() - 1) / 3, checks).await;
-
     if amendment.rules != state.rules() {
         checks.require("release", rehearsal::ask(log.federation().path(), state, amendment));
         for record in state.unretired_epochs() {
@@ -60,6 +55,14 @@ async fn check_amendment(log: &Log, amendment: &Amendment, checks: &mut Checks) 
             call_all(&format!("epoch {}", record.epoch), callees, record.committee.threshold(), checks).await;
         }
     }
+
+    let (replicas, today) = (&amendment.replicas, &state.volume().replicas);
+    let callees = replicas.iter().map(|card| Callee {
+        name: format!("replica {}", card.name),
+        is_new: !today.contains(card),
+        answer: call_replica(log, card, amendment.rules),
+    });
+    call_all("replicas", callees, replicas.len() - (replicas.len() - 1) / 3, checks).await;
 }
 
 /// A node that the motion relies on.
@@ -94,18 +97,37 @@ fn member<'a>(
     Callee { name: card.name.clone(), is_new, answer: call_member(state, card, rules) }
 }
 
-async fn call_replica(log: &Log, card: &Replica) -> Result<String> {
+async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String> {
     let Replica { name, key, peer_address, client_address } = card.clone();
     let replica = ReplicaInfo { name, key, peer_address, client_address };
-    match log.federation().cluster().sight(&replica).await {
+    let (state, cluster) = (log.state(), log.federation().cluster());
+    match cluster.sight(&replica).await {
         Sighting::Ours => {}
-        Sighting::Foreign => bail!("what listens at {} keeps another log", card.client_address),
+        Sighting::Foreign => {
+            bail!("what listens at {} keeps another log, or is volumes behind", card.client_address)
+        }
         Sighting::Silent => bail!("nothing at {} answers with this card's key", card.client_address),
     }
     let peer_port =
         async { anyhow::Ok(timeout(CONNECT_TIMEOUT, TcpStream::connect(&card.peer_address)).await??) };
     peer_port.await.with_context(|| format!("its peer address, {}", card.peer_address))?;
-    Ok("reachable at both addresses, and holds its key".into())
+    let Health { position, next_release } = serde_json::from_slice(&cluster.health_of(&replica).await?)?;
+    ensure!(
+        state.position() <= position + LAG_BLOCKS,
+        "it is still reading the log, at {position} of {}",
+        state.position()
+    );
+    check_release(state, rules, next_release)?;
+    Ok("reachable at both addresses, caught up, and holds its key".into())
+}
+
+fn check_release(state: &State, rules: Rules, installed: Option<Rules>) -> Result<()> {
+    ensure!(
+        rules == state.rules() || installed == Some(rules),
+        "it has no `{}` on its path",
+        rules.release()
+    );
+    Ok(())
 }
 
 async fn call_member(state: &State, card: &Card, rules: Rules) -> Result<String> {
@@ -120,8 +142,7 @@ async fn call_member(state: &State, card: &Card, rules: Rules) -> Result<String>
         "it has not loaded this card's encryption key: restart it with its newest key file"
     );
     ensure!(health.caught_up, "it is still reading the log, at {} of {}", health.position, state.position());
-    let has_release = rules == state.rules() || health.next_release == Some(rules);
-    ensure!(has_release, "it has no `{}` on its path", rules.release());
+    check_release(state, rules, health.next_release)?;
     let tip = health.tip.context("it cannot reach its ledger node")?;
     ensure!(tip >= state.settled_height(), "its ledger node is behind, at {tip} of {}", state.tip());
     Ok(format!("reachable, caught up, ledger at {tip}"))

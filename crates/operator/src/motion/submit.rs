@@ -31,7 +31,11 @@ pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
         }
         // Another custodian's approval may carry the motion meanwhile, and the replicas then refuse ours.
         let appended = log.append(vote.bytes.clone()).await?;
-        let position = if let Ok(position) = appended { position } else { log.head().await? };
+        let position = match appended {
+            Ok(position) => position,
+            // After an upgrade this release may not find the head, but it has seen the volume end.
+            Err(_) => log.head().await.unwrap_or_else(|_| log.federation().volume().base),
+        };
         for event in log.read_to(position).await? {
             match event {
                 Event::MotionApproved { motion, approvals: count, .. } if motion == id => approvals = count,

@@ -16,6 +16,7 @@ use federation::{
 };
 use harness::{
     Answer, Devnet, History, Options, Promise, Recorder, Rotation, check,
+    devnet::Amendment,
     history::{Bait, NonceUse, Submitted},
     load::Profile,
 };
@@ -53,6 +54,8 @@ const LIES: &[Lie] = &[
     (Promise::P2, "never signed", |history| silence(history, |said| matches!(said, Statement::KeyProof { .. }))),
     (Promise::P2, "too few members", |history| silence(history, |said| matches!(said, Statement::ShareProof { .. }))),
     (Promise::P2, "too few custodians", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),
+    (Promise::P2, "amended by too few", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),
+    (Promise::P2, "its motions say Some(1)", |history| drop_first(history, |event| matches!(event, Event::VolumeOpened { .. }))),
 
     (Promise::P3, "counted twice", |history| repeat_first(history, |event| matches!(event, Event::DepositCredited { .. }))),
     (Promise::P3, "neither credited nor held", |history| drop_first(history, |event| matches!(event, Event::DepositHeld { .. }))),
@@ -104,6 +107,10 @@ const LIES: &[Lie] = &[
         _ => None,
     })),
     (Promise::P4, "is charged", |history| history.genesis.charter.params.fee_cover_percent = 100),
+    (Promise::P4, "is charged", |history| change(history, |event| match event {
+        Event::Accepted { fee, .. } if fee.to_sat() == 900 => Some(*fee = Amount::from_sat(1_000)),
+        _ => None,
+    })),
     (Promise::P4, "overdrawn", |history| history.opening = Default::default()),
     (Promise::P4, "showed", |history| history.readings[0].balance += SAT),
     (Promise::P4, "never took it", |history| {
@@ -156,6 +163,11 @@ async fn record_a_handover() -> Result<History> {
     recorder.deposit(account, Amount::ONE_BTC).await?;
     let load = recorder.load(Profile { bursty: false, ..Profile::default() }).await?;
     recorder.await_handover(&devnet.rotate(&Rotation::to("s2-s5")?).await?).await?;
+    devnet
+        .amend(Amendment { params: [("withdrawal_fee".into(), 900)].into(), ..Amendment::default() })
+        .await?;
+    let next = recorder.catch_up().await?.next_sequence();
+    recorder.wait_for("a withdrawal at the new fee", |state| state.next_sequence() > next).await?;
     load.stop().await;
 
     let memo = federation::settlement::Memo::Account(account).script();

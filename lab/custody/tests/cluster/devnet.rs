@@ -176,3 +176,31 @@ async fn no_node_can_dump_its_core() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn amend_replaces_every_replica_and_a_later_command_still_finds_the_log() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options { spare_replicas: 4, ..Options::quick() }).await?;
+    let amend =
+        |options: &str| devnet.custody(&format!("devnet amend . {options}").split(' ').collect::<Vec<_>>());
+    for (options, code, why) in [
+        ("--replicas b2-b9", 2, "no replica b9"),
+        ("--replicas b2-b4", 1, "4 to 31 replicas, not 3"),
+        ("--set withdrawal_fee=low", 2, "a whole number"),
+        ("--set confirmation_depth=9", 1, "is fixed"),
+    ] {
+        assert!(String::from_utf8(run(&mut amend(options), code).stderr)?.contains(why), "{options}");
+    }
+    assert_eq!(json(&mut amend("--replicas b5-b8"))["volume"], 1);
+    harness::eventually("a block in the new volume", async || {
+        Ok((devnet.gateway(0).replicas().await?.former == ["b1", "b2", "b3", "b4"]).then_some(()))
+    })
+    .await?;
+    for founder in ["b1", "b2", "b3", "b4"] {
+        run(&mut devnet.custody(&["may-leave", founder, "--gateway", &devnet.manifest().gateways[0]]), 0);
+        devnet.discard(founder).await?;
+    }
+    assert_eq!(json(&mut amend("--set withdrawal_fee=700"))["volume"], 2);
+    let state = Devnet::open(CUSTODY, devnet.dir())?.federation().current_state().await?;
+    assert_eq!(state.params().withdrawal_fee.to_sat(), 700);
+    Ok(())
+}

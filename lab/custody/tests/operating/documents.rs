@@ -25,6 +25,8 @@ fn every_block_in_the_documents_is_named_by_a_test() {
         include_str!("founders.rs"),
         include_str!("repairs.rs"),
         include_str!("replacement.rs"),
+        include_str!("amendments.rs"),
+        include_str!("upgrade.rs"),
         include_str!("archives.rs"),
     ]
     .concat();

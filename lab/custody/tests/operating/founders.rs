@@ -49,7 +49,7 @@ impl Operator {
         self.configure("configure-signer", "signer.toml", &[("listen", listen), ("metrics", metrics)]).await;
     }
 
-    async fn configure_replica(&self) {
+    pub async fn configure_replica(&self) {
         let [_, _, peer, client, metrics] = self.ports;
         let addresses = [("peer_listen", peer), ("client_listen", client), ("metrics", metrics)];
         self.configure("configure-replica", "bulletin.toml", &addresses).await;
@@ -75,7 +75,7 @@ pub struct Founders {
     pub account: String,
     pub ledger: Machine,
     pub sim: Sim,
-    gateway: SocketAddr,
+    pub gateway: SocketAddr,
     ledger_address: SocketAddr,
     ports: Ports,
     root: TempDir,

@@ -56,10 +56,12 @@ impl Machine {
 
     fn with(folder: PathBuf, binary: &Path) -> Self {
         assert!(binary.is_absolute() && binary.is_file(), "{} is no binary", binary.display());
-        fs::create_dir_all(&folder).unwrap();
-        let path = format!("{}:{}", binary.parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let bin = folder.join("bin");
+        fs::create_dir_all(&bin).unwrap();
+        std::os::unix::fs::symlink(binary, bin.join("custody")).unwrap();
+        let path = format!("{}:{}", bin.display(), std::env::var("PATH").unwrap());
         let mut machine = Self { folder, variables: BTreeMap::new(), nodes: BTreeMap::new() };
-        machine.set("PATH", path).set("CUSTODY_WORK_FACTOR", 4);
+        machine.set("BIN", bin.display()).set("PATH", path).set("CUSTODY_WORK_FACTOR", 4);
         machine
     }
 
@@ -153,6 +155,13 @@ impl Machine {
         let log = File::options().create(true).append(true).open(self.file(&format!("{role}.log"))).unwrap();
         let mut command = self.shell(&format!("exec custody {role} --config {role}.toml"));
         self.nodes.insert(role, command.stderr(log).spawn().unwrap());
+    }
+
+    /// Waits for a node to fail by itself, and gives its last line.
+    pub async fn await_failure(&mut self, role: &str) -> String {
+        let status = timeout(PATIENCE, self.nodes.remove(role).unwrap().wait()).await.unwrap().unwrap();
+        assert_eq!(status.code(), Some(1));
+        fs::read_to_string(self.file(&format!("{role}.log"))).unwrap().lines().last().unwrap().into()
     }
 
     /// `kill -9`. The node must have lived until now.

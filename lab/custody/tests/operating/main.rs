@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "these helpers are test code too")]
 
+mod amendments;
 mod archives;
 mod documents;
 mod founders;
@@ -9,3 +10,4 @@ mod machine;
 mod mistakes;
 mod repairs;
 mod replacement;
+mod upgrade;

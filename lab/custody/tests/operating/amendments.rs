@@ -1,0 +1,95 @@
+//! Replicas and parameters are changed by vote, and an amendment that would not work is refused before it.
+
+use crate::documents::step;
+use crate::founders::Founders;
+use crate::machine::eventually;
+
+const BOB: usize = 1;
+const CAROL: usize = 2;
+const DAVE: usize = 3;
+const ERIN: usize = 4;
+
+#[tokio::test]
+async fn one_vote_replaces_an_operator_and_its_replica_and_another_changes_the_fee() {
+    let mut founders = Founders::found().await;
+    founders.add_operator().await.hot.step("replica-card").await;
+    founders.hand_out("genesis.toml", 0);
+    founders.alice().carry("genesis.toml", &founders.operators[ERIN].cold);
+    ["erin.card", "erin.replica"].iter().for_each(|card| founders.hand_out(card, ERIN));
+    founders.operators[0].hot.set("OLD", "dave").set("NEW", "erin").set("FEE", 2_000);
+    refuse_bad_amendments(&founders).await;
+    start_erins_replica(&mut founders).await;
+
+    let difference = founders.alice().step("propose-replacement").await;
+    for expected in
+        ["- dave", "+ erin", "- replica dave", "+ replica erin", "alice, bob, carol, erin; 1 -> 1"]
+    {
+        assert!(difference.contains(expected), "{difference}");
+    }
+    founders.alice().assert_fails(step("review"), "erin: 127.0.0.1").await;
+    founders.operators[ERIN].configure_signer().await;
+    founders.operators[ERIN].hot.start("signer");
+    founders.alice().retry("review").await;
+    founders.operators[DAVE].hot.assert_fails(step("may-leave"), "dave is still needed").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.operators[0].hot.set("EPOCH", 1).step("watch-rotation").await;
+    assert!(founders.operators[DAVE].hot.step("may-leave").await.starts_with("Yes, for good"));
+
+    // With Bob's replica gone too, the log needs Erin's.
+    for (operator, role) in [(DAVE, "signer"), (DAVE, "bulletin"), (BOB, "bulletin")] {
+        founders.operators[operator].hot.kill(role).await;
+    }
+    assert!(founders.alice().step("propose-parameters").await.contains("withdrawal_fee: 1000 -> 2000"));
+    founders.vote([0, BOB, ERIN]).await;
+    founders.alice().await_json("status", "/volume", 2).await;
+    let status = founders.alice().step("status").await;
+    assert!(["volume 2", "withdrawal_fee=2000", "\nerin "].iter().all(|it| status.contains(it)), "{status}");
+    assert!(founders.assert_pays().await.contains("Its price was 2,911 sat"));
+}
+
+/// None of them leaves a file to vote on.
+async fn refuse_bad_amendments(founders: &Founders) {
+    for (options, why) in [
+        ("--set withdrawal_fees=1", "there is no parameter `withdrawal_fees`"),
+        ("--set request_lifetime_s=900", "`request_lifetime_s` is fixed"),
+        ("--set fee_cover_percent=151", "must be between 0 and 150"),
+        ("--set withdrawal_fee=cheap", "must be a whole number"),
+        ("--remove-replica dave", "there must be 4 to 31 replicas, not 3"),
+        ("--remove-replica zoe", "has no replica zoe"),
+        ("--add-replica dave.replica", "dave is a replica already"),
+        ("--rules 0", "the rules cannot go back"),
+    ] {
+        founders.alice().assert_fails(&format!("custody motion new amend {options}"), why).await;
+    }
+    assert!(!founders.alice().file("new.motion").exists());
+    let next = federation::RULES.next();
+    founders.alice().run(&format!("custody motion new amend --rules {next}")).await;
+    founders.alice().assert_fails(step("review"), &next.release()).await;
+    founders.clear_vote();
+}
+
+/// The check holds the motion up until her replica runs, and has the card's key and both its addresses.
+async fn start_erins_replica(founders: &mut Founders) {
+    founders.alice().step("propose-replica").await;
+    founders.alice().assert_fails(step("review"), "replica erin: nothing at 127.0.0.1").await;
+    let erin = &mut founders.operators[ERIN];
+    erin.configure_replica().await;
+    erin.hot.start("bulletin");
+    eventually("Erin's replica", async || erin.replica_is_ready().await.then_some(())).await;
+    founders.alice().step("review").await;
+    founders.clear_vote();
+
+    let card: toml::Table = founders.alice().run("cat erin.replica").await.parse().unwrap();
+    let other_key = bulletin::ReplicaKey::from_bytes([7; 32]).public();
+    for (field, value, why) in [
+        ("peer_address", "127.0.0.1:1".into(), "its peer address"),
+        ("key", federation::Key(other_key).to_string(), "answers with this card's key"),
+    ] {
+        let mut wrong = card.clone();
+        wrong[field] = value.into();
+        std::fs::write(founders.alice().file("wrong.replica"), wrong.to_string()).unwrap();
+        founders.alice().run("custody motion new amend --add-replica wrong.replica").await;
+        founders.alice().assert_fails(step("review"), why).await;
+        founders.clear_vote();
+    }
+}

@@ -1,0 +1,196 @@
+//! A federation under load changes its rules, with two real builds. `lab/upgrade/run` makes the second, whose rules
+//! refuse withdrawals of less than 5,000 sat, and whose state has a further field.
+//!
+//! No one build can follow this log, so the promises are checked on what the clients and the ledger saw.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bitcoin::{Address, Amount, ScriptBuf, Txid};
+use federation::{Digest, Key, RULES, Sequence};
+use gateway::{Client, api::SignedRequest, client::Error};
+use threshold::Secret;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::documents::step;
+use crate::founders::Founders;
+use crate::machine::{Machine, eventually};
+
+const BOB: usize = 1;
+const CAROL: usize = 2;
+const DAVE: usize = 3;
+
+const NEXT_RELEASE: &str = "CUSTODY_NEXT_RELEASE";
+/// Enough for the old rules, and dust under the new.
+const SMALL: u64 = 2_000;
+/// Each request of the load is for one satoshi more than the last, which tells them apart on the ledger.
+const FIRST_AMOUNT: u64 = 10_000;
+const REQUEST_EVERY: Duration = Duration::from_millis(50);
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
+async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows() {
+    let next = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names the second build");
+    let mut founders = Founders::found_with("--set snapshot_interval=300").await;
+    let payer = Payer::funded(&founders).await;
+    let mut accepted = vec![(payer.withdraw(SMALL).await.unwrap(), SMALL)];
+    let stop = CancellationToken::new();
+    let load = tokio::spawn(payer.clone().keep_paying(stop.clone()));
+
+    for operator in &mut founders.operators {
+        let this = std::fs::read_link(operator.hot.file("bin/custody")).unwrap();
+        operator.hot.set("RELEASE", this.display()).set("RULES", RULES).step("install-release").await;
+        operator.hot.set("RELEASE", &next).set("RULES", RULES.next());
+    }
+    assert!(founders.alice().step("propose-upgrade").await.contains(&format!("Rules: {RULES} -> ")));
+    install_for_all_but_dave(&founders).await;
+    founders.vote([0, BOB, CAROL]).await;
+
+    founders.alice().await_json("status", "/rules", RULES.next().0).await;
+    let refusal = payer.withdraw(SMALL + 1).await.unwrap_err();
+    assert_eq!(refusal.problem().unwrap().code, "dust");
+    for role in ["signer", "bulletin"] {
+        let complaint = founders.operators[DAVE].hot.await_failure(role).await;
+        assert!(complaint.contains(&RULES.next().release()), "{complaint}");
+    }
+    founders.assert_pays().await;
+    catch_up_and_restart(&mut founders).await;
+
+    amend_under_the_new_rules(&mut founders).await;
+
+    stop.cancel();
+    accepted.extend(load.await.unwrap());
+    check_the_ledger(&founders, accepted).await;
+    let audit = founders.alice().step("audit-upgrade").await;
+    assert!(audit.contains(&format!("version {} of the rules", RULES.next())) && audit.contains("Passed"));
+    let (audit, status) =
+        tokio::join!(founders.alice().json("audit --genesis genesis.toml"), payer.gateway.status());
+    assert_eq!(audit["counts"]["withdrawals"], status.unwrap().next_sequence.0, "it starts at genesis");
+}
+
+/// The check fails while a release cannot convert the state, and while too few nodes have it.
+async fn install_for_all_but_dave(founders: &Founders) {
+    let (alice, release) = (founders.alice(), RULES.next().release());
+    let install = async |machine: &Machine| {
+        assert!(machine.step("install-release").await.contains(&format!("(rules {})", RULES.next())));
+    };
+    install(alice).await;
+    let broken = format!("export UPGRADE_FORGETS_TO_CONVERT=1\n{}", step("review"));
+    alice.assert_fails(&broken, "cannot convert the snapshot").await;
+    alice.assert_fails(step("review"), "1 of 4 are ready").await;
+    for operator in [BOB, CAROL] {
+        install(&founders.operators[operator].hot).await;
+    }
+    let review = alice.step("review").await;
+    assert_eq!(
+        review.matches(&format!("it has no `{release}`")).count(),
+        2,
+        "Dave's nodes are named: {review}"
+    );
+}
+
+/// Dave starts his old binary again, and Bob starts the new one with empty disks. Without Carol, both are needed.
+async fn catch_up_and_restart(founders: &mut Founders) {
+    founders.alice().step("adopt-release").await;
+    founders.operators[DAVE].hot.step("install-release").await;
+    ["signer", "bulletin"].into_iter().for_each(|role| founders.operators[DAVE].hot.start(role));
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+    let bob = &mut founders.operators[BOB].hot;
+    bob.step("adopt-release").await;
+    bob.kill("signer").await;
+    std::fs::remove_dir_all(bob.file("signer-data")).unwrap();
+    bob.start("signer");
+    for role in ["signer", "bulletin"] {
+        founders.operators[CAROL].hot.kill(role).await;
+    }
+    founders.assert_pays().await;
+}
+
+/// The new release cannot read the log from its start, so the custodians' commands start from a bookmark.
+async fn amend_under_the_new_rules(founders: &mut Founders) {
+    let epochs = Client::new([format!("http://{}", founders.gateway)]).epochs().await.unwrap();
+    let (source, alice) = (founders.operators[0].replica_url(), &mut founders.operators[0].hot);
+    alice.set("FEE", 900).set("SOURCE", source).set("GROUP_KEY", epochs.items[0].group_key);
+    alice.assert_fails(step("propose-parameters"), "need a bookmark").await;
+    alice.retry("bookmark").await;
+    alice.step("propose-parameters").await;
+    founders.operators[DAVE].hot.step("adopt-release").await;
+    for voter in [BOB, DAVE] {
+        let copy = format!("cp -r bookmarks {}", founders.operators[voter].hot.file("").display());
+        founders.alice().run(&copy).await;
+    }
+    for voter in [0, BOB, DAVE] {
+        founders.operators[voter]
+            .cold
+            .set("RELEASE", std::env::var(NEXT_RELEASE).unwrap())
+            .step("adopt-release")
+            .await;
+    }
+    founders.vote([0, BOB, DAVE]).await;
+    founders.alice().await_json("status", "/params/withdrawal_fee", 900).await;
+}
+
+/// P1 and P4: no coin has two signed spends, and the ledger took each withdrawal once, in the order of acceptance.
+async fn check_the_ledger(founders: &Founders, mut accepted: Vec<(Sequence, u64)>) {
+    founders.alice().await_json("status", "/reserves/unsettled/count", 0).await;
+    let (mut spent, mut taken, mut paid) = (HashMap::new(), Vec::<Txid>::new(), Vec::new());
+    for submission in founders.sim.all_submissions(0).await.unwrap() {
+        let transaction = submission.transaction().unwrap();
+        let txid = transaction.compute_txid();
+        for coin in transaction.input.iter().map(|input| input.previous_output) {
+            assert_eq!(*spent.entry(coin).or_insert(txid), txid, "{coin} has two signed spends");
+        }
+        if submission.accepted && !taken.contains(&txid) {
+            taken.push(txid);
+            let to_us = transaction.output.iter().filter(|output| output.script_pubkey == Payer::script());
+            paid.extend(to_us.map(|output| output.value.to_sat()));
+        }
+    }
+    accepted.sort();
+    assert_eq!(paid, accepted.iter().map(|(_, amount)| *amount).collect::<Vec<_>>());
+}
+
+/// A depositor of the test's own.
+#[derive(Clone)]
+struct Payer {
+    gateway: Client,
+    federation: Digest,
+    secret: std::sync::Arc<Secret>,
+}
+
+impl Payer {
+    async fn funded(founders: &Founders) -> Self {
+        let (gateway, secret) =
+            (Client::new([format!("http://{}", founders.gateway)]), Secret::generate(&mut rand::rngs::OsRng));
+        let account = Key::from(secret.public());
+        let instructions = founders.depositor.run(&format!("custody account deposit hex:{account}")).await;
+        founders.pay(&instructions, Amount::from_int_btc(10).to_sat()).await;
+        let has_pieces =
+            async || Some(gateway.reserves().await.ok()?).filter(|it| it.assets > Amount::ONE_BTC);
+        eventually("the load's money", has_pieces).await;
+        Self { federation: gateway.status().await.unwrap().federation_id, gateway, secret: secret.into() }
+    }
+
+    fn script() -> ScriptBuf {
+        Key([9; 32]).script()
+    }
+
+    async fn withdraw(&self, sats: u64) -> Result<Sequence, Error> {
+        let address = Address::from_script(&Self::script(), bitcoin::Network::Regtest).unwrap();
+        let (amount, max_fee) = (Amount::from_sat(sats), Some(Amount::from_sat(50_000)));
+        let request = SignedRequest::new(&self.federation, &self.secret, &address, amount, max_fee);
+        Ok(self.gateway.withdraw(&request, harness::PATIENCE).await?.sequence)
+    }
+
+    /// Every request must be accepted. Gives their numbers and amounts.
+    async fn keep_paying(self, stop: CancellationToken) -> Vec<(Sequence, u64)> {
+        let (mut requests, mut ticks) = (JoinSet::new(), tokio::time::interval(REQUEST_EVERY));
+        for sats in (FIRST_AMOUNT..).take_while(|_| !stop.is_cancelled()) {
+            ticks.tick().await;
+            let payer = self.clone();
+            requests.spawn(async move { (payer.withdraw(sats).await.unwrap(), sats) });
+        }
+        requests.join_all().await
+    }
+}
