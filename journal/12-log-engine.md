@@ -40,7 +40,7 @@ longest just when the cluster comes back.
 
 ## The log on disk
 
-Replicas keep every block for ever, in bounded memory, and a reader must get history at 50,000 entries a second. At 50 entries a second a
+Replicas keep every block until [its volume is pruned](38-archives-and-pruning.md), in bounded memory, and a reader must get history at 50,000 entries a second. At 50 entries a second a
 block holds one or two, so that is about 40,000 *blocks* a second, and a day is 3.5 million blocks.
 
 | Option | Why not |

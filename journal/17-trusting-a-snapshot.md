@@ -56,7 +56,7 @@ from someone who cannot have lied.
 
 The last is the one to build. It needs signatures kept in the state, a new signed answer from replicas, and a second account of who succeeds
 whom, which is what `Succession` spares us. That is too much new code at the root of trust for a cost that naming a checkpoint already
-removes, so **the default still grows with the log**, and the documents say when to stop relying on it.
+removes, so **the cost still grows with the log**, from the newest [bookmark](39-bookmarks.md) on.
 
 ## What failed: a name is not a signature
 
@@ -77,8 +77,8 @@ liar would have been a threshold.
 |---|---|
 | the committee that the snapshot names | the forger names itself |
 | the same, with the signatures in certified blocks | one lying leader can put them there, and that is the same replica that gave the name |
-| the line of committees from genesis | sound, and what `trust.checkpoint` now means, but it reads the whole log |
-| **the holders of a key that the operator names** | chosen, as `trust.recent` |
+| the line of committees from genesis | sound, and what a node does by itself, but it reads the whole log |
+| **the holders of a key that the operator names** | chosen. It was a setting, and is now how a [bookmark](39-bookmarks.md) is made |
 
 A group key is derived from a hash of its ceremony, so it fixes the members' encryption keys, and their cards fix the identities. The
 snapshot can therefore prove its own committee against 32 bytes that every depositor knows. It needs no new signature and no new state. If
@@ -104,4 +104,5 @@ checker relies on that, and it spent five minutes searching snapshots for shares
 ## Does it still stand?
 
 Yes. More than `f` replicas, together with t custodian keys of any past committee, can still certify a false history and vouch there for an
-invented snapshot. That is outside our assumptions, and [an anchor](16-anchor-and-restarts.md) or a recent key in `trust` prevents it.
+invented snapshot. That is outside our assumptions, and [an anchor](16-anchor-and-restarts.md) or a recent bookmark prevents it.
+The settings that named a key or a checkpoint are gone: [a bookmark](39-bookmarks.md) does what they did, and is never unsafe when it is old.

@@ -73,6 +73,25 @@ deposit, and "caught up" allows two seconds of lag. Without a wait for a newer b
 four. Our first wait went by the gateway's own clock, so a slow clock skipped it and a fast one never ended it. The gateway now waits to
 pass the head that the replicas name after the request came (`62effc7`).
 
+## Each withdrawal is kept once
+
+The index kept each event as JSON, so it held a withdrawal five times: as its decision, and in the events that accept, plan, broadcast and settle it. Now the first event *is* the decision, in binary, and the other tables point
+to it. A payout is kept once too, without its payments, and the events are put together when they are read. The store also compresses its newest tables, and not only the old ones.
+
+Bytes for each withdrawal, with [the same runs as the replica's](38-archives-and-pruning.md#what-a-disk-holds), one of each. *At rest* is after a full compaction, as nearly all of an old index is. *On disk* is the folder's growth in those two minutes,
+less snapshots. That is mostly the store's journal, which stays under 128 MiB.
+
+| | At rest, 50 a second | At rest, 1,000 | On disk, 50 | On disk, 1,000 |
+|---|---|---|---|---|
+| every event as JSON (`bc88275`) | 668 | 528 | 1,211 | 843 |
+| decisions once (`3f5f419`) | 333 | 195 | 595 | 434 |
+| payouts once too (`ccf9f50`) | 289 | 191 | 517 | 427 |
+
+The last two rows include 55 bytes for the sheets that proofs are made of, which the first did not have. Sheets add 18 more when a request expires, which these runs were too short to see.
+
+We first meant to compress each block's events with Zstandard. On the recorded events of the slower run, that took 951 bytes to 351, or to 260 with a dictionary. By our estimate that would just have halved the journal, but not the index at rest, where
+the store's own compression had already removed most of the repetition. Hex keys do not compress by more than half, so the gain had to come from not repeating them. The price is that a reader of old events costs a look-up for each payment.
+
 ## The API refuses what it does not understand
 
 `GET /v1/deposits?account=X` returned everyone's deposits, since an unknown parameter was ignored. A bridge that was built on it would have
@@ -97,8 +116,6 @@ as `hex:…`. Commands that only read take either form, as does the API, whose a
 Yes. A decision in the index now also holds the price that was paid or asked, so a repeated request gets the same [price](31-prices.md) too. An honest
 gateway's answers are for good, but a client cannot tell which gateway is honest, so it [asks them all](23-client-and-overload.md). The index has these costs.
 
-- A wiped gateway replays from genesis, since a snapshot holds no old decisions. A gateway could start from a snapshot and say 503 to older
-  requests. We did not build that second mode: it would have to tell "never decided" from "decided before my time" in every read, and
-  copying another gateway's folder does the same job.
-- The index grows by 1 to 1.7 kB a withdrawal, for ever. Most of that is events, which are kept as JSON.
+- A wiped gateway replays from genesis, since a snapshot holds no old decisions, unless its operator gives it a [bookmark](39-bookmarks.md). It then says 503 to older requests.
+- The index grows by 190 to 290 bytes a withdrawal, until the gateway is replaced by one with a bookmark.
 - The store still syncs its journal under its write lock at each flush. At 5,000 a second that did not show: no request waited over 330 ms.

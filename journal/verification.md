@@ -251,3 +251,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `b64d3ce` | The profile `braked`: 600 simulator seeds, `lab/chaos braked 1 3`, and eight planted bugs | All seeds passed, and all eight were caught. The first try of the three real runs **failed** at their start, because the harness looked for the key of a twin that did not exist yet. Their longest waits then were up to 54 s, with pauses and the limit on top of the faults |
 | `b64d3ce` | The dashboard through a pause, and the API against its schema | **Failed:** the events `paused` and `unpaused` had no payload, which that check does not allow. They now carry the count of votes, and it passes |
 | `1957b38` | [Proofs](42-proofs-for-depositors.md) against a gateway that tells eight lies, while all members and replicas are replaced; an audit after a theft; the example bridge, three times. Then three bugs planted together in the proofs, and two in the bridge | All passed, on two cores too. The proofs' four tests failed on the planted bugs, and the bridge's check on each of its own. A second verifier, in Python, had first **failed** on the encoding of a seal, which is mended |
+| `efd81a0` | Archives, pruning and bookmarks: four planted bugs (a gateway that ignores its missing past, pruning on a short file, no check of the anchor in the archive, an audit that applies a block again) | Each was caught. A new test with an idle client **failed** first: [the pruned files stayed open](38-archives-and-pruning.md#what-failed) |
