@@ -81,6 +81,12 @@ impl Cluster {
         Some(tokio::time::timeout(PATIENCE, self.head_of(replica)).await.ok()?.ok()?.live)
     }
 
+    /// How far this replica says that its own copy of the log goes, if it answers.
+    pub async fn height_of(&self, replica: &ReplicaInfo) -> Option<u64> {
+        let head = tokio::time::timeout(PATIENCE, self.head_of(replica)).await.ok()?.ok()?;
+        Some(head.certified.map_or(0, |(header, _)| header.height))
+    }
+
     /// The highest block that any replica proves final, if one answers. It needs no quorum and no growing log, so
     /// replicas that are down may have more.
     pub async fn certified_height(&self) -> Option<u64> {

@@ -27,6 +27,7 @@ use commonware_runtime::{
     tokio::{self as runtime, Context as Runtime},
 };
 use commonware_utils::{NZDuration, NZUsize};
+use futures::FutureExt;
 use tokio::{net::TcpListener, time::sleep};
 
 use super::{
@@ -75,25 +76,32 @@ pub(super) fn run(
 async fn take_turns(runtime: Runtime, shelf: &Shelf, listen: SocketAddr) -> Result<Infallible, ReplicaError> {
     let mut number = 0;
     loop {
-        let port = reclaim(listen).await.map_err(ReplicaError::Listen)?;
-        let node = tokio::select! {
-            node = shelf.next_to_vote_in(number) => node,
-            never = hang_up_on_all(port) => match never {},
-        };
-        let (folder, voter) = (shelf.config.data_dir.join("engine"), node.clone());
+        let node = shelf.first_from(number).await;
         number = node.number;
-        tokio::task::spawn_blocking(move || forget_votes_before(&folder, number));
-        let task = runtime.child("volume").with_attribute("number", number);
-        let mut task = task.spawn(move |runtime| take_part(runtime, voter, listen));
-        tokio::select! {
-            ended = &mut task => return ended.unwrap_or(Err(ReplicaError::EngineStopped)),
-            () = shelf.is_done_with(&node) => task.abort(),
+        if shelf.end_is_safe(&node).now_or_never().is_none() {
+            let folder = shelf.config.data_dir.join("engine");
+            tokio::task::spawn_blocking(move || forget_votes_before(&folder, number));
+            let (task, attended) = (runtime.child("volume").with_attribute("number", number), node.clone());
+            let mut task = task.spawn(move |runtime| attend(runtime, attended, listen));
+            tokio::select! {
+                ended = &mut task => return ended.unwrap_or(Err(ReplicaError::EngineStopped)),
+                () = shelf.end_is_safe(&node) => task.abort(),
+            }
+            let _ = task.await;
+            shelf.status.set_voting(false);
         }
-        let _ = task.await;
-        shelf.status.set_voting(false);
-        tracing::info!(volume = number, "this volume has ended, and needs no more votes");
         number += 1;
     }
+}
+
+/// Votes in this volume, if it lists this replica.
+async fn attend(runtime: Runtime, node: Arc<Node>, listen: SocketAddr) -> Result<Infallible, ReplicaError> {
+    let port = reclaim(listen).await.map_err(ReplicaError::Listen)?;
+    if node.me.is_none() {
+        return Ok(hang_up_on_all(port).await);
+    }
+    drop(port);
+    take_part(runtime, node, listen).await
 }
 
 /// The last volume's engine lets go of the peer port a moment after it has been stopped.

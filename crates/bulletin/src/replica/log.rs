@@ -90,11 +90,6 @@ impl Log {
         lock(&self.tail).certified.clone()
     }
 
-    /// Whether the archive has a certificate that covers this height.
-    pub fn proves_durably(&self, height: u64) -> bool {
-        self.certified().is_some_and(|record| (height..=self.durable_height()).contains(&record.height()))
-    }
-
     pub fn uncertified_bytes(&self) -> usize {
         lock(&self.tail).uncertified_bytes
     }

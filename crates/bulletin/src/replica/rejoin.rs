@@ -14,13 +14,15 @@
 //! certificates, and show them or hand them out as slowly as it likes. So only fresh blocks that `f + 1` replicas have
 //! count as growth.
 
-use std::{cmp::Reverse, io, path::PathBuf, time::Duration};
+use std::{cmp::Reverse, io, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{node::Node, proposer::MAX_PROPOSAL_AGE_MS};
 
+/// Present once this disk has been voted from, in the volume whose folder it is in.
+const VOTED_FILE: &str = "voted";
 /// For how many view timeouts the log must stand still, for a disk with votes on it.
 const STANDSTILL_VIEWS: u32 = 3;
 /// The same for a new disk.
@@ -51,21 +53,13 @@ struct Survey {
     common: Tip,
 }
 
-/// Present once this disk has been voted from in this volume.
-fn voted_file(node: &Node) -> PathBuf {
-    node.config.log_folder(node.number).join("voted")
-}
-
-pub(super) fn has_voted(node: &Node) -> io::Result<bool> {
-    voted_file(node).try_exists()
-}
-
 pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
-    let has_voted = has_voted(node)?;
+    let voted_file = node.config.log_folder(node.number).join(VOTED_FILE);
+    let has_voted = voted_file.try_exists()?;
     if !is_older_than_the_volume(node) {
         outwait_lost_votes(node, has_voted).await;
     }
-    if has_voted { Ok(()) } else { service::write_atomically(voted_file(node), []) }
+    if has_voted { Ok(()) } else { service::write_atomically(voted_file, []) }
 }
 
 /// The margin is that of [`follow_past`]. A volume that seems to open in the future shows that our clock was rolled back.

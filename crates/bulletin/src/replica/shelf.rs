@@ -1,7 +1,7 @@
 //! The volumes that a replica keeps. Each is a bulletin of its own, and the application says where one ends.
 //!
 //! A replica copies and serves every volume, whether or not that lists its key, so readers can find old blocks at new
-//! replicas. It votes in one at a time, and leaves that only once it can prove the end to whoever has missed it.
+//! replicas. It votes in one at a time, and goes on to the next only once [the end is safe](Shelf::end_is_safe).
 
 use std::{
     convert::Infallible,
@@ -16,7 +16,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Config, ReplicaError, Status, log::Log, node::Node, pool::Pool, rejoin};
+use super::{Config, ReplicaError, Status, log::Log, node::Node, pool::Pool};
 use crate::{
     Admission, Cluster, Fork, Reader,
     certificate::Verifier,
@@ -152,8 +152,7 @@ impl Shelf {
     /// History is copied one volume at a time, or it would take this address's whole ration from the live log. The oldest
     /// come last, since they may be nowhere to be had.
     async fn let_newer_copies_finish(&self, node: &Node) {
-        let is_ahead =
-            |other: &&Arc<Node>| other.number > node.number && other.has_ended() && may_leave(node);
+        let is_ahead = |other: &&Arc<Node>| other.number > node.number && other.has_ended();
         let ahead: Vec<_> = self.nodes.borrow().iter().filter(is_ahead).cloned().collect();
         for other in ahead {
             other.holds_the_end().await;
@@ -168,39 +167,26 @@ impl Shelf {
         }
     }
 
-    /// The oldest volume from this number on in which this replica has a vote to give, once there is one.
-    pub async fn next_to_vote_in(&self, number: u64) -> Arc<Node> {
+    /// The oldest volume from this number on, once there is one.
+    pub async fn first_from(&self, number: u64) -> Arc<Node> {
         let mut nodes = self.nodes.subscribe();
         loop {
-            let is_next = |node: &&Arc<Node>| node.number >= number && node.me.is_some() && !may_leave(node);
-            if let Some(node) = nodes.borrow_and_update().iter().find(is_next) {
+            if let Some(node) = nodes.borrow_and_update().iter().find(|node| node.number >= number) {
                 return node.clone();
             }
             nodes.changed().await.expect("the sender is borrowed");
         }
     }
 
-    /// Resolves once this replica's vote is no longer needed there.
-    pub async fn is_done_with(&self, node: &Node) {
-        let has_ended = async {
-            node.last().await;
-            if !may_leave(node) {
-                tracing::info!(
-                    volume = node.number,
-                    "this volume has ended; voting on until its last block is on disk"
-                );
-                node.holds_the_end().await;
-            }
-        };
+    /// Resolves once an honest replica is sure to have this volume's end on disk: this one, or one that has voted in a
+    /// later volume. To know of the end is not enough, since a liar can show it to some and then go silent.
+    pub async fn end_is_safe(&self, node: &Node) {
+        let next_has_grown = async { self.first_from(node.number + 1).await.log.reached(1).await };
         tokio::select! {
-            () = has_ended => {}
+            () = node.holds_the_end() => {}
+            () = next_has_grown => {}
+            _ = self.first_from(node.number + 2) => {}
             () = self.gives_up(node) => {}
         }
     }
-}
-
-/// Until a voter's log has the last block on disk, the only copies that outlast a power cut may be in the voters' engines.
-fn may_leave(node: &Node) -> bool {
-    let last = node.volume.borrow().last;
-    last.is_some_and(|last| !rejoin::has_voted(node).unwrap_or(true) || node.log.proves_durably(last))
 }

@@ -1,4 +1,4 @@
-//! A replica that keeps a series of bulletins, in the test's own process.
+//! Replicas that keep a series of bulletins, in the test's own process.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,7 +8,7 @@ use tokio::{sync::watch, time::sleep};
 
 use crate::{load::eventually, testnet::BYTES_PER_S};
 
-/// Only the first of four replicas ever runs.
+/// The keys, ports and folders of four replicas.
 struct Site {
     keys: Vec<ReplicaKey>,
     ports: service::Ports,
@@ -35,7 +35,12 @@ impl Site {
     }
 
     fn start(&self, volumes: &watch::Sender<Vec<Volume>>) -> Replica {
-        let (config, key) = (Config::new(self.folder.path()), self.keys[0].clone());
+        self.start_as(0, volumes)
+    }
+
+    fn start_as(&self, index: usize, volumes: &watch::Sender<Vec<Volume>>) -> Replica {
+        let (config, key) =
+            (Config::new(self.folder.path().join(index.to_string())), self.keys[index].clone());
         Replica::start_with_volumes(config, volumes.subscribe(), key, Arc::new(AdmitAll)).unwrap()
     }
 }
@@ -57,6 +62,37 @@ async fn a_replica_votes_in_a_volume_until_it_holds_the_end_also_after_a_restart
     assert_eq!(old.cluster.is_live(&old.cluster.replicas[0]).await, Some(false));
 }
 
+/// A liar has shown the last block to this replica's follower alone, and gone silent. The others need its vote to get there.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_hears_of_the_end_before_it_has_voted_still_helps_to_reach_it() {
+    let site = Site::new();
+    let (old, new) = (Volume { last: Some(10), ..site.volume(0, 4, 0) }, site.volume(1, 1, 0));
+    let unaware = watch::Sender::new(vec![Volume { last: None, ..old.clone() }]);
+    let _others = [1, 2].map(|index| site.start_as(index, &unaware));
+    let volumes = watch::Sender::new(vec![old.clone(), new.clone()]);
+    let _replica = site.start(&volumes);
+    eventually("the next volume", block_at(new.cluster, 1)).await.unwrap();
+    assert!(old.cluster.height_of(&old.cluster.replicas[0]).await >= Some(10));
+}
+
+/// If spares could open a volume on a liar's showing, the end of the old one might never reach anyone else.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spare_opens_a_volume_only_with_the_end_of_the_one_before() {
+    let site = Site::new();
+    let (mut old, new) = (Volume { last: Some(5), ..site.volume(0, 2, 0) }, site.volume(1, 1, 0));
+    old.cluster.replicas.remove(0);
+    let volumes = watch::Sender::new(vec![old.clone(), new.clone()]);
+    let spare = site.start(&volumes);
+    sleep(Duration::from_secs(1)).await;
+    assert!(!spare.status().is_voting());
+
+    let founder = site.start_as(1, &volumes);
+    eventually("the next volume", block_at(new.cluster.clone(), 1)).await.unwrap();
+    drop(founder);
+    old.cluster.mirrors.push(new.cluster.replicas[0].client_address.clone());
+    eventually("the old one's end", block_at(old.cluster, 5)).await.unwrap();
+}
+
 /// It asks nobody in that case, so no liar can make it wait.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_votes_at_once_only_in_a_volume_that_opened_after_its_start() {
@@ -64,12 +100,7 @@ async fn a_replica_votes_at_once_only_in_a_volume_that_opened_after_its_start() 
     let volumes = watch::Sender::new(vec![site.volume(0, 4, 0)]);
     let before_ms = service::now_ms();
     let replica = site.start(&volumes);
-    let open = |number, opened_ms| {
-        volumes.send_modify(|volumes| {
-            volumes.last_mut().unwrap().last = Some(1);
-            volumes.push(site.volume(number, 4, opened_ms));
-        });
-    };
+    let open = |number, opened_ms| volumes.send_replace(vec![site.volume(number, 4, opened_ms)]);
     // An earlier run may have voted in these: by the leader's clock, or if ours has been rolled back.
     for (number, opened_ms) in [(1, before_ms + 1_900), (2, before_ms + 3_600_000)] {
         open(number, opened_ms);

@@ -108,6 +108,10 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
         }
         Sighting::Silent => bail!("nothing at {} answers with this card's key", card.client_address),
     }
+    // It cannot open the next volume without all of this one.
+    let needed = state.position().since(state.volume().base).saturating_sub(LAG_BLOCKS);
+    let copied = cluster.height_of(&replica).await.unwrap_or(0);
+    ensure!(copied >= needed, "it is still copying the log, at block {copied} of this volume's {needed}");
     let peer_port =
         async { anyhow::Ok(timeout(CONNECT_TIMEOUT, TcpStream::connect(&card.peer_address)).await??) };
     peer_port.await.with_context(|| format!("its peer address, {}", card.peer_address))?;
