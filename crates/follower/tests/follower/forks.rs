@@ -151,7 +151,8 @@ async fn sign(
         }
         Ok(())
     };
-    assert!(matches!(patiently(run).await, Ok(()) | Err(Error::Fork(_))));
+    let outcome = patiently(run).await;
+    assert!(matches!(outcome, Ok(()) | Err(Error::Fork(_))), "{folder}: {outcome:?}");
     signed
 }
 

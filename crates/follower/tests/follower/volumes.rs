@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, net::TcpStream, sync::Arc, time::Duration};
 
 use federation::{
-    Amendment, Position, State, Statement,
+    Amendment, Body, Entry, Event, Position, State, Statement,
     genesis::Replica,
     governance::{Action, Motion},
 };
@@ -165,4 +165,30 @@ async fn nodes_that_were_down_or_wiped_find_the_log_after_all_replicas_that_they
         let position = tokio::select! { it = appended => it.unwrap(), () = draining => unreachable!() };
         assert!(Position(position) > update.state.position());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_becomes_final_after_the_last_block_is_sent_again() {
+    let site = Site::new();
+    // This one never learns that its volume has ended.
+    let (_founder, old) = (site.corrupt_replica("b1"), site.federation.cluster());
+    let spare = Spare::start(&site, "b2");
+    // Nor does this follower for now: nobody takes its updates, and it holds only 64.
+    let mut follower = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    site.make_key(&site.founder).await;
+    while site.fill().await < Position(70) {}
+    site.move_to(&[&spare]).await;
+
+    let (writer, entry) = (follower.writer(LINGER), site.request(&site.depositor));
+    let id = match Entry::open(&entry, &site.federation.genesis.id).unwrap().body() {
+        Body::Request(request) => request.id,
+        Body::Statement(_) => unreachable!(),
+    };
+    let decided = async {
+        patiently(bulletin::Writer::new(old).append(entry.clone())).await.unwrap();
+        let is_it = |event: &Event| matches!(event, Event::Refused { request, .. } if request.id == id);
+        until(&mut follower, |update| update.events.iter().any(is_it)).await.unwrap().state.position()
+    };
+    let (appended, decided) = tokio::join!(patiently(writer.append(entry.clone())), decided);
+    assert_eq!(appended, Ok(decided.0));
 }
