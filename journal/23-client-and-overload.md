@@ -109,10 +109,40 @@ without IFMA. The two commits ran alternately, three times each. Every request w
 | seconds until waits are normal (target 10) | 2.1, 19.8, 2.2 | 2.2, 1.8, 2.6 |
 | calls that failed | 0, 0, 0 | 0, 0, 103 |
 
-**The worst second still misses its target.** We expected the herds to be the cause, and they are gone: no gateway said 503 at all. What remains
-is a host with little processor time to spare, of which the signers take more than half. The worst second was the surge's first in two of the three runs, and
-later ones fell about as low. We have not found out why. A budget for the log below the host's capacity might even the seconds out, at the
-price of the mean, but we have not measured that on this code. Nor did we measure this host's steady rate, or run `7ebe2eb` beside it.
+We expected the herds to be the cause of the weak seconds, but they were gone: no gateway said 503 at all. That surge was three times the host's steady rate.
+
+### Why the seconds are uneven
+
+These runs offer twice the steady rate, by `custody bench handover --steady 60 --rate 1000 --surge 16000 --on-503 retry`, with seeds 1 to 3. They are of the code just before `04a4b9d`, on such a host, and the
+three settings ran in turn. Every request was accepted and paid.
+
+| | A window of 8,192 | **A window of 4,096** | 8,192, and `--set log_bytes_per_s=2048000` |
+|---|---|---|---|
+| the worst second over the best five (target 80%) | 54%, 66%, 68% | **59%, 82%, 78%** | 74%, 77%, 80% |
+| the same without the surge's first second | 54%, 66%, 68% | 59%, 82%, 78% | 93%, 95%, 95% |
+| accepted a second, mean | 9,170, 10,327, 10,819 | 9,710, 10,304, 10,398 | 7,889, 7,901, 7,899 |
+| seconds until waits are normal (target 10) | 1.6, 5.2, 1.5 | 1.3, 1.2, 1.7 | 1.4, 1.3, 1.4 |
+| the generator's own lateness, p99, ms | 326, 121, 132 | 96, 47, 61 | 104, 40, 30 |
+
+**The seconds are uneven because nothing holds the rate below what the host can do.** A devnet's budget is 31,000 requests a second, and this host manages a third of that. So the client's window is the only limit, and we take it that its
+requests travel in lumps: a block frees thousands of slots at once, and 70 followers then take the processors from the gateways. With a budget that the host can bear, every second but the first is within 7% of the best. By arithmetic that first one loses
+about 0.15 s, because a leader spends only what it has earned since its last block, and the blocks before the surge came three times as often. We did not let requests spend a leader's savings, which large entries need.
+
+We halved the window, which was better in each pair at the same mean. **The target is still missed in two runs of three.** The price is that one client needs answers within 0.2 s to send 20,000 a second. With
+`--signers 4 --steady 12 --rate 20000` the p99 was 945, 3,006 and 490 ms, against 1,171, 853 and 913 with the larger window. Other tenants took 71 s of processor time from the run with 3,006, and at most 18 from the others.
+
+We did not give the devnet a smaller budget. It would have to guess its host's capacity, and a low guess caps the steady rate. Real founders do set one, and should keep it below what their slowest node can follow.
+
+These lost, in one shorter run each (`--steady 24 --surge 18000`), beside 74% and a mean of 10,246 with nothing changed.
+
+| Option | Worst second | Mean | Verdict |
+|---|---|---|---|
+| `max_in_flight` at 0.3 s of the rate | 79% | 9,792 | 18,527 calls got `busy`, and the p99 rose from 6.9 to 9.0 s |
+| the same with a budget of 7,200 a second | 78% | 7,051 | no better than that budget alone, which gave 78% and 7,061 |
+| a window of 2,700; of 1,800, with one thread for each follower's checks | 79%; 75% | 9,582; 9,286 | too small to keep the host busy |
+| one such thread, and an allocator that never returns memory | 75% | 10,442 | no clear gain, for 20 MiB more |
+
+Under a full budget, accounts [take turns](33-free-places.md), so the eight busy ones bear most of the wait. About 45,000 to 53,000 of 640,000 calls were answered `undecided` and repeated, and we believe that they were theirs.
 
 ### With appointments
 

@@ -160,6 +160,24 @@ At Ledgerline's load we ran the code in turn with `7ebe2eb`, on the idle host wi
 
 The default run was longer in both pairs, though within the 124 to 197 ms that `7ebe2eb` has given before. Two pairs do not settle that.
 
+## Where the limit is
+
+We measured again just before `04a4b9d`, on the idle host without IFMA. `custody bench handover --steady 30 --rate 8000` had a p99 of 730, 1,167 and 691 ms, and other tenants took 14 s from the second run. The generator was at most 12 ms late
+at the 99th percentile. One run at 9,000 a second had 2,598 ms, and under overload the host accepts about 10,000. This is a profile of the whole host in that run at 9,000.
+
+| Threads | Share of the host | µs a request |
+|---|---|---|
+| some 70 followers, of which over half is the batch check of signatures | 42% | 1,500 |
+| the nodes' main threads and the generator | 22% | 790 |
+| the gateways' calls | 9% | 310 |
+| the replicas' client ports | 5% | 160 |
+| nonces, snapshots and idling, which all give way | 21% | |
+
+**So 20,000 a second is out of this host's reach.** It allows 1,600 µs a request, and about 1,900 would be left if followers checked no signature at all. They already check a whole block with one combination. The only other design that we see has
+each signer check a part of the requests, and then it would sign payouts that it had not checked.
+
+A replica and a gateway also examine each request once before it is ordered, [to tell whether it will pay](33-free-places.md). In a gateway's profile that is about 2% of its time, nearly all of it in looking up the balance and not in choosing coins.
+
 ## Does it still stand?
 
 Yes. What a host with IFMA now sustains is still to be measured, by `custody bench handover --steady 30 --rate 20000` on an idle one.

@@ -149,7 +149,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Attacks on gateways | A lying gateway could keep a client. One account could take all of a gateway's places, and anyone its connections and its threads | [Every gateway is called, and room is shared](23-client-and-overload.md) (`e8c5b06`, `6c560ae`, `a77fb3e`) |
 | Review of the new log at `7f34706` | A liar that kept certificates to itself, and showed ever higher heads, kept a restarted replica from voting, and so stopped the log | [Only fresh blocks that `f + 1` have are growth](13-log-clients.md#a-replica-that-returns) |
 | | Lying members could save up their turns, and then keep every honest member's entries waiting for up to 128 KiB of each of theirs | [No estimate, and no author is forgotten](14-log-flow-control.md#the-choice-part-by-part) |
-| | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it is for accounts with nothing waiting. **Left:** they can still add up to 10 s to the wait for acceptance |
+| | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it was then kept for accounts with nothing waiting. Now [the account with the fewest refusals goes first](33-free-places.md) (`2872738`) |
 | | A leader that shows each block to a bare quorum can spend one and a half times its share. If requests also fill the other's, the log outgrows its paced feeds, and readers can lag by 2 MiB: 3 s at 100 Mbit/s, and 16 at 20 | **Left.** By arithmetic; no such attack was built |
 | Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. The last circle, through `Event`, went when the types that events carry moved below it |
 | Second checker, with prices on | One silent gateway kept `account withdraw` waiting for its quote, so it signed a stale bound and was refused after a rise in fees | The other gateways are asked again meanwhile (`5ccb37e`) |
@@ -252,3 +252,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `b64d3ce` | The dashboard through a pause, and the API against its schema | **Failed:** the events `paused` and `unpaused` had no payload, which that check does not allow. They now carry the count of votes, and it passes |
 | `1957b38` | [Proofs](42-proofs-for-depositors.md) against a gateway that tells eight lies, while all members and replicas are replaced; an audit after a theft; the example bridge, three times. Then three bugs planted together in the proofs, and two in the bridge | All passed, on two cores too. The proofs' four tests failed on the planted bugs, and the bridge's check on each of its own. A second verifier, in Python, had first **failed** on the encoding of a seal, which is mended |
 | `efd81a0` | Archives, pruning and bookmarks: four planted bugs (a gateway that ignores its missing past, pruning on a short file, no check of the anchor in the archive, an audit that applies a block again) | Each was caught. A new test with an idle client **failed** first: [the pruned files stayed open](38-archives-and-pruning.md#what-failed) |
+| `2872738` | The attack with free places, at a replica and at a gateway; then the log's, the follower's and the gateway's tests | Both attacks **worked** on the code before, and neither does now. The other tests passed |
+| `04a4b9d` | The greedy profile, seed 1 with one handover, on four busy vCPUs | Passed, with a worst 5 s p99 of 5,830 ms |
+| before `04a4b9d` | 28 runs of steady load and overload on an idle host | All kept every promise. The steady rate and [the worst second](23-client-and-overload.md#why-the-seconds-are-uneven) **missed** their targets |

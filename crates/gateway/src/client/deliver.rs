@@ -16,8 +16,8 @@ use super::{Client, Error, first_success};
 use crate::api::Problem;
 
 /// How many requests a client works on at each gateway. The rest wait in the client, in order, where they cost the
-/// gateway nothing. It allows for 20,000 a second, with answers after 0.4 s.
-pub(super) const WINDOW: usize = 8_192;
+/// gateway nothing. It allows for 20,000 a second, with answers after 0.2 s. A larger one moves through the log in lumps.
+pub(super) const WINDOW: usize = 4_096;
 const PAUSES: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(8) };
 /// For a gateway that has no room. It is what `Retry-After` says.
 const PAUSES_WHILE_FULL: Backoff = Backoff { first: Duration::from_secs(1), ..PAUSES };
