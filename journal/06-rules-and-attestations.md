@@ -13,8 +13,8 @@ is just what no longer happens. And the audit checked its replay only against it
 
 1. **A version,** for changes that are meant. Genesis and snapshots name it, and a build refuses any but its own (`8100774`).
 2. **A recorded log,** for changes that are not (`a2cc236`). The first held 87 kB, replayed in 0.1 s, and pinned the hash of the whole state after
-   every block. It failed at block 12 for the fee change, and at block 14 for `HEADROOM`. We keep the entries and not only the script,
-   because a script answers the state that it finds, and changes whenever a test helper does.
+   every block. It failed at block 12 for the fee change, and at block 14 for `HEADROOM`. We kept the entries and not only the script,
+   because a script answers the state that it finds, and changes whenever a test helper does. [That choice has since been reversed](34-pinning-the-rules.md).
 3. **Attestations,** for what the recording does not reach, and for bad memory. Each member's report carries a *fingerprint* of its state
    (`8100774`).
 

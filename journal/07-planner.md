@@ -133,15 +133,14 @@ that is chance.
 
 ### The number of coins
 
-Beyond `max_coins` the smallest free coins are merged, 200 at a time, and beyond nine tenths of it while fees are at or below their average
-of the last 144 blocks. The default of 46,000 leaves a vault of Ledgerline's size alone. In `quarter`, 15 million deposits took 40,623 coins
+Beyond `max_coins` the smallest free coins are merged, 200 at a time, unless fees are in a spike. The default of 46,000 leaves a vault of Ledgerline's size alone. In `quarter`, 15 million deposits took 40,623 coins
 to at most 58,203 (70,000 at the worst moment, with deposits that had not settled).
 
 - **That leaves out young coins.** With ten-minute blocks, two deposits a second and 64 blocks of [seasoning](10-seasoning.md), about 77,000
   more are waiting at any time. Their number is bounded too, but no planner can touch them, and with them the count ends at 3.7 times the
   start.
-- **At that rate of deposits, waiting for low fees saves little.** The room between the two bounds is 40 minutes' worth. It was chosen to
-  keep the count within half again of the start. An operator who would rather save fees sets `max_coins` higher.
+- **Merging sooner while fees were low saved nothing, and is gone** (`d8baded`). The planner used to start at nine tenths of the bound while fees were at or below their average of
+  144 blocks. Without that, `quarter` with seed 1 ends with a reserve of 80.07 BTC instead of 79.65. A deposit pays for its input at the rate of its day, and the bound has a coin merged on that day.
 
 ## When a batch closes
 
@@ -204,8 +203,8 @@ coin again, [on every node](24-cost-of-a-request.md#third-attempt). We first lef
 
 ## Splits in a vault that shrinks
 
-A piece is a share of the vault, so each time that the vault halved, every coin became a giant and was split. A deposit pays for its pieces, and a withdrawal for none. A hostile review
-used that: pay in 255 times the vault, and take it out in steps. With prices on, a coin is now split only if it is worth two pieces of the vault at its peak, or eight of today's.
+A piece is a share of the vault, so each time that the vault halved, every coin became a giant and was split. A deposit paid for its pieces, and a withdrawal for none. A hostile review
+used that: pay in 255 times the vault, and take it out in steps. A coin is now split only if it is worth two pieces of the vault at its peak, or eight of today's.
 A vault that has not shrunk is planned as before. This is what the reserve gains in one round, at 10 sat/vB and 500 pieces, in the test `an_owner_of_nearly_the_whole_vault_…`:
 
 | Each step leaves | 75% | 45% | 25% |
@@ -213,8 +212,18 @@ A vault that has not shrunk is planned as before. This is what the reserve gains
 | Before | −0.0081 BTC | −0.0073 | 0.0109 |
 | Now | 0.0079 | 0.0062 | 0.0062 |
 
-Of nine sizes of step, from 90% to 12%, the worst gained 0.0050 BTC. We weighed two other cures and built neither. Charging withdrawals for pieces would raise every honest large withdrawal's price.
-Measuring by the peak alone would let a whale leave the vault in a few coins for good.
+Of nine sizes of step, from 90% to 12%, the worst gained 0.0050 BTC. Measuring by the peak alone would let a whale leave the vault in a few coins for good.
+
+That left an owner who opened with its balance, and so had prepaid nothing. We had only arithmetic for it, and then ran it: 260 or 500 equal coins, a fall to a twentieth in steps of four sizes, markets of 10 and
+100 sat/vB, and a cover of 100% or 125%. It was real. The reserve was poorer at some point in every run, by up to 0.0049 BTC at 10 sat/vB and 0.045 BTC at 100. So a withdrawal now pays for the pieces that it is worth (`803bb18`).
+
+| What it pays | Result |
+|---|---|
+| 101 vB a piece, as a deposit does | The reserve gained about three times what the splits cost. A whale who shrank a small vault raised the price of 50,000 sat from 5,340 to 5,690 |
+| 60 vB, which is what a split into eight costs for each output, and nothing below 0.01 BTC | A whale could still raise another's `max_fee` |
+| **Built:** 60 vB, inside the limit that its inputs already have | Both tests of a whale's effect on others pass unchanged, and the reserve gains at every step in vaults of 100 and 1,000 BTC. The mean price in `year` rose from 13,425 to 13,454 sat |
+
+The limit is one input for each 0.01 BTC, so a vault whose pieces are below 0.02 BTC is not wholly covered. SECURITY.md has the bound.
 
 ## Does it still stand?
 
@@ -225,7 +234,7 @@ Yes, with these limits.
 - A request for more than the 1,650 largest free coins is refused, and must be asked for in parts. With 40,000 equal coins that is 4% of the
   vault.
 - One that needs more than 170 coins [is charged `max_fee_rate`](08-raising-a-fee.md#a-payment-too-large-for-version-3), since it cannot be version 3.
-- The float still has its fractions, and gathering stays. We meant to replace them with one target of free value. But each is there for a measured failure above, and
-  gathering is what sweeps 99% of the coins in three blocks, so we left them.
+- The float still has its fractions, and gathering stays. We meant to replace them with one target of free value, and took each out again to see. Without gathering, or without the rule for the
+  float's last tenth, 99% of the coins are swept after 7 blocks instead of 3 (`fast-blocks`, eight seeds). Letting splits and merges borrow as much as sweeps changed no figure in `run-heavy-20s`, but would remove no code.
 - A handover with little traffic misses 25 vB, and costs up to 32. No rule avoids that without waits of about 120 ms. Whoever prefers that
   sets `batch_interval_ms = 120`.

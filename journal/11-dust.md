@@ -29,21 +29,51 @@ Each later fix asked the reserve a question of its own, until there were seven, 
 so with a small reserve one jump in fees kept the old epoch from ever retiring. Since `b45ad23` every fee has one of [six priorities](../docs/protocol.md#planning), and
 `State::affordable` alone says what each may spend. Small coins wait only so that withdrawals can go on: once those have stopped, they are swept with the rest.
 
-**What it costs.** Enough small coins can make a retirement wait until fees fall or the reserve is topped up. The large coins are handed
-over meanwhile, and withdrawals go on. We prefer that to spending depositors' money, since operators can end it at any time.
+**What it costs.** With flat fees, enough small coins can make a retirement wait until fees fall or the reserve is topped up. The large coins are handed
+over meanwhile, and withdrawals go on. Dust is free there, so nothing else keeps it from emptying the reserve.
 
-## A retirement that waits for the reserve
+## A handover that the reserve cannot pay for
 
 A hostile review showed that a depositor could use that wait to stall a handover, and that with an overdrawn reserve one coin of 330 sat was enough, since nothing was written off.
+There are two cases. In an unchanged market the depositor should have paid for its coins. After a lasting rise nobody has, and something must give way: the retirement, the
+withdrawals, or for a while the reserve's floor.
 
 | Option, with prices on | Verdict |
 |---|---|
-| In the final pass, sweep or leave every coin whatever the reserve holds (`cd3267e`) | We assumed that every deposit had prepaid its input, but one without a memo pays only when it is released. The first 100 seeds of `cargo simulate --profile priced` passed. Of the next 1,500, which had all passed before, 497 and 1243 failed: 200 or 400 such coins overdrew the reserve in a steady market, and in 1243 honest withdrawals were refused. That is worse than a late retirement |
-| **Built:** a reserve that is overdrawn already writes off what is not worth its fee | Waiting saved nothing there. A thin reserve still holds up a retirement |
-| Take the input's fee off a deposit without a memo when it settles | Not built. It would make the first option safe in a steady market, but changes what a held deposit is owed |
+| In the final pass, sweep or leave every coin whatever the reserve holds (`cd3267e`) | We assumed that every deposit had prepaid its input, but one without a memo paid only when it was released. Seeds 497 and 1243 of `cargo simulate --profile priced` failed: 200 or 400 such coins overdrew the reserve in a steady market, and in 1243 honest withdrawals were refused |
+| Only a reserve that is overdrawn already writes off what is not worth its fee (`5ff0ed1`) | A thin reserve still held up a retirement |
+| The first, and a deposit without a memo pays when it settles | That mends the steady market. After a rise, the same depositor overdraws the reserve, and so stops withdrawals instead of the retirement |
+| Every deposit prepays its input at `max_fee_rate` | Not built. No rise could then hurt, but each deposit would cost 36,250 sat instead of 217 on a quiet day |
+| Charge that only while the reserve is thin | Not built. Whoever sends many coins would set everyone's price |
+| With prices on, refuse no withdrawal for the reserve's sake | Not built. Recipients who pin payouts through rises could then spend depositors' money without end |
+| **Built** (`803bb18`): the third, and withdrawals overlook what the handover has cost | See below |
 
-The review also found that a sweep of dust alone can make a coin below the least change, which a later handover may leave. We did not mend that. A sweep has one signer, so it
-cannot borrow a large coin of the new key. Refusing to make the coin would turn a possible loss into a certain one: a lone deposit of 50,000 sat would be left at 1 sat/vB.
+A withdrawal that pays its price leaves the reserve richer, so refusing it repays nothing and helps nobody. The state therefore adds up what handovers cost, as the *advance*, and a
+withdrawal needs only the floor less that. Every other loss stops withdrawals as before. The advance ends once the handover has, and the reserve is that much above its floor.
+We first meant to excuse only the sweep that crossed the floor. But the room that is left is then anything down to nothing, and the fee of one open batch could use it up for good.
+
+**What it costs.** After a rise, the federation may pay withdrawals while it is short by up to 29,000 sat for each coin, and whoever withdraws last would bear that if nobody paid it in. `reserve_low` is raised
+throughout. In the test, 2,000 coins that were paid in at 1 sat/vB are swept at 16, against a reserve of 0.002 BTC. The epoch retires, and none of 40 withdrawals is refused.
+
+A held deposit whose coin is kept apart still pays only when it is released. Its move waits for spare reserve and no epoch waits for it, so it can overdraw nothing. Charging it
+at once would count dust that may never be spent as reserve.
+
+## Crumbs
+
+A transaction has one signer, so a sweep or move of dust alone cannot add a coin of the new key. Its output, or its child's, can be below the least change. We call that a *crumb*, and a later
+handover at a higher rate used to leave it.
+
+| Option | Verdict |
+|---|---|
+| Make no such coin, and leave the dust | A possible loss becomes a certain one: a lone deposit of 50,000 sat would be left at 1 sat/vB |
+| Keep one large coin under the old key for the last sweep | Every retirement would take a settlement longer, and moves from a retired key would not be helped |
+| Give the sweep a child at once, which adds a coin of the new key | It needs no state, but no coin of ours may depend on a move, and the new key may have no coin yet |
+| Sweep a crumb whatever it is worth, when its key is handed over | It pays up to 29,000 sat to save less than that, where joining it sooner costs 169 vB at the rate that made it |
+| **Built** (`803bb18`): join it to a larger coin of its key when it has settled | One rule covers sweeps, moves and children, and a key that has become old meanwhile |
+
+We first joined a crumb to the smallest coin that left the least change. Priced seed 1320 then failed to retire: the key was swept while the join was stuck, so its only child had no coin to add,
+bid less than the maximum, and was overtaken by a second rise. The larger coin must now hold the money for two children. Any other transaction with one small output can still meet that
+case, if the key that it pays has no free coin. Its epoch then waits until fees fall back.
 
 ## A held deposit is a debt, and not a coin
 
@@ -100,9 +130,8 @@ Our review of `db7eec5` found the first three of these, and `37a8ecf` mends them
 
 ## Does it still stand?
 
-Yes, but it does not cover everything. Larger coins are still swept with an empty reserve once high fees have lasted, since a handover must
+Yes, but it does not cover everything. Coins are still swept with an empty reserve once high fees have lasted, since a handover must
 end. Someone who sends tens of thousands of coins of more than 116,000 sat raises the cost of the next handover as honest depositors would,
 and `reserve_short` says so beforehand.
 
-The withdrawal fee is flat and ledger fees are not, so paying customers can also drain the reserve. Off regtest, founders must therefore
-choose `withdrawal_fee` and `min_deposit` themselves.
+A crumb is still left if its key has no larger coin when it arrives, or the reserve nothing to spare, and fees then rise above what it is worth.

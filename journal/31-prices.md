@@ -72,4 +72,11 @@ withdrawal and 0.11 BTC for a full batch. For a coin it is 58 × `max_fee_rate`,
 
 ## Does it still stand?
 
-Yes. A deposit that stays held pays no fee, since it has no account to charge, but it leaves us far more than [it costs](11-dust.md).
+Yes. A deposit that lacks only a memo now [pays when it settles](11-dust.md#a-handover-that-the-reserve-cannot-pay-for), and a large withdrawal also [pays for splits](07-planner.md#splits-in-a-vault-that-shrinks).
+
+Two rules still ask whether prices are on, so a devnet with flat fees differs from production in both. We looked for one rule for each, and found none.
+
+| Rule | With prices on | Why flat fees cannot have it |
+|---|---|---|
+| An oversized payout | pays `max_fee_rate`, so a pin does nothing | Either the reserve pays 5 to 47 million sat each time, or the fee is not flat |
+| A handover | waits for no reserve, and withdrawals overlook its cost | Dust would empty the reserve for nothing |

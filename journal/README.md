@@ -16,7 +16,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 3 | [Key generation](03-key-generation.md) | Dealings go on the log, anyone can judge a complaint, and absent members' shares are escrowed. |
 | 4 | [Operators and their keys](04-operators-and-keys.md) | Whatever leads to a signature reads the certified log, and signers' key files expire. |
 | 5 | [The state machine](05-state-machine.md) | One pure function of the log fixes every transaction, so signers have nothing to validate. |
-| 6 | [Rules and attestations](06-rules-and-attestations.md) | The rules have a version and a recorded log, and members attest their state in every report. |
+| 6 | [Rules and attestations](06-rules-and-attestations.md) | The rules have a version and a recording, and members attest their state in every report. |
 | 7 | [The planner](07-planner.md) | The vault is kept in even pieces, a sweep leaves 45% of its value free, and batches follow the ledger's pace. |
 | 8 | [Raising a fee](08-raising-a-fee.md) | No transaction is ever replaced, so each payout carries the money for two children: a cheap one at once, and a dear one late. |
 | 9 | [Reorganisations](09-deep-reorganisations.md) | The grace window ends at a height, and a deep reorganisation takes no credit back. |

@@ -133,8 +133,8 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A member took a move that it had not yet looked for to be in the mempool, so one that nobody could sign got a child (thin-links seed 195) | A move is missing until it has been seen |
 | | With flat fees, a pinned oversized payout delays a retirement. A pin through a lasting rise costs the reserve about 650,000 sat | `genesis assemble` refuses flat fees for real coins (`3359e19`). The cost of a pin is **left** |
 | | An owner of 255 parts in 256 of the vault who withdraws in quarters costs the reserve 0.01 BTC in splits, at 10 sat/vB. With 15 parts in 16 the reserve still gains | [Splits come later in a vault that has shrunk](07-planner.md#splits-in-a-vault-that-shrinks), and the reserve gains |
-| | A thin or overdrawn reserve and small coins held up a retirement, in 7 of about 900 random histories | With prices on, an overdrawn reserve no longer does. **Left** for a thin one, where a top-up ends it: [never waiting failed priced seeds 497 and 1243](11-dust.md#a-retirement-that-waits-for-the-reserve) |
-| | A sweep of dust alone, or its child, can make a coin below the least change, which a later handover may leave | **Left.** The other choice is [to leave that dust at once](11-dust.md#a-retirement-that-waits-for-the-reserve), which loses more |
+| | A thin or overdrawn reserve and small coins held up a retirement, in 7 of about 900 random histories | With prices on, [neither the retirement nor withdrawals wait](11-dust.md#a-handover-that-the-reserve-cannot-pay-for) (`803bb18`). A first try had failed priced seeds 497 and 1243 |
+| | A sweep of dust alone, or its child, can make a coin below the least change, which a later handover may leave | [It is joined to a larger coin](11-dust.md#crumbs) (`803bb18`) |
 | Review of `7ebe2eb`: keys and ceremonies | A verdict on other dealings confirmed a bad share, and reports from an earlier start made every node exit | [Every statement has a basis](29-what-a-statement-is-bound-to.md) (`2de7685`) |
 | | A signer trusted an altered snapshot on its own disk for ever | [It signs its own](17-trusting-a-snapshot.md#what-failed-a-nodes-own-disk) (`f1e6118`) |
 | | An abort named only the honest member that was down; junk could fill the state machine's thread; a new passphrase changed a key file's owner | `f1e6118` ([blame](03-key-generation.md#blame)) |
@@ -153,6 +153,8 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | A leader that shows each block to a bare quorum can spend one and a half times its share. If requests also fill the other's, the log outgrows its paced feeds, and readers can lag by 2 MiB: 3 s at 100 Mbit/s, and 16 at 20 | **Left.** By arithmetic; no such attack was built |
 | Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. The last circle, through `Event`, went when the types that events carry moved below it |
 | Second checker, with prices on | One silent gateway kept `account withdraw` waiting for its quote, so it signed a stale bound and was refused after a rise in fees | The other gateways are asked again meanwhile (`5ccb37e`) |
+| Attack on the splits | An owner of the whole vault that had opened with its balance cost the reserve up to 0.045 BTC by leaving | [A withdrawal pays for its pieces](07-planner.md#splits-in-a-vault-that-shrinks) (`803bb18`) |
+| Priced seed 1320 | A transaction with one small output, whose key has no free coin, gets a last child below the maximum. A second lasting rise then holds up its epoch | Mended for [joins](11-dust.md#crumbs). **Left** for other such transactions, which wait until fees fall |
 
 ## Reviews and runs
 

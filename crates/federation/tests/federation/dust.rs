@@ -252,13 +252,14 @@ fn a_join_that_two_rises_overtake_holds_up_no_retirement() {
     while !world.planned().any(|planned| planned.purpose == Purpose::Merge) {
         world.advance(1);
     }
+    let join = world.planned().last().unwrap().txid;
     world.market = FeeRate(50);
     world.rotate(8..12);
-    for rate in [50; 12].into_iter().chain([499; 12]) {
-        world.market = FeeRate(rate);
-        world.mine_these(Vec::new());
-        world.report();
+    while !world.planned().any(|planned| planned.parent() == Some(join)) {
+        world.advance(1);
     }
+    assert!(world.state.vault().pool(federation::Epoch(1)).is_none());
+    world.market = FeeRate(499);
     world.advance(40);
     assert!(world.is_retired(1));
 }
