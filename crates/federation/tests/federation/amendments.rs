@@ -7,7 +7,7 @@ use federation::{
 
 use crate::world::{BTC, World, hash_at, replica_key, sats};
 
-fn replicas(seeds: impl IntoIterator<Item = u8>) -> Vec<Replica> {
+pub fn replicas(seeds: impl IntoIterator<Item = u8>) -> Vec<Replica> {
     let card = |seed| Replica {
         name: format!("b{seed}"),
         key: replica_key(seed),

@@ -289,3 +289,63 @@ fn an_orphan_that_a_payout_descends_from_gets_a_child_as_soon_as_a_payout_would(
     let parents: Vec<_> = world.planned().filter_map(|planned| planned.parent()).collect();
     assert_eq!(parents, [payout.inputs[0].outpoint.txid, payout.txid]);
 }
+
+#[test]
+fn replicas_may_be_fewer_than_before_but_not_fewer_than_four() {
+    let mut world = World::small();
+    for (count, is_carried) in [(5, true), (4, true), (3, false)] {
+        let (mut amendment, volume) = (world.state.amendment(), world.state.volume().number);
+        amendment.replicas = crate::amendments::replicas(1..=count);
+        world.vote(Action::Amend(amendment.into()));
+        assert_eq!(world.state.volume().number > volume, is_carried, "{count}");
+    }
+}
+
+#[test]
+fn a_closed_motion_is_remembered_to_the_moment_of_its_expiry() {
+    let mut world = World::small();
+    world.withdraw(10_000);
+    let pass = Action::Pass { txid: world.planned().last().unwrap().txid };
+    let motion = world.motion(pass.clone());
+    world.vote(pass);
+    world.custodian_says(3, Statement::Propose(motion.clone()));
+    assert!(world.step_by(motion.expires.since(world.now)).is_empty());
+}
+
+#[test]
+fn members_who_each_name_another_flight_make_none_stuck_and_cannot_relay_the_future() {
+    let mut world = World::funded(Params { batch_interval_ms: 0, ..Params::default() }, &[150_000; 40]);
+    for _ in 0..4 {
+        world.withdraw(10_000);
+        world.wait(1_000);
+    }
+    for member in 0..4 {
+        let stuck = vec![Stuck { number: PlanNumber(member as u64), missing: true }];
+        let report = Report { stuck, relayed: PlanNumber(99), ..world.honest_report() };
+        world.say(member, Statement::Report(report));
+    }
+    world.step();
+    assert_eq!((world.state.stuck().count(), world.state.relayed()), (0, PlanNumber(4)));
+}
+
+#[test]
+fn a_member_whose_state_differs_has_no_say_in_the_market() {
+    let mut world = World::small();
+    world.market = FeeRate(9);
+    let mut report = world.honest_report();
+    all_report(&mut world, 0..2, report.clone());
+    assert_eq!(world.state.market_fee_rate(), FeeRate(1));
+    report.attestation.fingerprint[0] ^= 1;
+    report.observation.fee_rate = FeeRate(5);
+    all_report(&mut world, 2..3, report);
+    assert_eq!(world.state.market_fee_rate(), FeeRate(9));
+}
+
+#[test]
+fn coins_are_merged_only_beyond_max_coins() {
+    for (max_coins, is_merged) in [(320, false), (319, true)] {
+        let params = Params { pool_coins: 20, max_coins, ..Params::default() };
+        let world = World::funded(params, &[vec![BTC; 20], vec![50_000; 300]].concat());
+        assert_eq!(world.planned().any(|planned| planned.purpose == Purpose::Merge), is_merged);
+    }
+}
