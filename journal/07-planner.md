@@ -133,14 +133,15 @@ that is chance.
 
 ### The number of coins
 
-Beyond `max_coins` the smallest free coins are merged, 200 at a time, unless fees are in a spike. The default of 46,000 leaves a vault of Ledgerline's size alone. In `quarter`, 15 million deposits took 40,623 coins
+Beyond `max_coins` the smallest free coins are merged, 200 at a time, and beyond nine tenths of it while fees are at or below their average
+of the last 144 blocks. The default of 46,000 leaves a vault of Ledgerline's size alone. In `quarter`, 15 million deposits took 40,623 coins
 to at most 58,203 (70,000 at the worst moment, with deposits that had not settled).
 
 - **That leaves out young coins.** With ten-minute blocks, two deposits a second and 64 blocks of [seasoning](10-seasoning.md), about 77,000
   more are waiting at any time. Their number is bounded too, but no planner can touch them, and with them the count ends at 3.7 times the
   start.
-- **Merging sooner while fees were low saved nothing, and is gone** (`d8baded`). The planner used to start at nine tenths of the bound while fees were at or below their average of
-  144 blocks. Without that, `quarter` with seed 1 ends with a reserve of 80.07 BTC instead of 79.65. A deposit pays for its input at the rate of its day, and the bound has a coin merged on that day.
+- **At that rate of deposits, waiting for low fees saves little,** since the room between the two bounds is 40 minutes' worth. We took the rule out (`d8baded`), because `quarter` ended no poorer without it:
+  78.2 BTC against 77.8. That was the wrong scenario to ask. With the fewer deposits of `year`, the reserve ended with 77.0 BTC instead of 80.6, so the rule is back.
 
 ## When a batch closes
 

@@ -90,7 +90,7 @@ pub struct Params {
     pub max_backlog: u64,
     /// The coins that the planner makes are one part in this many of the vault.
     pub pool_coins: u64,
-    /// The planner merges free coins beyond this many.
+    /// The planner merges free coins beyond this many. While fees are low it starts sooner.
     pub max_coins: u64,
     /// Blocks and entries between two snapshots, which is what a restart replays.
     pub snapshot_interval: u64,

@@ -18,6 +18,8 @@ const IDLE_MS: u64 = 30_000;
 const MOST_SHRINKAGE: u64 = 4;
 /// Half of the vault is gathered into pieces if it lies in no more than one coin in this many.
 const FEW_COINS: u64 = 20;
+/// While fees are low, the pool is merged down to this share of `max_coins`. The rest is room for when they are not.
+const CHEAP_COINS_PERCENT: u64 = 90;
 /// Merges wait while this many blocks' worth of splits and merges is in flight, so that they crowd nobody out.
 const WINDOW_BLOCKS: u64 = 3;
 
@@ -95,7 +97,8 @@ impl State {
 
     /// The smallest coins, if there are too many. Every deposit adds one, and so does nearly every payout.
     fn surplus_coins(&self, pool: &Pool, spare: Amount) -> Option<Vec<Coin>> {
-        if pool.count() <= self.params.max_coins {
+        let percent = if self.are_fees_low() { CHEAP_COINS_PERCENT } else { 100 };
+        if pool.count() <= self.params.max_coins * percent / 100 {
             return None;
         }
         let worthwhile = pool.smallest_from(self.sweep_fee_rate().of(2 * Size::INPUT_VBYTES));

@@ -22,6 +22,8 @@ use crate::{Committee, Digest, Event, FeeRate, Height, Key, Params, PlanNumber, 
 
 /// The most blocks that wait for their chunks.
 const MAX_AGREED: usize = 2 * MAX_REPORT_BLOCKS;
+/// A day on Bitcoin, whose fees follow the time of day.
+const USUAL_RATE_BLOCKS: u64 = 144;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Settlement {
@@ -35,6 +37,8 @@ pub(crate) struct Settlement {
     stuck: BTreeMap<PlanNumber, bool>,
     /// The market's rates while the last `grace_blocks` blocks settled, each with the last of those blocks.
     recent_rates: BTreeMap<FeeRate, Height>,
+    /// Their moving average over about `USUAL_RATE_BLOCKS`, in thousandths of a satoshi. None until a block has settled.
+    usual_millirate: Option<u64>,
     height: Height,
     /// The last settled blocks, oldest first: as far as a vote can rewind.
     recent: Vector<Arc<SettledBlock>>,
@@ -64,6 +68,7 @@ impl Settlement {
             fee_rate: params.min_fee_rate,
             stuck: BTreeMap::new(),
             recent_rates: BTreeMap::new(),
+            usual_millirate: None,
             height: params.start_height,
             recent: Vector::new(),
             agreed: Vector::new(),
@@ -132,6 +137,11 @@ impl State {
         self.settlement.recent_rates.keys().next().copied().unwrap_or(self.market_fee_rate())
     }
 
+    /// Whether fees are no higher than they have been on average, so that this is the time for what can wait.
+    pub(crate) fn are_fees_low(&self) -> bool {
+        self.settlement.usual_millirate.is_some_and(|usual| self.market_fee_rate().0 <= (usual + 500) / 1_000)
+    }
+
     /// Whether a deep reorganisation has stopped crediting and acceptance.
     pub fn is_halted(&self) -> bool {
         self.settlement.halted
@@ -192,6 +202,9 @@ impl State {
         self.settlement.height = height;
         self.settlement.recent_rates.insert(self.settlement.fee_rate, height);
         self.settlement.recent_rates.retain(|_, last| height.since(*last) <= self.params.grace_blocks);
+        let rate = self.settlement.fee_rate.0 * 1_000;
+        let usual = self.settlement.usual_millirate.get_or_insert(rate);
+        *usual = (*usual * (USUAL_RATE_BLOCKS - 1) + rate) / USUAL_RATE_BLOCKS;
         self.emit(Event::BlockSettled { height, hash });
         let by_transaction = outputs.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid);
         let transactions: Vec<_> =

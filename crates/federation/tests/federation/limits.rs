@@ -342,8 +342,8 @@ fn a_member_whose_state_differs_has_no_say_in_the_market() {
 }
 
 #[test]
-fn coins_are_merged_only_beyond_max_coins() {
-    for (max_coins, is_merged) in [(320, false), (319, true)] {
+fn while_fees_are_low_coins_are_merged_only_beyond_nine_tenths_of_max_coins() {
+    for (max_coins, is_merged) in [(356, false), (355, true)] {
         let params = Params { pool_coins: 20, max_coins, ..Params::default() };
         let world = World::funded(params, &[vec![BTC; 20], vec![50_000; 300]].concat());
         assert_eq!(world.planned().any(|planned| planned.purpose == Purpose::Merge), is_merged);
