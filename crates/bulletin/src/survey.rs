@@ -97,7 +97,8 @@ impl Cluster {
         proven.map(|(header, _)| header.height).max()
     }
 
-    /// Whether more replicas than can lie say that they keep another log. It returns as soon as that is decided.
+    /// Whether more replicas than can lie say that they keep another log, and no mirror keeps this one. The replicas'
+    /// addresses may have passed to anyone. It returns as soon as that is decided.
     pub async fn is_foreign(&self) -> bool {
         let mut calls: FuturesUnordered<_> =
             self.replicas.iter().map(|replica| self.sight(replica)).collect();
@@ -105,7 +106,14 @@ impl Cluster {
         while foreign <= self.max_faulty() && foreign + calls.len() > self.max_faulty() {
             foreign += usize::from(calls.next().await == Some(Sighting::Foreign));
         }
-        foreign > self.max_faulty()
+        foreign > self.max_faulty() && !self.is_mirrored().await
+    }
+
+    async fn is_mirrored(&self) -> bool {
+        let ask = async |mirror| self.ask_head(None, &mut wire::connect(mirror, self.namespace).await?).await;
+        let calls: FuturesUnordered<_> =
+            self.mirrors.iter().map(|mirror| tokio::time::timeout(PATIENCE, ask(mirror))).collect();
+        calls.any(async |answer| matches!(answer, Ok(Ok(_)))).await
     }
 }
 

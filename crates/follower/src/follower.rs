@@ -187,7 +187,7 @@ async fn check_extends(federation: &Federation, anchor: Anchor, snapshot: &Snaps
             "reading on from the anchor; if that volume is pruned, the archive must have it"
         );
         for _ in anchor.position.0..later.position.0 {
-            hash = reader.next().await?.hash;
+            hash = reader.next_under_any_rules().await?.hash;
         }
     }
     Ok(later.check(hash)?)

@@ -84,6 +84,11 @@ impl Reader {
     /// whose rules this build does not know. Cancel-safe.
     pub async fn next(&mut self) -> Result<Block, Error> {
         self.volume.rules.check()?;
+        self.next_under_any_rules().await
+    }
+
+    /// The same, for a caller that applies nothing.
+    pub(crate) async fn next_under_any_rules(&mut self) -> Result<Block, Error> {
         let base = self.volume.base.0;
         let block = match &mut self.archived {
             Some(archived) => archived.next().await?,

@@ -86,7 +86,8 @@ pub(super) struct Answer {
 }
 
 /// Asks one of the [sources](Cluster::sources) for its head: at once, and then in its slot. A mirror is asked a moment
-/// later, and only while the reader is behind. Whoever holds no listed key can show blocks, but not that the log is live.
+/// later, and after its first answer only while the reader is behind: that one shows up replicas which have left, and
+/// pass off the past as the present. Whoever holds no listed key can show blocks, but not that the log is live.
 ///
 /// Each answer costs a signature at both ends, so most slots are let pass while the source is delivering.
 pub(super) async fn poll(
@@ -97,19 +98,19 @@ pub(super) async fn poll(
 ) {
     let (info, replicas) = (cluster.replicas.get(replica), cluster.replicas.len());
     let address = cluster.sources().nth(replica).expect("it is one of them");
-    let is_wanted = || info.is_some() || !progress.is_caught_up();
+    let is_wanted = |has_answered: bool| info.is_some() || !has_answered || !progress.is_caught_up();
     if info.is_none() {
         sleep(POLL_SLOT).await;
     }
     let first_slot = Instant::now() + POLL_SLOT * (replica as u32 + 1);
     let mut slots = interval_at(first_slot, POLL_SLOT * replicas as u32);
     slots.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut slot = replica;
+    let (mut slot, mut has_answered) = (replica, false);
     loop {
-        if is_wanted()
+        if is_wanted(has_answered)
             && let Ok(mut connection) = wire::connect(address, cluster.namespace).await
         {
-            while is_wanted() {
+            while is_wanted(has_answered) {
                 let asked_at = Instant::now();
                 let Ok(Ok((mut head, is_signed))) =
                     timeout(POLL_TIMEOUT, cluster.ask_head(info, &mut connection)).await
@@ -117,6 +118,7 @@ pub(super) async fn poll(
                     break;
                 };
                 head.live &= is_signed;
+                has_answered = true;
                 let answer = Answer { replica, asked_at, round_trip: asked_at.elapsed(), head };
                 if answers.send(answer).await.is_err() {
                     return;

@@ -111,7 +111,11 @@ impl Shelf {
     async fn keep_log(self: Arc<Self>, node: Arc<Node>) -> Result<(), ReplicaError> {
         let fill = async {
             tokio::select! {
-                Err(fork) = self.follow(&node) => return Err(fork),
+                Err(fork) = self.follow(&node) => match node.has_ended() {
+                    // Those who have left with its keys must not be able to stop the replicas of today.
+                    true => tracing::error!(%fork, volume = node.number, "giving up the copy of a past volume"),
+                    false => return Err(fork),
+                },
                 () = node.holds_the_end() => *lock(&node.pool) = Pool::new(&node.cluster),
             }
             Ok(())

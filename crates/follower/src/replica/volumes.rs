@@ -13,13 +13,15 @@ const FILE: &str = "volumes.json";
 /// How soon a running replica lets go of the files of a volume that has been pruned.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Takes in the volumes that this replica knew when it last ran.
+/// Takes in the volumes that this replica knew when it last ran, or else its bookmark's: it must not take a past volume for
+/// the current one. It blocks.
 pub(super) fn recall(federation: &Federation, data_dir: &Path) -> Result<(), Error> {
     let path = data_dir.join(FILE);
     let volumes: Vec<Arc<Volume>> = match fs::read(&path) {
         Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| Error::file(path, error))?,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        Err(error) => return Err(Error::file(path, error)),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(Error::file(path, error)),
+        Err(_) if federation.bookmarks()?.is_empty() => return Ok(()),
+        Err(_) => return federation.learn_from_bookmark(&federation.opening_state()?),
     };
     volumes.iter().for_each(|volume| federation.learn(volume));
     Ok(())

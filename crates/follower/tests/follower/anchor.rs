@@ -2,16 +2,16 @@
 
 use std::{fs, os::fd::AsRawFd};
 
-use federation::{Event, Position, Statement};
+use federation::{Amendment, Event, Position, RULES, Rules, Statement, Timestamp, genesis::Charter};
 use follower::{
-    Error, Follower, Options, Update,
+    Error, Federation, Follower, Options, Update,
     anchor::{Anchor, AnchorFile},
     snapshots::Snapshot,
 };
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 
 use crate::{
-    site::{Site, until},
+    site::{Site, patiently, until},
     wiped::source,
 };
 
@@ -99,4 +99,27 @@ async fn work_whose_anchor_cannot_be_written_never_reaches_the_signer() {
     let (_, work) = tokio::join!(site.make_key(&site.founder), until(&mut follower, opens_proving));
     assert!(matches!(work, Err(Error::File { file, .. }) if file.ends_with("anchor")));
     assert!(follower.next().await.is_err());
+}
+
+/// If it handed over to the earlier release, that would find this one's snapshot and hand back, for ever.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_anchor_from_before_an_upgrade_is_checked_by_the_new_release() {
+    let mut site = Site::new();
+    let charter = Charter { rules: Rules(RULES.0 - 1), ..site.federation.genesis.charter.clone() };
+    fs::write(site.path("genesis.toml"), charter.to_toml()).unwrap();
+    site.federation = Federation::load(site.path("genesis.toml")).unwrap();
+    let _replica = site.corrupt_replica("log");
+    let (mut state, options) = (site.federation.opening_state().unwrap(), signer(&site));
+    let block = patiently(bulletin::block_at(site.federation.cluster(), 1)).await.unwrap();
+    let anchor = Anchor { position: Position(1), hash: block.hash };
+    AnchorFile::open(&site.path("signer/anchor")).unwrap().0.record(anchor).unwrap();
+
+    // The bookmark's volume 0 ends at position 2, and not with the log's block.
+    (0..2).for_each(|_| _ = state.apply(&block.hash, Timestamp(block.timestamp_ms), []));
+    let state = state.amended(&Amendment { rules: RULES, ..state.amendment() }).into();
+    let (bookmark, bytes) = Snapshot { state, hash: [0; 32] }.encode();
+    fs::create_dir(site.path("bookmarks")).unwrap();
+    fs::write(site.path(&format!("bookmarks/{bookmark}")), bytes).unwrap();
+    let error = patiently(Follower::start(&site.federation, options)).await.err().unwrap();
+    assert!(matches!(&error, Error::Fork(fork) if fork.height == 2), "{error}");
 }

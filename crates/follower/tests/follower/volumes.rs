@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, net::TcpStream, sync::Arc, time::Duration};
 
+use bulletin::{AdmitAll, Cluster};
 use federation::{
     Amendment, Body, Entry, Event, Position, State, Statement,
     genesis::Replica,
@@ -191,4 +192,63 @@ async fn an_entry_that_becomes_final_after_the_last_block_is_sent_again() {
     };
     let (appended, decided) = tokio::join!(patiently(writer.append(entry.clone())), decided);
     assert_eq!(appended, Ok(decided.0));
+}
+
+/// A federation whose founding replica has left, and been stopped. Gives the one that is left, which is also the mirror.
+async fn after_the_founder() -> (Site, Spare, Arc<State>) {
+    let site = Site::new();
+    let founder = site.start_replica();
+    site.make_key(&site.founder).await;
+    let b2 = Spare::start(&site, "b2");
+    let state = site.move_to(&[&b2]).await;
+    b2.has_copied(&site, &state).await;
+    stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
+    fs::write(site.path(MIRRORS), &b2.card.client_address).unwrap();
+    (site, b2, state)
+}
+
+/// The founder's key, at the founder's address, makes a volume 0 that is still growing.
+async fn start_another_past(site: &Site) -> bulletin::Replica {
+    let past = Cluster { mirrors: Vec::new(), ..site.afresh().cluster() };
+    let (config, key) = (bulletin::Config::new(site.path("forger")), *site.key.0);
+    let key = bulletin::ReplicaKey::from_bytes(key);
+    let forger = bulletin::Replica::start(config, past.clone(), key, Arc::new(AdmitAll)).unwrap();
+    patiently(bulletin::Reader::live_height(past)).await;
+    forger
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn former_replicas_that_claim_to_be_live_keep_no_reader_from_asking_its_mirror() {
+    let (site, _b2, _) = after_the_founder().await;
+    let _forger = start_another_past(&site).await;
+    let mut reader = Reader::new(&site.afresh());
+    patiently(async { while reader.next().await.is_ok() {} }).await;
+}
+
+/// It takes no key to say that, and the address may have passed to anyone.
+#[tokio::test(flavor = "multi_thread")]
+async fn former_replicas_that_disown_the_log_turn_no_node_away_from_its_mirror() {
+    let (site, _b2, _) = after_the_founder().await;
+    let other = Cluster { namespace: [7; 32], ..site.afresh().cluster() };
+    let (config, key) = (bulletin::Config::new(site.path("other")), *site.key.0);
+    let key = bulletin::ReplicaKey::from_bytes(key);
+    let _other = bulletin::Replica::start(config, other, key, Arc::new(AdmitAll)).unwrap();
+    assert_eq!(patiently(site.afresh().current_state()).await.unwrap().volume().number, 1);
+}
+
+/// Its bookmark spares its follower the past, but it copies that all the same.
+#[tokio::test(flavor = "multi_thread")]
+async fn former_replicas_that_certify_another_past_stop_no_new_replica() {
+    let (site, _b2, state) = after_the_founder().await;
+    eventually(|| site.snapshots("b2").iter().any(|it| it.position >= state.position())).await;
+    let bookmark = *site.snapshots("b2").last().unwrap();
+    fs::create_dir(site.path("bookmarks")).unwrap();
+    fs::copy(site.snapshot_path("b2", bookmark), site.path(&format!("bookmarks/{bookmark}"))).unwrap();
+    let _forger = start_another_past(&site).await;
+
+    let b3 = Spare::start(&site, "b3");
+    let blocks = 40 + patiently(site.federation.live_position()).await.unwrap().since(state.position());
+    let index = bulletin::Config::new(site.path("b3/bulletin")).log_folder(1).join("index");
+    eventually(|| b3.running.is_finished() || index.metadata().is_ok_and(|it| it.len() / 8 >= blocks)).await;
+    assert!(!b3.running.is_finished());
 }
