@@ -56,13 +56,21 @@ async fn check_amendment(log: &Log, amendment: &Amendment, checks: &mut Checks) 
         }
     }
 
-    let (replicas, today) = (&amendment.replicas, &state.volume().replicas);
+    call_replicas(log, "replica", &amendment.replicas, amendment.rules, checks).await;
+    // A leaver without the next release stops at the last block, which the others may still need from it.
+    let today = &state.volume().replicas;
+    if amendment.rules != state.rules() && today.iter().any(|card| !amendment.replicas.contains(card)) {
+        call_replicas(log, "old replica", today, amendment.rules, checks).await;
+    }
+}
+
+async fn call_replicas(log: &Log, kind: &str, replicas: &[Replica], rules: Rules, checks: &mut Checks) {
     let callees = replicas.iter().map(|card| Callee {
-        name: format!("replica {}", card.name),
-        is_new: !today.contains(card),
-        answer: call_replica(log, card, amendment.rules),
+        name: format!("{kind} {}", card.name),
+        is_new: !log.state().volume().replicas.contains(card),
+        answer: call_replica(log, card, rules),
     });
-    call_all("replicas", callees, replicas.len() - (replicas.len() - 1) / 3, checks).await;
+    call_all(&format!("{kind}s"), callees, replicas.len() - (replicas.len() - 1) / 3, checks).await;
 }
 
 /// A node that the motion relies on.

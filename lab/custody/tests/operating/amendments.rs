@@ -79,6 +79,13 @@ async fn start_erins_replica(founders: &mut Founders) {
     founders.alice().step("review").await;
     founders.clear_vote();
 
+    // A leaver that lacks the next release stops at the last block, which the others may still need from it.
+    let (next, swap) = (federation::RULES.next(), "--remove-replica dave --add-replica erin.replica");
+    founders.alice().run(&format!("custody motion new amend --rules {next} {swap}")).await;
+    let review = founders.alice().run(&format!("{} || true", step("review").trim())).await;
+    assert!(review.lines().any(|it| it.starts_with("FAILED") && it.contains("old replicas")), "{review}");
+    founders.clear_vote();
+
     let card: toml::Table = founders.alice().run("cat erin.replica").await.parse().unwrap();
     let other_key = bulletin::ReplicaKey::from_bytes([7; 32]).public();
     for (field, value, why) in [
