@@ -39,6 +39,11 @@ Anyone can *lower* a rank, by paying the account.
 **Rounds within a rank.** The count rises only when a refusal is final, so one fee still buys as many places as an account can have waiting. In order of arrival, sixteen fees would buy the whole queue. In rounds they put sixteen or thirty-two requests ahead of another's.
 We had once rejected fairness among accounts because it seemed to starve the busy ones. That happens if a newcomer joins the round that is being served, which then never ends, so it joins the next.
 
+**Ranks above 0 have an eighth of each block.** At first all ranks shared one queue, in strict order (`2872738`). A reviewer saw that rounds protect only an account of the same rank. Sixteen accounts that each sign a queue's worth of contents under one id
+pay one fee each and are never refused, so about eight fees a second kept rank 0 full. In the queue's own test an account with a single refusal was still waiting after a minute, and it now gets into the next block. One refusal could buy as many places
+ahead of the next rank, here and at the gateway, so above rank 0 each waiting request counts as refused already. Doing that at rank 0 too would need no second queue, but under honest overload it would put a busy account's older requests behind its newer ones; we did not build it.
+The price is that rank 0 is sure of five sixteenths of the log, where it had seven.
+
 **The last entry gives way.** A full queue used to turn newcomers away, whoever they were. Now room follows the same order as service.
 
 The sums of stakes, the sets of ids and the reserved half are deleted. The queue holds 2 s and not 4, and a request must have 60 s left and not 30, since one that expires in the queue causes no refusal.

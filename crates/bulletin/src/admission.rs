@@ -54,7 +54,7 @@ pub enum Class {
     Attachment,
     /// A small entry that its author will probably pay for.
     Bulk {
-        /// Lower ranks go first, and take a higher one's room. Authors of one rank take turns.
+        /// Rank 0 has a queue of its own. In the other, lower ranks go first, and take a higher one's room.
         rank: u32,
     },
     /// A small entry that will probably have no effect, and so costs its author nothing.

@@ -120,6 +120,9 @@ impl Places {
     /// Waits for a place.
     pub async fn take(&self, account: Key, rank: Rank) -> Place<'_> {
         let account = self.account((account, rank));
+        // Each of its others counts as refused already. Or one refusal would buy any number of places.
+        let others = Arc::strong_count(&account) as Rank - 1;
+        let rank = if rank == 0 { 0 } else { rank.saturating_add(others) };
         let share = Arc::clone(&account.share).acquire_owned().await.expect("it is never closed");
         let first_in_line = account.first_in_line.lock().await;
         let ticket = Ticket::served(&self.lines[usize::from(rank > 0)], rank).await;
@@ -197,6 +200,18 @@ mod tests {
         assert!(waiting.next().now_or_never().is_none());
         held.pop();
         assert_eq!(waiting.next().now_or_never().unwrap().unwrap().0, 201);
+    }
+
+    #[test]
+    fn one_account_that_has_had_a_refusal_does_not_starve_one_that_has_had_two() {
+        let places = &Places::new(8);
+        let ask = async |number, rank| (number, places.take(account(number), rank).await);
+        let mut waiting: FuturesUnordered<_> = (0..100).map(|_| ask(1, 1)).collect();
+        let mut held: Vec<_> = (0..100).filter_map(|_| waiting.next().now_or_never()?).collect();
+        waiting.push(ask(2, 2));
+        assert!(waiting.next().now_or_never().is_none());
+        held.pop();
+        assert_eq!((0..10).find_map(|_| waiting.next().now_or_never()?).unwrap().0, 2);
     }
 
     #[test]

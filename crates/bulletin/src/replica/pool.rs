@@ -1,11 +1,12 @@
 //! The entries that wait for a block, and the writers that wait for them. No I/O, and no clock.
 //!
-//! There are three queues, and each is sure of a share of every block, whatever the others hold:
+//! There are four queues, and each is sure of a share of every block, whatever the others hold:
 //!
 //! | Queue | Its order | Its share |
 //! |---|---|---|
 //! | control | evenly among authors | half |
-//! | bulk | by rank, and then in rounds of authors | seven sixteenths, and what the others leave |
+//! | bulk of rank 0 | in rounds of authors | five sixteenths, and what the others leave |
+//! | bulk of other ranks | by rank, and then in rounds | an eighth, and what is left then |
 //! | doubtful | in rounds of authors | a sixteenth |
 //!
 //! Only bulk entries take what the others leave. Every byte of a block delays the payouts in it, and control entries
@@ -31,7 +32,10 @@ use crate::{
 
 const CONTROL: usize = 0;
 const BULK: usize = 1;
-const DOUBTFUL: usize = 2;
+const DEMOTED: usize = 2;
+const DOUBTFUL: usize = 3;
+/// Bulk entries of a rank above 0 are sure of one part in this many of the budget, since a few fees can fill the rest.
+const DEMOTED_PARTS: usize = 8;
 /// Doubtful entries get one part in this many of the budget.
 const DOUBTFUL_PARTS: usize = 16;
 /// The bulk queue holds what the log carries in this time. More load than that is turned away.
@@ -68,7 +72,7 @@ struct Done {
 pub(super) struct Pool {
     /// By the entry's hash. So it waits once however many bring it, and copies cannot use up its author's share.
     pending: HashMap<Hash, Pending>,
-    queues: [Queue; 3],
+    queues: [Queue; 4],
     /// Final entries: the newer generation, and the older.
     done: [HashMap<Hash, Done>; 2],
     /// The last final block's.
@@ -78,7 +82,8 @@ pub(super) struct Pool {
 fn queue_of(class: Class) -> usize {
     match class {
         Class::Control | Class::Background | Class::Attachment => CONTROL,
-        Class::Bulk { .. } => BULK,
+        Class::Bulk { rank: 0 } => BULK,
+        Class::Bulk { .. } => DEMOTED,
         Class::Doubtful => DOUBTFUL,
     }
 }
@@ -91,6 +96,8 @@ impl Pool {
             // Its authors are few, so their flows bound it, and none is ever kept out by the others.
             Queue::new(Order::Fair, usize::MAX, 2 * MAX_ENTRY_BYTES),
             Queue::new(Order::Rounds, bulk_bytes, bulk_bytes.div_ceil(AUTHOR_PARTS)),
+            // Half as long, so that none of its best rank waits until it expires, which would count as no refusal.
+            Queue::new(Order::Rounds, bulk_bytes / 2, bulk_bytes.div_ceil(AUTHOR_PARTS)),
             Queue::new(Order::Rounds, doubtful_bytes, doubtful_bytes.div_ceil(AUTHOR_PARTS)),
         ];
         Self { pending: HashMap::new(), queues, done: Default::default(), timestamp_ms: 0 }
@@ -148,21 +155,23 @@ impl Pool {
 
     /// Whether an entry that calls for a block waits, beside those already `proposed`.
     pub fn wants_block(&self, proposed: &HashSet<Hash>) -> bool {
-        let mut all = [CONTROL, BULK, DOUBTFUL].into_iter().flat_map(|queue| self.waiting(queue, proposed));
+        let mut all = (CONTROL..=DOUBTFUL).flat_map(|queue| self.waiting(queue, proposed));
         all.any(|pending| pending.admitted.class != Class::Background)
     }
 
     /// Whether a crowd of bulk entries waits, beside those already `proposed`.
     pub fn is_crowded(&self, proposed: &HashSet<Hash>) -> bool {
-        self.waiting(BULK, proposed).nth(CROWD - 1).is_some()
+        self.waiting(BULK, proposed).chain(self.waiting(DEMOTED, proposed)).nth(CROWD - 1).is_some()
     }
 
     /// The next block's entries. They stay pending until they are final.
     pub fn select(&self, proposed: &HashSet<Hash>, room: Room) -> Vec<Tagged> {
-        let mut queues = [CONTROL, BULK, DOUBTFUL].map(|queue| self.waiting(queue, proposed).peekable());
+        let mut queues =
+            [CONTROL, BULK, DEMOTED, DOUBTFUL].map(|queue| self.waiting(queue, proposed).peekable());
         let Room { earned_bytes: all, saved_bytes: mut saved } = room;
         let (mut chosen, mut left) = (Vec::new(), all);
-        for (queue, most) in [(CONTROL, all / 2), (DOUBTFUL, all / DOUBTFUL_PARTS), (BULK, all)] {
+        let sure = [(CONTROL, all / 2), (DOUBTFUL, all / DOUBTFUL_PARTS), (DEMOTED, all / DEMOTED_PARTS)];
+        for (queue, most) in sure.into_iter().chain([(BULK, all), (DEMOTED, all)]) {
             let mut share = most.min(left);
             while share > 0
                 && let Some(cost) = queues[queue].peek().map(|next| cost(&next.append))
@@ -258,6 +267,10 @@ mod tests {
         }
     }
 
+    fn rank(rank: u32) -> Class {
+        Class::Bulk { rank }
+    }
+
     fn count(authors: &[u8], author: u8) -> usize {
         authors.iter().filter(|other| **other == author).count()
     }
@@ -297,18 +310,21 @@ mod tests {
     }
 
     #[test]
-    fn each_queue_has_its_share_and_only_the_bulk_one_takes_more() {
+    fn each_queue_has_its_share_and_only_bulk_entries_take_more() {
         let shares = |classes: &[(u8, Class)]| {
             let mut bench = Bench::new();
             for &(author, class) in classes {
                 bench.offer(author, class, 256, 100);
             }
             let block = bench.block();
-            [1, 2, 3].map(|author| count(&block, author))
+            [1, 2, 3, 4].map(|author| count(&block, author))
         };
-        let all = [(1, Class::Control), (2, PAID), (3, Class::Doubtful)];
-        assert_eq!(shares(&all), [32, 28, 4]);
-        assert_eq!(all.map(|one| shares(&[one])), [[32, 0, 0], [0, 64, 0], [0, 0, 4]]);
+        let all = [(1, Class::Control), (2, PAID), (3, Class::Doubtful), (4, rank(1))];
+        assert_eq!((shares(&all[..3]), shares(&all)), ([32, 28, 4, 0], [32, 20, 4, 8]));
+        assert_eq!(
+            all.map(|one| shares(&[one])),
+            [[32, 0, 0, 0], [0, 64, 0, 0], [0, 0, 4, 0], [0, 0, 0, 64]]
+        );
     }
 
     #[test]
@@ -390,12 +406,37 @@ mod tests {
 
     #[test]
     fn a_full_queue_holds_two_seconds_and_its_last_entry_gives_way_to_one_that_would_pass_it() {
-        let (mut bench, rank) = (Bench::new(), |rank| Class::Bulk { rank });
-        (0..100).for_each(|author| _ = bench.offer(author, rank(2), 256, 80));
-        assert_eq!(bench.pool.queued_bytes() / EARNED, 20);
-        let offers = [(200, 3), (201, 2), (202, 1), (203, 0)];
-        assert_eq!(offers.map(|(author, it)| bench.offer(author, rank(it), 256, 2)), [0, 2, 2, 2]);
-        assert_eq!(bench.pool.queued_bytes() / EARNED, 20);
-        assert_eq!(bench.block()[..5], [203, 203, 202, 202, 0]);
+        let mut bench = Bench::new();
+        (0..100).for_each(|author| _ = bench.offer(author, PAID, 256, 80));
+        assert_eq!((bench.offer(200, PAID, 256, 2), bench.pool.queued_bytes() / EARNED), (2, 20));
+    }
+
+    #[test]
+    fn worse_ranks_have_a_queue_of_one_second_where_each_entry_that_waits_counts_as_a_refusal() {
+        let mut bench = Bench::new();
+        (0..160).for_each(|author| _ = bench.offer(author, rank(3), 256, 4));
+        assert_eq!(bench.pool.queued_bytes() / EARNED, 10);
+        let offers = [(200, 7), (201, 2), (202, 1)];
+        assert_eq!(offers.map(|(author, it)| bench.offer(author, rank(it), 256, 2)), [0, 2, 2]);
+        assert_eq!(bench.pool.queued_bytes() / EARNED, 10);
+        assert_eq!(bench.block()[..4], [202, 201, 202, 0]);
+    }
+
+    /// Each attacker signs as many contents as may wait under one id. That costs it one fee, and never a refusal.
+    #[test]
+    fn a_few_fees_do_not_starve_an_account_that_has_had_refusals() {
+        for (attackers_rank, honest_rank) in [(0, 1), (1, 3)] {
+            let (mut bench, mut fees) = (Bench::new(), 0);
+            let mut wait = |blocks| {
+                if blocks % 10 == 1 {
+                    let attack = |author: &u8| bench.offer(*author, rank(attackers_rank), 256, 80) > 0;
+                    fees += (1..=16).filter(attack).count();
+                }
+                bench.offer(0, rank(honest_rank), 256, 1);
+                bench.block().contains(&0)
+            };
+            let blocks = (1..=600).find(|blocks| wait(*blocks));
+            assert_eq!(blocks, Some(1), "rank {honest_rank} has waited a minute for {fees} fees");
+        }
     }
 }

@@ -79,7 +79,11 @@ impl Queue {
         if flow.bytes >= self.max_flow_bytes {
             return Err(Refusal::retry_later("the author has too much waiting"));
         }
-        let rank = if let Class::Bulk { rank } = admitted.class { rank } else { 0 };
+        let rank = match admitted.class {
+            // Each of its author's that waits counts as refused already. Or one refusal would buy any number of places.
+            Class::Bulk { rank: rank @ 1.. } => rank.saturating_add((flow.bytes / cost) as u32),
+            _ => 0,
+        };
         self.arrivals += 1;
         if self.order == Order::Fair {
             let start = flow.due.max(self.starts.first().map_or(self.last_due, |&(start, _)| start));
