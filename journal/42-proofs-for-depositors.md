@@ -28,7 +28,9 @@ Only the last was built. The others lost on argument.
 Every 5 s the state closes a sheet with its decisions and the active key. Members name it in the reports that they post anyway, until t have. So the signatures exist already, and a
 depositor who asks costs only the gateway something. [protocol.md](../docs/protocol.md#sheets-and-proofs) has the bytes.
 
-- **Expiry comes almost free.** The state already forgets requests in the order of their ids' times. A sheet lists those that it forgot, and the span of time that they came from. A request in that span and not in that list was never decided, and never will be.
+- **Expiry comes almost free.** The state already forgets requests in the order of their ids' times. A sheet lists the accepted ones that it forgot, and the span of time that they came from. A request in that span and not in that list was never accepted, and never will be.
+  At first the list had refused requests too (`14e9a79`). Those are free, and an account chooses the time in its ids, so a reviewer made a whole lifetime's expire on one sheet, at 18 bytes each. With the four hours of a real ledger
+  that is, by arithmetic, from 20 to 300 MB, which every gateway would serve for ever. For the same reason a block forgets at most 10,000 refusals: four million at once took 0.8 s.
 - **Sheets link back in strides of 1, 16, 256 and so on.** A Merkle mountain range has shorter paths, but the gateway would have to store its inner nodes. Here the check is one line, and ten years take under 150 headers.
 - **The chain of trust is the custodians' votes,** whose signatures the state now keeps. It names no replica and no block, so amendments and pruning do not touch it.
 - **The client need not know which committee is in charge.** An honest member names only true sheets, also after it has left. So any committee that was voted for may vouch, and the time on the sheet shows whether an address is stale.

@@ -155,6 +155,9 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Second checker, with prices on | One silent gateway kept `account withdraw` waiting for its quote, so it signed a stale bound and was refused after a rise in fees | The other gateways are asked again meanwhile (`5ccb37e`) |
 | Attack on the splits | An owner of the whole vault that had opened with its balance cost the reserve up to 0.045 BTC by leaving | [A withdrawal pays for its pieces](07-planner.md#splits-in-a-vault-that-shrinks) (`803bb18`) |
 | Priced seed 1320 | A transaction with one small output, whose key has no free coin, gets a last child below the maximum. A second lasting rise then holds up its epoch | Mended for [joins](11-dust.md#crumbs). **Left** for other such transactions, which wait until fees fall |
+| Review of ranks, money, the brake and proofs at `a65bff3` | Sixteen accounts and about eight fees a second starved every account that had had one refusal. At a gateway, one account with one refusal starved those with two | [A share of their own, where each waiting request counts](33-free-places.md#the-choice) |
+| | Free refusals could be made to expire together, which swelled one sheet without bound and held up every node for that block | [Sheets list only accepted requests](42-proofs-for-depositors.md#the-choice) |
+| | Colliding marks could spoil waiting requests for no fee. A lying gateway's quote lifts the bound that `custody account` signs | **Left,** and in SECURITY.md. Neither attack was built |
 
 ## Reviews and runs
 
@@ -257,3 +260,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `2872738` | The attack with free places, at a replica and at a gateway; then the log's, the follower's and the gateway's tests | Both attacks **worked** on the code before, and neither does now. The other tests passed |
 | `04a4b9d` | The greedy profile, seed 1 with one handover, on four busy vCPUs | Passed, with a worst 5 s p99 of 5,830 ms |
 | before `04a4b9d` | 28 runs of steady load and overload on an idle host | All kept every promise. The steady rate and [the worst second](23-client-and-overload.md#why-the-seconds-are-uneven) **missed** their targets |
+| `a65bff3` | A second reader's 600 random histories with prices on: tiny, late and memoless deposits, transfers, releases of many and three handovers, half of them with jumps in fees | Every epoch retired, no withdrawal was stopped, and no young credit was available. Two with a reserve of under 0.001 BTC left a crumb, and 30 wrote released dust off an overdrawn reserve. In a steady market 63 of 300 ended poorer than a twin with no deposits, by at most a sixth of what was still held |

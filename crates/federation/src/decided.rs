@@ -11,11 +11,16 @@ use sha2::{Digest, Sha256};
 use crate::{Request, Timestamp};
 
 const HASH_BITS: u32 = 80;
+/// Refusals are free, and millions can be made to expire at once. A block forgets this many, which is more than it can add.
+const MAX_REFUSALS_FORGOTTEN: usize = 10_000;
 
 pub(crate) type Mark = u128;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Decided(OrdSet<Mark>);
+pub(crate) struct Decided {
+    accepted: OrdSet<Mark>,
+    refused: OrdSet<Mark>,
+}
 
 pub(crate) fn mark(request: &Request) -> Mark {
     let hash = Sha256::new().chain_update(request.id.as_bytes()).chain_update(request.account.0).finalize();
@@ -25,23 +30,47 @@ pub(crate) fn mark(request: &Request) -> Mark {
 
 impl Decided {
     pub(crate) fn contains(&self, request: &Request) -> bool {
-        self.0.contains(&mark(request))
+        let mark = mark(request);
+        self.accepted.contains(&mark) || self.refused.contains(&mark)
     }
 
-    pub(crate) fn insert(&mut self, request: &Request) {
-        self.0.insert(mark(request));
+    pub(crate) fn accept(&mut self, request: &Request) {
+        self.accepted.insert(mark(request));
+    }
+
+    pub(crate) fn refuse(&mut self, request: &Request) {
+        self.refused.insert(mark(request));
     }
 
     pub(crate) fn count(&self) -> u64 {
-        self.0.len() as u64
+        (self.accepted.len() + self.refused.len()) as u64
     }
 
-    /// Takes out the marks from before this time. Marks sort by their time, so those come first.
+    /// Forgets marks from before this time, and gives all such marks of accepted requests.
     pub(crate) fn forget(&mut self, before: Timestamp) -> Vec<Mark> {
-        let mut forgotten = Vec::new();
-        while self.0.get_min().is_some_and(|mark| Timestamp((mark >> HASH_BITS) as u64) < before) {
-            forgotten.extend(self.0.remove_min());
-        }
-        forgotten
+        take_before(&mut self.refused, before).take(MAX_REFUSALS_FORGOTTEN).for_each(drop);
+        take_before(&mut self.accepted, before).collect()
+    }
+}
+
+/// Marks sort by their time, so the oldest come first.
+fn take_before(marks: &mut OrdSet<Mark>, before: Timestamp) -> impl Iterator<Item = Mark> {
+    let is_older = move |mark: &&Mark| Timestamp((*mark >> HASH_BITS) as u64) < before;
+    std::iter::from_fn(move || {
+        marks.get_min().filter(is_older)?;
+        marks.remove_min()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_that_expire_together_are_forgotten_over_several_blocks() {
+        let marks = 0..MAX_REFUSALS_FORGOTTEN as Mark + 1;
+        let mut decided = Decided { accepted: OrdSet::new(), refused: marks.collect() };
+        let left = [(); 2].map(|()| (decided.forget(Timestamp(1)).len(), decided.count()));
+        assert_eq!(left, [(0, 1), (0, 0)]);
     }
 }

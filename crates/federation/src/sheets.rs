@@ -74,7 +74,8 @@ pub struct Contents {
     decided: Vec<(Mark, Digest, Fate)>,
     /// Requests with these times in their ids have expired.
     pub expired: Range<Timestamp>,
-    /// Those of them that had been decided. No other ever will be.
+    /// Those of them that had been accepted. No other ever will be. Refused ones are left out: they are free, so
+    /// anyone could save up millions for one sheet.
     forgotten: Vec<Mark>,
 }
 
@@ -87,7 +88,7 @@ pub enum Fate {
     Refused(Refusal, Option<Amount>),
     /// Its id was decided with other contents.
     Displaced,
-    /// It expired undecided.
+    /// It expired without being accepted. An earlier sheet may say why.
     Expired,
 }
 
@@ -138,10 +139,10 @@ pub(crate) struct Sheets {
 }
 
 impl Sheets {
-    /// Notes that every request from before `time` has expired, and which of them had been decided.
-    pub(crate) fn expire(&mut self, time: Timestamp, decided: Vec<Mark>) {
+    /// Notes that every request from before `time` has expired, and which of them had been accepted.
+    pub(crate) fn expire(&mut self, time: Timestamp, accepted: Vec<Mark>) {
         self.expired.end = self.expired.end.max(time);
-        self.forgotten.extend(decided);
+        self.forgotten.extend(accepted);
     }
 }
 

@@ -69,7 +69,7 @@ impl State {
         self.withdrawals.relayed
     }
 
-    /// Whether a request with this account and id has been decided, and has not yet expired.
+    /// Whether a request with this account and id has been decided. That is forgotten once it has expired.
     pub fn is_decided(&self, request: &Request) -> bool {
         self.withdrawals.decided.contains(request)
     }
@@ -121,7 +121,7 @@ impl State {
                 self.emit(Event::Deferred { request, reason });
             }
             Err(Rejection::Refused(reason, price)) => {
-                self.withdrawals.decided.insert(&request);
+                self.withdrawals.decided.refuse(&request);
                 self.accounts.count_refusal(request.account);
                 self.emit(Event::Refused { request, reason, price });
             }
@@ -217,7 +217,7 @@ impl State {
     }
 
     fn accept(&mut self, request: Request, way: Way, fee: Amount) {
-        self.withdrawals.decided.insert(&request);
+        self.withdrawals.decided.accept(&request);
         self.accounts.debit(request.account, request.amount + fee);
         self.reserve += signed(fee);
         match way {

@@ -233,7 +233,7 @@ async fn send_until_proven(
         Fate::Accepted(sequence, fee) => Ok((sequence, fee)),
         Fate::Refused(reason, price) => Err(refused(reason, price)),
         Fate::Displaced => Err(refused("the account has used this id for other contents", None)),
-        Fate::Expired => Err(refused("the request expired before it was decided", None)),
+        Fate::Expired => Err(refused("the request expired without being accepted", None)),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use federation::{
-    Amendment, Entry, Genesis, Key, Params, Request, Sequence, State, Statement, Timestamp,
+    Amendment, Entry, Event, Genesis, Key, Params, Request, RequestId, Sequence, State, Statement, Timestamp,
     accounts::Accounts,
     entry::BadEntry,
     governance::Action,
@@ -12,6 +12,7 @@ use federation::{
     sheets::{Contents, Fate, Header},
     withdrawals::Refusal,
 };
+use rand::Rng;
 
 use crate::world::{World, hash_at, sats};
 
@@ -67,7 +68,7 @@ fn provable(world: &World, proofs: &[Proof], request: &Request) -> Vec<Fate> {
 }
 
 #[test]
-fn each_request_has_one_provable_fate_long_after_it_and_its_committee_are_forgotten() {
+fn whether_a_request_was_paid_has_one_provable_answer_long_after_it_and_its_committee_are_forgotten() {
     let mut world = world();
     let [paid, dust, withheld] = [10_000, 1, 10_000].map(|amount| world.request(amount));
     let other = Request { amount: sats(10_001), ..paid.clone() };
@@ -88,7 +89,7 @@ fn each_request_has_one_provable_fate_long_after_it_and_its_committee_are_forgot
     let proofs = all_proofs(&mut world);
     let fee = world.state.params().withdrawal_fee;
     assert_eq!(provable(&world, &proofs, &paid), [Fate::Accepted(Sequence(0), fee)]);
-    assert_eq!(provable(&world, &proofs, &dust), [Fate::Refused(Refusal::Dust, None)]);
+    assert_eq!(provable(&world, &proofs, &dust), [Fate::Refused(Refusal::Dust, None), Fate::Expired]);
     assert_eq!(provable(&world, &proofs, &other), [Fate::Displaced]);
     assert_eq!(provable(&world, &proofs, &withheld), [Fate::Expired]);
     assert_eq!(provable(&world, &proofs, &open), []);
@@ -110,6 +111,28 @@ fn a_request_accepted_at_its_last_moment_is_never_proven_expired() {
     let proofs = all_proofs(&mut world);
     assert!(matches!(provable(&world, &proofs, &last)[..], [Fate::Accepted(..)]));
     assert_eq!(provable(&world, &proofs, &late), [Fate::Expired]);
+}
+
+/// Refusals are free. These are spread over a lifetime, but their ids have one time, so they expire together.
+#[test]
+fn free_requests_cannot_be_saved_up_to_swell_one_sheet() {
+    let mut world = world();
+    let time = world.now;
+    for _ in 0..LIFETIME_MS / 1_000 {
+        for _ in 0..20 {
+            let request = Request { id: RequestId::new(time, world.rng.r#gen()), ..world.request(1) };
+            world.post(&request);
+        }
+        world.step_by(1_000);
+    }
+    assert_eq!(world.count(|event| matches!(event, Event::Refused { .. })), 1_200);
+    let honest = world.request(10_000);
+    world.ask(&honest);
+    let (proofs, genesis) = (all_proofs(&mut world), genesis(&world));
+    let proof = proofs.into_iter().find(|proof| proof.fate(&genesis, &honest).is_ok()).unwrap();
+    assert!(proof.contents.as_ref().unwrap().expired.contains(&time), "the attack takes place");
+    let bytes = proof.to_bytes().len() - Proof { contents: None, ..proof }.to_bytes().len();
+    assert!(bytes < 100 * 60, "{bytes} bytes, for at most 100 decisions");
 }
 
 #[test]
