@@ -134,15 +134,21 @@ impl State {
             let [fee, max_fee] = [self.price_rate(), risen].map(|rate| self.transfer_price(rate, &to));
             return Quote { fee, max_fee };
         }
-        let id = RequestId::new(self.now, [0; 10]);
-        let request = Request { account: Key::default(), id, amount, max_fee: None, script: script.into() };
+        let (request, funding) = self.try_out(amount, script);
         let dearest_at = |rate| self.price_at(rate, &request, true, most);
-        let funding = self.active().and_then(|_| self.find_funding(&request).ok());
         let funding = funding.filter(|funding| !self.awaits_a_merge(&request, funding));
         let fee =
             funding.map_or(dearest_at(self.price_rate()), |funding| self.price_if(true, &request, &funding));
         // An oversized payout pays the highest rate already, but may come to need more inputs.
         Quote { fee, max_fee: dearest_at(risen).max(fee + (fee - self.params.withdrawal_fee) / 4) }
+    }
+
+    /// A withdrawal that nobody has asked for, and the coins that it would get now.
+    pub(crate) fn try_out(&self, amount: Amount, script: &Script) -> (Request, Option<Funding>) {
+        let id = RequestId::new(self.now, [0; 10]);
+        let request = Request { account: Key::default(), id, amount, max_fee: None, script: script.into() };
+        let funding = self.active().and_then(|_| self.find_funding(&request).ok());
+        (request, funding)
     }
 
     /// What is taken off a deposit: for its input, and for its share of the pieces that its value will be made into.

@@ -16,7 +16,7 @@ use crate::{
     planner::{Funding, Unfunded},
     reserve::Priority,
     settlement::scan::output_key,
-    transaction::Size,
+    transaction::{DUST, Size},
 };
 
 /// How far an id's time may be ahead of the log's clock.
@@ -203,9 +203,11 @@ impl State {
         self.can_pay(Priority::Withdrawal, fees.checked_sub(price).unwrap_or_default())
     }
 
-    /// Whether the reserve allows a payout of one coin to one recipient. Refusals begin above its floor.
+    /// Whether the reserve allows the least withdrawal to the longest address, from the coins that it would get, or else
+    /// from one. Refusals begin above the floor.
     pub fn can_afford_a_payout(&self) -> bool {
-        let fees = self.payout_fee_rate().of(Size::of(1, 2).vbytes());
+        let (_, funding) = self.try_out(DUST, &Key::default().script());
+        let fees = funding.map_or(self.payout_fee_rate().of(Size::of(1, 3).vbytes()), |it| it.fees);
         self.can_pay_out_at(fees, self.params.withdrawal_fee + self.params.cover(fees))
     }
 

@@ -121,3 +121,20 @@ fn a_giant_deposit_does_not_leave_a_handover_with_a_float_of_one_coin() {
         assert!(world.is_retired(0));
     }
 }
+
+/// At this rate a payout needs two of the smaller coins.
+#[test]
+fn the_least_withdrawal_is_never_refused_for_the_reserve_without_the_alarm() {
+    for coin in [300_000, 150_000] {
+        let refusals = (70_000..130_000).step_by(4_000).filter(|headroom| {
+            let mut world =
+                with_headroom(Params { pool_coins: 20, ..Params::default() }, &[coin; 20], *headroom);
+            world.market = FeeRate(400);
+            world.advance(1);
+            let is_refused = matches!(world.withdraw(330), Event::Refused { .. });
+            assert!(!(is_refused && world.state.can_afford_a_payout()), "{headroom} sat, in coins of {coin}");
+            is_refused
+        });
+        assert!((1..15).contains(&refusals.count()), "refusals begin in that range");
+    }
+}
