@@ -9,6 +9,8 @@ from nacl.signing import VerifyKey
 
 from bitcoin import Reader, sha256, tagged, verifies
 
+EXPORT = b"bulletin-log-v1\n"
+
 
 def block_hash(height, time, parent, body):
     return sha256(b"bulletin/block/v1" + height.to_bytes(8) + time.to_bytes(8) + parent + sha256(body))
@@ -57,40 +59,75 @@ def append_request(tag, request, script):
 
 @cache
 def read_head(text, challenge, key, namespace, replicas):
-    """The position and hash of a replica's newest block, if it has one, and whether the answer is `sound`."""
-    reader, head = Reader(bytes.fromhex(text)), SimpleNamespace(position=0, hash=b"", sound=False)
+    """The height and hash of a replica's newest block, if it has one, and whether the answer is `sound`."""
+    reader, head = Reader(bytes.fromhex(text)), SimpleNamespace(height=0, hash=b"", sound=False)
     if reader.take(1) != b"\x82":
         return head
     live, signature = reader.take(1), reader.take(64)
     if not reader.done():
         header = reader.take(80)
-        head.position, head.hash = int.from_bytes(header[:8]), sha256(b"bulletin/block/v1" + header)
+        head.height, head.hash = int.from_bytes(header[:8]), sha256(b"bulletin/block/v1" + header)
     message = b"\x31bulletin/v1/" + namespace + b"_HEAD" + challenge + live + head.hash
     is_final = not head.hash or certifies(reader, head.hash, namespace, replicas)
     head.sound = is_final and is_signed(key, message, signature)
     return head
 
 
+def parts(data):
+    """An export's volumes, each with its namespace, its first and last heights, and its unread records."""
+    reader = Reader(data)
+    while not reader.done():
+        if reader.take(len(EXPORT)) != EXPORT:
+            raise ValueError("not an export")
+        part = SimpleNamespace(namespace=reader.take(32), first=reader.number(8), last=reader.number(8), records=[])
+        while not reader.done() and not data.startswith(EXPORT, reader.at):
+            part.records.append(reader.take(reader.number(4))[1:])
+        yield part
+
+
+def read_records(part, replicas):
+    """Each block, and whether it is `sound`: it extends the one before, and any certificate is valid."""
+    previous = block_hash(0, 0, part.namespace, b"")
+    for due, frame in enumerate(map(Reader, part.records), 1):
+        height, stamp, parent = frame.number(8), frame.number(8), frame.take(32)
+        body = frame.take(frame.number(4))
+        sound = (part.first, height, parent) == (1, due, previous)
+        previous = block_hash(height, stamp, parent, body)
+        # Only the last block needs a certificate of its own.
+        if not frame.done() or due == len(part.records):
+            sound = sound and not frame.done() and certifies(frame, previous, part.namespace, replicas)
+        yield SimpleNamespace(height=height, stamp=stamp, hash=previous, sound=sound, body=body)
+
+
 @cache
 def read_export(text, federation, replicas):
-    """The blocks by position, each with its time, its hash, its well-signed entries, and whether it is `sound`."""
-    reader, blocks = Reader(bytes.fromhex(text)), {}
-    if reader.take(56) != b"bulletin-log-v1\n" + federation + (1).to_bytes(8):
-        raise ValueError("not this federation's log from its start")
-    reader.number(8)
-    previous = block_hash(0, 0, federation, b"")
-    while not reader.done():
-        frame = Reader(reader.take(reader.number(4))[1:])
-        height, time, parent = frame.number(8), frame.number(8), frame.take(32)
-        body = frame.take(frame.number(4))
-        sound = height == len(blocks) + 1 and parent == previous
-        previous = block_hash(height, time, parent, body)
-        # Only the last block needs a certificate of its own.
-        if not frame.done() or reader.done():
-            sound = sound and not frame.done() and certifies(frame, previous, federation, replicas)
-        opened = list(entries(body, height, federation))
-        blocks[height] = SimpleNamespace(time=time, hash=previous, sound=sound, entries=opened)
-    return blocks
+    """The volumes, and the blocks by position, each with the state machine's `time` and its well-signed entries."""
+    volumes, blocks, now, found = [], {}, 0, list(parts(bytes.fromhex(text)))
+    for part in found:
+        base, proposal = len(blocks), opener(part.namespace, federation, blocks)
+        if proposal:
+            replicas = tuple(bytes.fromhex(replica["key"]) for replica in proposal.amendment.replicas)
+        elif volumes or part.namespace != federation:
+            raise ValueError(f"nothing on this federation's log opens the volume after position {base}")
+        volumes.append(SimpleNamespace(namespace=part.namespace, base=base, replicas=replicas, proposal=proposal))
+        for block in read_records(part, replicas):
+            if block.height > part.last and part is not found[-1]:  # Void, and there only to prove the last.
+                blocks[base + part.last].sound &= block.sound
+                continue
+            block.time = now = max(now, block.stamp)
+            block.entries = list(entries(block.body, base + block.height, federation))
+            blocks[base + block.height] = block
+    return volumes, blocks
+
+
+def opener(namespace, federation, blocks):
+    """A proposal of the amendment that gives this namespace, if its volume ends with the last of these blocks."""
+    for entry in (entry for block in blocks.values() for entry in block.entries):
+        if amendment := getattr(entry, "amendment", None):
+            end = len(blocks).to_bytes(8) + blocks[len(blocks)].hash
+            if tagged("custody/volume/v1", federation + end + amendment.encoded) == namespace:
+                return entry
+    return None
 
 
 def entries(body, position, federation):
@@ -108,7 +145,7 @@ def entries(body, position, federation):
         else:
             fields = {"kind": "forged"}
         # No statement is read to its end, and a basis is as long as its kind says.
-        basis = entry[-16:] if fields["kind"] in ("report", "checkpoint") else entry[-32:]
+        basis = entry[-16:] if fields["kind"] in ("report", "checkpoint", "pause") else entry[-32:]
         signed = {"author": author.hex(), "entry_signature": signature.hex(), "basis": basis, "size": len(entry)}
         yield SimpleNamespace(position=position, **signed, **fields)
 
@@ -140,11 +177,7 @@ def statement(reader):
         case 5:
             return {"kind": "key_proof", "ceremony": reader.leb128(), "signature": counted(reader)}
         case 6:
-            attests, _tip, fee_rate, _relayed, _watched_keys = (reader.leb128() for _ in range(5))
-            blocks = [summary(reader) for _ in range(reader.leb128())]
-            _lost = reader.leb128() and counted(reader)
-            attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(4)}
-            return {"kind": "report", "blocks": blocks, "fee_rate": fee_rate, **attestation}
+            return report(reader)
         case 7:
             return {"kind": "chunk"}
         case 8:
@@ -152,7 +185,23 @@ def statement(reader):
             return {"kind": "checkpoint", "checkpoint": checkpoint}
         case 9:
             return {"kind": "escrow", "ceremony": reader.leb128(), "escrow": counted(reader)}
+        case 11:
+            return {"kind": "pause", "seen": reader.leb128(), "pause": bool(reader.leb128())}
     return {"kind": "other"}
+
+
+def many(reader, item):
+    """A list, or an optional value."""
+    return [item(reader) for _ in range(reader.leb128())]
+
+
+def report(reader):
+    attests, _tip, fee_rate, _relayed, _watched_keys = (reader.leb128() for _ in range(5))
+    blocks, _lost = many(reader, summary), many(reader, counted)
+    attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(4)}
+    _stuck = many(reader, lambda _: (reader.leb128(), reader.leb128()))
+    sheet = reader.leb128() and reader.take(16)
+    return {"kind": "report", "blocks": blocks, "fee_rate": fee_rate, **attestation, "sheet": sheet}
 
 
 def summary(reader):
@@ -162,14 +211,42 @@ def summary(reader):
 
 
 def motion(reader):
-    fields = {"motion": tagged("custody/motion/v1", reader.data[reader.at : -32]), "ceremony": reader.leb128()}
+    """Its kind is `rotate` if it starts a ceremony, as an amendment may."""
+    start, fields = reader.at, {"ceremony": reader.leb128()}
     _expiry, action = reader.leb128(), reader.leb128()
-    if action != 0:
-        return {"kind": "other"}
-    _parent, threshold, min_ready = reader.leb128(), reader.leb128(), reader.leb128()
-    members = [card(reader) for _ in range(reader.leb128())]
-    committee = {"threshold": threshold, "min_ready": min_ready, "members": members}
-    return {"kind": "rotate", **fields, "committee": committee}
+    match action:
+        case 0:
+            _parent = reader.leb128()
+            fields |= {"kind": "rotate", "committee": committee(reader)}
+        case 3:
+            fields |= {"kind": "release", "credits": many(reader, credit)}
+        case 6:
+            amended = amendment(reader)
+            kind = "rotate" if amended.committee else "amend"
+            fields |= {"kind": kind, "amendment": amended, "committee": amended.committee}
+        case _:
+            return {"kind": "other"}
+    return {**fields, "motion": tagged("custody/motion/v1", reader.data[start : reader.at])}
+
+
+def credit(reader):
+    return (counted(reader)[::-1].hex(), reader.leb128()), reader.take(32).hex()
+
+
+def amendment(reader):
+    def replica(reader):
+        return {field: counted(reader).decode() for field in ("name", "key", "peer_address", "client_address")}
+
+    start, amended = reader.at, SimpleNamespace(volume=reader.leb128(), rules=reader.leb128())
+    amended.replicas = many(reader, replica)
+    amended.params = dict(many(reader, lambda _: (counted(reader).decode(), reader.leb128())))
+    amended.committee = reader.leb128() and committee(reader)
+    amended.encoded = reader.data[start : reader.at]
+    return amended
+
+
+def committee(reader):
+    return {"threshold": reader.leb128(), "min_ready": reader.leb128(), "members": many(reader, card)}
 
 
 def card(reader):

@@ -35,7 +35,17 @@ def uuid7(rng, time_ms):
     return uuid.UUID(int=int(time_ms) << 80 | 7 << 76 | rng.getrandbits(12) << 64 | 2 << 62 | rng.getrandbits(62))
 
 
+def path_for(request):
+    return "/v1/transfers" if request["address"].startswith("ll1") else "/v1/withdrawals"
+
+
+def path_of(request):
+    return "{}/{account}/{id}".format(path_for(request), **request)
+
+
 class Clients:
+    kinds = KINDS
+
     def __init__(self, net, seed, lifetime_s):
         self.net, self.lifetime_ms = net, lifetime_s * 1000
         self.rng, self.routes = random.Random(f"{seed} load"), random.Random(f"{seed} routes")
@@ -90,7 +100,7 @@ class Clients:
         return [(request, script) for request in requests]
 
     async def post(self, number, gateway, final=False):
-        answer = await self.net.fetch(self.net.gateways[gateway] + "/v1/withdrawals", self.sent[number])
+        answer = await self.net.fetch(self.net.gateways[gateway] + path_for(self.sent[number]), self.sent[number])
         return self.net.record("answer", request=number, gateway=gateway, final=final, **answer)
 
     async def get(self, path, gateway, final=False):
@@ -110,7 +120,7 @@ class Clients:
             due += self.rng.expovariate(rate) * 1000
             await asyncio.sleep((due - now_ms()) / 1000)
             rng = random.Random(self.rng.random())
-            (kind,) = rng.choices(list(KINDS), KINDS.values())
+            (kind,) = rng.choices(list(self.kinds), self.kinds.values())
             for request, script in self.requests(kind, rng):
                 self.send(kind, request, script)
 
@@ -130,7 +140,7 @@ class Clients:
                 self.funded.add(account)
             await self.get(self.routes.choice(["/v1/status", "/v1/reserves"]), gateway)
             for request in self.routes.choices(self.sent[-150:], k=3) if self.sent else []:
-                await self.get("/v1/withdrawals/{account}/{id}".format(**request), gateway)
+                await self.get(path_of(request), gateway)
             await asyncio.sleep(0.15)
 
     async def ask_who_may_leave(self, gateway):
@@ -140,8 +150,8 @@ class Clients:
 
     async def ask_for_heads(self, replica):
         """`replica` is as in the genesis file. One that is down or paused gives no answer, and that is all."""
-        namespace = bytes.fromhex(self.net.manifest["federation_id"])
         while True:
+            namespace = self.net.namespaces[-1]
             with contextlib.suppress(OSError, EOFError):
                 challenge = os.urandom(16)
                 async with asyncio.timeout(5):
@@ -149,9 +159,9 @@ class Clients:
                     with contextlib.closing(requests):
                         requests.write(bulletin.ask_head(namespace, challenge))
                         frame = await answers.readexactly(int.from_bytes(await answers.readexactly(4)))
-                self.net.record(
-                    "head", key=replica["key"], challenge=challenge.hex(), hex=frame.hex(), received=now_ms()
-                )
+                asked = {"key": replica["key"], "namespace": namespace.hex(), "challenge": challenge.hex()}
+                if self.net.namespaces[0] == namespace or frame[0] != 0x85:  # It may yet lack a later volume.
+                    self.net.record("head", **asked, hex=frame.hex(), received=now_ms())
             await asyncio.sleep(0.2)
 
     async def learn_epochs(self, gateway):

@@ -28,11 +28,13 @@ async def until(what, probe, patience_s=240):
 class Devnet:
     """Runs each node by its command in devnet.json, so that all are children whose exits can be seen."""
 
+    is_attached = False
+
     def __init__(self, binary, folder, http, record):
         self.binary, self.folder, self.http, self.record = binary, Path(folder), http, record
         self.processes = {}
 
-    async def custody(self, *words):
+    async def custody(self, *words, kind="command"):
         sent, words = now_ms(), [str(word) for word in words]
         process = await asyncio.create_subprocess_exec(
             self.binary, *words, "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE
@@ -43,7 +45,7 @@ class Devnet:
             process.kill()
             raise
         result = json.loads(out) if out.strip() else None
-        return self.record("command", words=words, sent=sent, code=process.returncode, out=result, err=err.decode())
+        return self.record(kind, words=words, sent=sent, code=process.returncode, out=result, err=err.decode())
 
     async def must(self, *words):
         row = await self.custody(*words)
@@ -53,10 +55,13 @@ class Devnet:
 
     async def init(self, *options):
         await self.must("devnet", "init", self.folder, *options)
+
+    def load(self):
         self.manifest = json.loads((self.folder / "devnet.json").read_text())
         self.nodes = {node["name"]: node for node in self.manifest["nodes"]}
         self.genesis = self.folder / self.manifest["genesis"]
         self.gateways = self.manifest["gateways"]
+        self.namespaces = [bytes.fromhex(self.manifest["federation_id"])]
 
     async def found(self):
         for name in self.nodes:
@@ -116,3 +121,18 @@ class Devnet:
     async def are_ready(self, names):
         probes = [self.fetch("http://{host}:{metrics_port}/readyz".format(**self.nodes[name])) for name in names]
         return all(answer["status"] == 200 for answer in await asyncio.gather(*probes))
+
+
+class Attached(Devnet):
+    """A devnet that `--init` has made, whose nodes someone else starts and breaks. None is ours to touch."""
+
+    is_attached = True
+
+    async def init(self, *options):
+        pass
+
+    async def found(self):
+        await self.must("devnet", "fund", self.folder)
+
+    def names(self, role):
+        return []

@@ -31,7 +31,7 @@ class Facts:
             self.rows[row["kind"]].append(row)
         (setup,) = self.rows["setup"]
         self.opening, self.genesis = setup["opening"], tomllib.loads(setup["genesis"])
-        self.profile = setup["profile"]
+        self.profile, self.is_attached = setup["profile"], setup["attached"]
         self.federation = bitcoin.sha256(setup["genesis"].encode())
         self.params = SimpleNamespace(**self.genesis["params"])
         self.replicas = tuple(bytes.fromhex(replica["key"]) for replica in self.genesis["replicas"])
@@ -59,9 +59,27 @@ class Facts:
     def time_of(request):
         return int(request["id"].replace("-", "")[:12], 16)
 
+    @staticmethod
+    def payee_of(request):
+        """None for a withdrawal."""
+        return request["script"][10:] if request["script"].startswith("6a234c4c01") else None
+
+    @cached_property
+    def volumes(self):
+        return bulletin.read_export(self.rows["log"][0]["hex"], self.federation, self.replicas)[0]
+
     @cached_property
     def log(self):
-        return dict(bulletin.read_export(self.rows["log"][0]["hex"], self.federation, self.replicas))
+        return dict(bulletin.read_export(self.rows["log"][0]["hex"], self.federation, self.replicas)[1])
+
+    def volume_at(self, position):
+        """The number of the volume that holds this block. What is read after a block is of the next one's."""
+        return sum(volume.base < position for volume in self.volumes[1:])
+
+    def params_at(self, position):
+        amendments = (volume.proposal.amendment for volume in self.volumes[1:] if volume.base < position)
+        changes = {name: value for amendment in amendments for name, value in amendment.params.items()}
+        return SimpleNamespace(**vars(self.params) | changes)
 
     @cached_property
     def entries(self):
@@ -240,7 +258,29 @@ class Facts:
 
     @cached_property
     def accepted(self):
-        """Every request that got a 200, by its sequence number."""
+        """Every withdrawal that got a 200, by its sequence number."""
+        return [request for request in self.debits if not self.payee_of(request)]
+
+    @cached_property
+    def transfers(self):
+        return [request for request in self.debits if self.payee_of(request)]
+
+    @cached_property
+    def releases(self):
+        """The position and the account of each deposit that a carried motion has released."""
+        carried = {event["motion"]: event["position"] for event in self.happened("motion_carried")}
+        motions = (entry for entry in self.entries["release"] if entry.motion.hex() in carried)
+        return {coin: (carried[each.motion.hex()], account) for each in motions for coin, account in each.credits}
+
+    @cached_property
+    def release_fees(self):
+        """What each released deposit paid only then. These are claims too."""
+        deposits = (event["deposit"] for event in self.happened("deposit_released"))
+        fees = {each["outpoint"]: each["fee"] - self.deposit_fees.get(each["outpoint"], 0) for each in deposits}
+        return {coin: fees.get("{}:{}".format(*coin), 0) for coin in self.releases}
+
+    @cached_property
+    def debits(self):
         accepted = []
         for number, answers in enumerate(self.decisions):
             if answer := next((answer for answer in answers if answer["status"] == 200), None):
@@ -265,12 +305,17 @@ class Facts:
         """Each account's `(place, change)`. A block's deposits are credited after its requests are decided."""
         movements = defaultdict(list, {key: [((0, 0), amount)] for key, amount in self.opening.items()})
         for deposit in self.deposits:
+            credit = deposit["amount"] - deposit["fee"]
             if deposit["status"] == "credited":
-                credit = deposit["amount"] - deposit["fee"]
                 movements[deposit["account"]].append(((self.settled_at[deposit["height"]], NEVER), credit))
-        for request in self.accepted:
+            elif (coin := (deposit["txid"], deposit["vout"])) in self.releases:
+                position, account = self.releases[coin]
+                movements[account].append(((position, 0), credit - self.release_fees[coin]))
+        for request in self.accepted + self.transfers:
             place = self.place(request, request["position"]) or (request["position"], 0)
             movements[request["account"]].append((place, -request["amount"] - request["fee"]))
+            if payee := self.payee_of(request):
+                movements[payee].append((place, request["amount"]))
         return movements
 
     @cached_property
@@ -281,10 +326,12 @@ class Facts:
         for (txid, vout), (amount, _) in self.coins.items():
             if txid not in self.taken and (txid, vout) not in listed:
                 changes[self.settlement_of(txid)] += amount
-        for request in self.accepted:
+        for request in self.accepted + self.transfers:
             changes[request["position"]] += request["fee"]
         for deposit in self.deposits:
             changes[self.settled_at[deposit["height"]]] += deposit["fee"]
+        for coin, (position, _) in self.releases.items():
+            changes[position] += self.release_fees[coin]
         for txid, (transaction, _) in self.taken.items():
             changes[self.planned_at.get(txid, 0)] -= self.fee(transaction)
         for event in self.happened("coin_left"):

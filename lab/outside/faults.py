@@ -58,6 +58,8 @@ class Faults:
 
     async def strike(self, action, names, rng):
         net, lasts_s = self.net, rng.uniform(0.3, 3.5)
+        if action in ("kill", "stop", "pause", "wipe") and not names:  # The nodes run elsewhere.
+            return
         if action == "reorganise":
             await asyncio.sleep(lasts_s)
             return await self.miner.reorganise(rng.randrange(1, self.miner.depth), evict=rng.random() < 0.5)

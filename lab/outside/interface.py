@@ -390,6 +390,29 @@ class Interface:
         self.expect("the account pays both", account["balance"] == account["available"] == left, account)
         self.expect("and the audit agrees", self.custody("audit --genesis priced/" + self.manifest["genesis"])["ok"])
 
+    def transfers(self):
+        """On the devnet with prices. The profile `amended` has all that depends on load."""
+        payee, origin = Account(self.rng).key, self.manifest["gateways"][0]
+        quote = self.get(f"quote?amount=60000&address={payee}")
+        request = self.request(60_000, to=(payee, bytes.fromhex("6a234c4c01" + payee), 0), max_fee=quote["max_fee"])
+        for path, body in (("withdrawals", request), ("transfers", self.request())):
+            status, _, problem = fetch(f"{origin}/v1/{path}", body)
+            self.expect(f"the other kind at /v1/{path}", (status, problem["code"]) == (400, "bad_address"), problem)
+        _, _, told = until(lambda: (answer := fetch(origin + "/v1/transfers", request))[0] != 503 and answer)
+        self.expect("a transfer to hex costs its quote", (told.get("sequence"), told.get("fee")) == (0, quote["fee"]), told)
+        self.expect("its payee can spend it", self.get(f"accounts/{payee}")["available"] == 60_000)
+        for account in (payee, self.account.key):
+            listed = [item["id"] for item in self.get(f"transfers?account={account}")["items"]]
+            self.expect("both accounts list it", listed == [request["id"]], listed)
+
+    def amendments(self):
+        for setting in ("confirmation_depth=9", "nonsense=1", "fee_cover_percent=151"):
+            self.custody(f"motion new amend --set {setting} --genesis priced/genesis.toml --out no.motion", 1)
+        self.custody("devnet amend priced --set withdrawal_fee=2000")
+        status = until(lambda: (status := self.get("status")).get("volume") == 1 and status) or {}
+        self.expect("only the good one took effect", status.get("withdrawal_fee") == 2000, status)
+        self.expect("the audit reads both volumes", self.custody("audit --genesis priced/genesis.toml")["ok"])
+
     def down_and_up(self):
         epochs = self.get("epochs")["items"]
         for host in HOSTS:
@@ -408,6 +431,8 @@ def report(binary, folder):
         restarted = run.rotations()
         for step in (run.bench, run.deep_reorganisation, run.audit, run.mute_connection, run.down_and_up, run.prices):
             step()
+        run.transfers()
+        run.amendments()
     finally:
         for host in [*HOSTS, "priced"]:
             subprocess.run([binary, "devnet", "down", folder / host], capture_output=True)

@@ -9,6 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import amended
 import hostile
 import priced
 import scenario
@@ -19,6 +20,7 @@ PROFILES = {
     "hostile": (hostile.Hostile, {"replace": 7, "rate": 15, "phase_ms": 4000}),
     "lean": (hostile.Lean, {"coins": 100, "rate": 10}),
     "priced": (priced.Priced, {"rate": 20, "phase_ms": 4000}),
+    "amended": (amended.Amended, {"rate": 25, "phase_ms": 4000}),
 }
 
 
@@ -44,6 +46,9 @@ def parse():
     add("--check", type=Path, metavar="RECORD", help="only check this record")
     add("--tamper", action="store_true", help="also falsify the record, and expect each check to notice")
     add("--interface", action="store_true", help="instead, hold the commands and the API to their interface")
+    add("--devnet", default="", metavar="WORDS", help="more options for `custody devnet init`")
+    add("--init", type=Path, metavar="FOLDER", help="only write a devnet to FOLDER/net, for nodes that run elsewhere")
+    add("--attach", type=Path, metavar="FOLDER", help="with the options of `--init`: drive it, once its nodes run")
     parser.set_defaults(**PROFILES[parser.parse_args().profile][1])
     return parser.parse_args()
 
@@ -63,7 +68,9 @@ def main():
     # Nodes must not outlive us, and requests pile up while gateways are paused.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    folder = Path(tempfile.mkdtemp(prefix="custody-outside-"))
+    given = options.init or options.attach
+    folder = (given or Path(tempfile.mkdtemp(prefix="custody-outside-"))).resolve()
+    folder.mkdir(exist_ok=True)
     print(f"seed {options.seed}, in {folder}", file=sys.stderr)
     if options.interface:
         import interface
@@ -71,8 +78,8 @@ def main():
         passed = interface.report(options.custody, folder)
     else:
         asyncio.run(scenario.record(PROFILES[options.profile][0], options, folder, folder / "record.jsonl"))
-        passed = judge(folder / "record.jsonl", options)
-    if passed and not options.keep:
+        passed = options.init or judge(folder / "record.jsonl", options)
+    if passed and not options.keep and not given:
         shutil.rmtree(folder)
     return passed
 

@@ -7,14 +7,15 @@ import itertools
 import json
 import random
 import re
+import shlex
 import sys
 import tomllib
 import traceback
 
 import aiohttp
 
-from clients import Clients
-from devnet import Devnet, now_ms, until
+from clients import Clients, path_of
+from devnet import Attached, Devnet, now_ms, until
 from faults import Faults
 from miner import Miner
 
@@ -30,9 +31,10 @@ async def record(scenario, options, folder, path):
             return row
 
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), read_bufsize=2**22) as http:
-            net = Devnet(options.custody, folder / "net", http, write)
+            net = (Attached if options.attach else Devnet)(options.custody, folder / "net", http, write)
             try:
-                await scenario(options, net).play(folder)
+                play = scenario(options, net)
+                await (play.init(folder) if options.init else play.play(folder))
             finally:
                 net.close()
 
@@ -48,6 +50,7 @@ async def decided(exchange):
 
 class Scenario:
     settings = []  # Further genesis parameters.
+    spare_replicas = 0
     clients_class = Clients
 
     def __init__(self, options, net):
@@ -80,7 +83,8 @@ class Scenario:
     def prepare(self):
         """Runs before any node has started."""
 
-    async def found(self, folder):
+    async def init(self, folder):
+        """Returns the opening balances."""
         options, rng = self.options, random.Random(f"{self.options.seed} money")
         coins = [100_000 + int(rng.lognormvariate(16, 1.5)) for _ in range(options.coins)]
         opening = {account.key: self.owed(sum(coins)) // len(self.clients.rich) for account in self.clients.rich}
@@ -88,15 +92,22 @@ class Scenario:
         (folder / "coins").write_text("".join(f"{coin}\n" for coin in coins))
         (folder / "balances").write_text("".join(f"{key},{amount}\n" for key, amount in opening.items()))
         words = f"""--signers {options.signers} --spares {options.replace * options.rotations}
-            --replicas {options.replicas} --gateways {options.gateways} --set confirmation_depth={options.depth}
+            --replicas {options.replicas} --spare-replicas {self.spare_replicas} --gateways {options.gateways}
+            --set confirmation_depth={options.depth}
             --set block_interval_ms={options.block_ms} --set request_lifetime_s={LIFETIME_S}
             --set phase_deadline_ms={options.phase_ms} --set snapshot_interval={options.signers * 100}""".split()
         words += [word for setting in self.settings for word in ("--set", setting)]
+        words += shlex.split(options.devnet)
         await self.net.init(*words, "--coins-file", folder / "coins", "--balances-file", folder / "balances")
+        return opening
+
+    async def found(self, folder):
+        options, opening = self.options, await self.init(folder)
+        self.net.load()
         self.prepare()
         await self.net.found()
-        genesis = self.net.genesis.read_text()
-        self.net.record("setup", profile=options.profile, seed=options.seed, genesis=genesis, opening=opening)
+        setup = {"profile": options.profile, "seed": options.seed, "attached": self.net.is_attached}
+        self.net.record("setup", **setup, genesis=self.net.genesis.read_text(), opening=opening)
         await self.miner.take_over()
         await until("the first address", lambda: self.clients.learn_epochs(0))
         say("funded")
@@ -126,7 +137,8 @@ class Scenario:
         epochs, start = range(first_epoch, self.options.rotations + 1), now_ms()
         for done, epoch in enumerate(epochs):
             await asyncio.sleep((start - now_ms()) / 1000 + (done + 0.2) * self.options.seconds / len(epochs))
-            await self.faults.signers_down.wait()  # The first attempt starts in the middle of a failure.
+            if not self.net.is_attached:
+                await self.faults.signers_down.wait()  # The first attempt starts in the middle of a failure.
             await self.activate(epoch)
 
     async def activate(self, epoch):
@@ -167,10 +179,10 @@ class Scenario:
     async def collect(self, folder, settled):
         net = self.net
         # The last word comes also from a gateway that has just lost its disk.
-        last = net.names("gateway")[-1]
-        await net.end(last)
-        net.wipe(last)
-        net.start(last)
+        for last in net.names("gateway")[-1:]:
+            await net.end(last)
+            net.wipe(last)
+            net.start(last)
         for gateway in self.gateways:
 
             async def is_level():
@@ -186,8 +198,12 @@ class Scenario:
         await net.custody("audit", "--genesis", net.genesis)
         await net.custody("audit", "--genesis", net.genesis, "--log", folder / "log.bin")
         await self.copy_ledger()
-        await asyncio.gather(*map(net.end, net.nodes))
+        await self.finish(folder)
+        await asyncio.gather(*map(net.end, net.processes))
         self.copy_disks()
+
+    async def finish(self, folder):
+        """Runs last, before the nodes are ended."""
 
     async def list_withdrawals(self):
         query = ""
@@ -206,7 +222,7 @@ class Scenario:
         async def ask_again(numbers):
             for number in numbers:
                 await until("an answer", lambda: decided(clients.post(number, gateway, final=True)))
-                await read("/v1/withdrawals/{account}/{id}".format(**clients.sent[number]))
+                await read(path_of(clients.sent[number]))
 
         await asyncio.gather(*(ask_again(range(first, len(clients.sent), 8)) for first in range(8)))
         for path in ["epochs", "ceremonies", "reserves", "members"] + [

@@ -6,8 +6,9 @@ from dataclasses import replace
 from coincurve import PrivateKey
 
 import bitcoin
+import bulletin
 from facts import Facts
-from promises import BY_PROFILE
+from promises import BY_PROFILE, clauses
 
 AT_ONCE = 4
 SECRET = PrivateKey(b"\x07" * 32)
@@ -184,6 +185,44 @@ def accept_after(kind):
     return lambda facts: facts.accepted[-1].update(position=facts.happened(kind)[0]["position"] + 1)
 
 
+def last_command(facts, name):
+    return [row for row in facts.rows["command"] if row["words"][0] == name][-1]
+
+
+def hurry_the_whale(facts):
+    """Every withdrawal was accepted in the block of the first."""
+    for request in facts.accepted:
+        request["position"] = facts.accepted[0]["position"]
+
+
+def accept_while_paused(facts):
+    start, end = (facts.happened(kind)[-1]["position"] for kind in ("paused", "unpaused"))
+    facts.transfers[0].update(position=(start + end) // 2)
+
+
+def swap_two_transfers(facts):
+    first, second, *_ = facts.transfers
+    first["sequence"], second["sequence"] = second["sequence"], first["sequence"]
+
+
+def spoil_a_proof(facts):
+    """Changes the last link of the newest header, which no member has then named."""
+    body = next(row["body"] for row in facts.rows["proof"] if row["status"] == 200 and row["request"] is None)
+    body["proof"] = body["proof"][:-6] + f"{int(body['proof'][-6], 16) ^ 1:x}" + body["proof"][-5:]
+
+
+def recall_as_expired(facts):
+    accepted = {request["number"] for request in facts.accepted}
+    row = next(row for row in facts.rows["recalled"] if row["status"] == 503 and row["request"] in accepted)
+    row.update(status=422, body={**row["body"], "code": "expired"})
+
+
+def cut_the_archive(facts):
+    row = facts.rows["archived"][0]
+    (part,) = bulletin.parts(bytes.fromhex(row["hex"]))
+    row["hex"] = row["hex"][: -2 * sum(5 + len(record) for record in part.records[part.last - 1 :])]
+
+
 TAMPERINGS = {
     "once": lambda facts: resubmit(facts, rival),
     "signed": lambda facts: resubmit(facts, other_signature),
@@ -194,7 +233,7 @@ TAMPERINGS = {
     "served": drop("verdict"),
     "derived": lambda facts: facts.epochs[1].update(group_key=facts.epochs[0]["group_key"]),
     "proven": lambda facts: bump(facts.epochs[1], "activated_at", -1),
-    "audited": lambda facts: facts.rows["command"][-1]["out"]["epochs"].pop(),
+    "audited": lambda facts: last_command(facts, "audit")["out"]["epochs"].pop(),
     "address": lambda facts: facts.reads("/v1/status")[0]["body"].update(deposit_address=facts.epochs[-1]["address"]),
     "listed": list_a_deposit_twice,
     "edge": misjudge_the_edge,
@@ -272,6 +311,28 @@ TAMPERINGS = {
     "moved": lambda facts: facts.events.append(facts.happened("held_moved")[0]),
     "rejoined": lambda facts: facts.last("/v1/replicas")["items"][0].update(voting=False),
     "through": lambda facts: facts.rows["wallet"][0].update(request=None),
+    "decided": lambda facts: bump(facts.decisions[facts.transfers[0]["number"]][0]["body"], "fee"),
+    "counted": swap_two_transfers,
+    "shown": lambda facts: bump(facts.reads("/v1/transfers?")[0]["body"]["items"][0], "amount"),
+    "rate": hurry_the_whale,
+    "room": hurry_the_whale,
+    "limited": lambda facts: [bump(each["request"], "amount", -(10**9)) for each in facts.happened("deferred")],
+    "gauges": lambda facts: bump(facts.last("/v1/status"), "outflow_left"),
+    "votes": lambda facts: facts.last("/v1/status")["pause"]["votes"].append("s1"),
+    "stopped": accept_while_paused,
+    "outlasted": lambda facts: facts.happened("unpaused")[-1].update(position=facts.epochs[-1]["activated_at"]),
+    "carried": drop("approve"),
+    "amended": lambda facts: bump(facts.last("/v1/status")["params"], "withdrawal_fee"),
+    "released": lambda facts: facts.events.append(facts.happened("deposit_released")[0]),
+    "vouched": spoil_a_proof,
+    "sheets": lambda facts: facts.epochs[-1].update(group_key=facts.epochs[0]["group_key"]),
+    "fates": renumber(lambda sequence: sequence + 1),
+    "provable": lambda facts: facts.rows["proof"][-1].update(status=404),
+    "reserves": lambda facts: bump(facts.rows["audit"][-1]["out"]["reserves"]["unspent"], "amount"),
+    "whole": cut_the_archive,
+    "pruned": lambda facts: facts.rows["pruning"][0].update(pruned=[0]),
+    "recalled": recall_as_expired,
+    "found": lambda facts: [bump(row, "request") for row in facts.rows["found"]],
 }
 
 
@@ -285,8 +346,8 @@ def try_to_deceive(promise, clause, rows):
 def report(rows):
     """Each falsification has a process of its own, and so its own copy of the record and of all that is cached."""
     fork, missed = multiprocessing.get_context("fork").Process, 0
-    promises = BY_PROFILE[Facts(rows).profile].values()
-    cases = [(promise, clause, rows) for promise in promises for clause in promise.CLAUSES]
+    facts = Facts(rows)
+    cases = [(each, clause, rows) for each in BY_PROFILE[facts.profile].values() for clause in clauses(each, facts)]
     for first in range(0, len(cases), AT_ONCE):
         processes = [fork(target=try_to_deceive, args=case) for case in cases[first : first + AT_ONCE]]
         for process in processes:

@@ -8,19 +8,28 @@ from collections import Counter, defaultdict
 
 from facts import Facts
 
-from . import coins, deposits, fairness, keys, log, loss, operators, outsiders, prices, reads, rules, secrets
-from . import solvency, transactions, withdrawals
+from . import archive, brake, coins, deposits, fairness, keys, log, loss, operators, outsiders, patience, prices
+from . import proofs, reads, rules, secrets, solvency, transactions, transfers, volumes, withdrawals
 
 PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets}
 PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads, "The rules": rules}
 BY_PROFILE = {
     "faults": PROMISES,
     "hostile": PROMISES | {"A hostile ledger": outsiders, "Solvency": solvency, "Alarms and lists": operators},
-    "priced": PROMISES | {"Prices": prices, "Solvency": solvency, "Fairness": fairness},
+    "priced": PROMISES | {"Prices": prices, "Patience": patience, "Solvency": solvency, "Fairness": fairness},
+    "amended": PROMISES
+    | {"Prices": prices, "Solvency": solvency, "Transfers": transfers, "The brake": brake}
+    | {"Amendments and releases": volumes, "Proofs": proofs, "The archive": archive},
     # The others take a settled block to be final.
     "lean": {name: PROMISES[name] for name in ("P1", "P2", "P4", "P5", "The log")}
     | {"Solvency": solvency, "A loss": loss},
 }
+# These need the nodes' processes or disks.
+OUT_OF_REACH = {"disks", "logs", "alive", "pruned", "recalled"}
+
+
+def clauses(promise, facts):
+    return {key: text for key, text in promise.CLAUSES.items() if not (facts.is_attached and key in OUT_OF_REACH)}
 
 
 def load(path):
@@ -44,14 +53,14 @@ def report(rows):
     promises = BY_PROFILE[facts.profile]
     for name, promise in promises.items():
         evidence, violations = weigh(promise, facts)
-        bad = [clause for clause in promise.CLAUSES if violations[clause] or not evidence[clause]]
+        bad = [clause for clause in clauses(promise, facts) if violations[clause] or not evidence[clause]]
         failed += len(bad)
         print(f"{name}: {'BROKEN' if any(violations.values()) else 'UNPROVEN' if bad else 'kept'}")
-        for clause, text in promise.CLAUSES.items():
+        for clause, text in clauses(promise, facts).items():
             print(f"  {'FAIL' if clause in bad else 'ok':4} {evidence[clause]:7}  {text}")
             for subject in violations[clause][:3]:
                 print(f"{'':16}one of {len(violations[clause])}: {str(subject)[:900]}")
-    print(f"{sum(len(promise.CLAUSES) for promise in promises.values()) - failed} passed, {failed} failed")
+    print(f"{sum(len(clauses(promise, facts)) for promise in promises.values()) - failed} passed, {failed} failed")
     return not failed
 
 
@@ -64,6 +73,8 @@ def describe(facts):
         (each, step) for each in facts.deposits for step in (0, 1) if (each["epoch"], each["height"] - step) in graces
     ]
     waits = [paid.time - facts.log[each["position"]].time for each, paid in zip(facts.accepted, facts.payments)]
+    if facts.is_attached:
+        print("not checked, since the nodes ran elsewhere:", ", ".join(sorted(OUT_OF_REACH)))
     print("faults:", tally(row["action"] for row in facts.rows["fault"]))
     print("ceremonies:", tally(each["phase"] for each in facts.ceremonies), end="; ")
     print(sum(len(each["excluded"]) for each in facts.ceremonies), "dealers excluded")

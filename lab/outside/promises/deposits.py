@@ -36,6 +36,9 @@ def check_lists(facts):
         lists[row["gateway"]] += row["body"]["items"]
     for gateway, items in lists.items():
         for due, shown in zip_longest(facts.deposits, items):
+            if due and (coin := (due["txid"], due["vout"])) in facts.releases:
+                credit = {"account": facts.releases[coin][1], "fee": due["fee"] + facts.release_fees[coin]}
+                due = due | credit | {"status": "credited", "reason": None, "released": True}
             holds = due and shown and due.items() <= shown.items()
             yield "listed", holds, (gateway, due, shown)
             if due and edges & {(due["epoch"], due["height"]), (due["epoch"], due["height"] - 1)}:

@@ -7,7 +7,7 @@ import bulletin
 
 CLAUSES = {
     "heads": "a replica's head is signed over our challenge, certified, and still on the log after all faults",
-    "clock": "the log's clock never goes back, and was at most a second ahead of ours",
+    "clock": "the log's clock never goes back within a volume, and was at most a second ahead of ours",
     "snapshots": "all members who named a position's snapshot gave the same name, restarted and wiped ones too",
     "checkpoint": "a checkpoint counted as signed once a threshold of the active committee had named it",
 }
@@ -18,13 +18,15 @@ MAX_SKEW_MS = 1_000
 def check(facts):
     for row in facts.rows["head"]:
         key, challenge = bytes.fromhex(row["key"]), bytes.fromhex(row["challenge"])
-        head = bulletin.read_head(row["hex"], challenge, key, facts.federation, facts.replicas)
-        block = facts.log.get(head.position)
-        yield "heads", head.sound and (not head.position or block and block.hash == head.hash), row
+        number, volume = next(each for each in enumerate(facts.volumes) if each[1].namespace.hex() == row["namespace"])
+        head = bulletin.read_head(row["hex"], challenge, key, volume.namespace, volume.replicas)
+        is_void = facts.volume_at(volume.base + head.height) > number
+        block = head.height and not is_void and facts.log.get(volume.base + head.height)
+        yield "heads", head.sound and (not head.height or is_void or block and block.hash == head.hash), row
         if block:
-            yield "clock", block.time <= row["received"] + MAX_SKEW_MS, row
+            yield "clock", block.stamp <= row["received"] + MAX_SKEW_MS, row
     for (_, before), (position, block) in pairwise(facts.log.items()):
-        yield "clock", before.time <= block.time, position
+        yield "clock", before.stamp <= block.stamp or block.height == 1, position
 
     named = defaultdict(list)
     for entry in facts.entries["checkpoint"]:

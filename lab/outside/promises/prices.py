@@ -1,13 +1,8 @@
-"""Each user pays the price of docs/protocol.md, at the rate that the members' reports on the log give.
+"""Each user pays the price of docs/protocol.md, at the rate that the members' reports on the log give."""
 
-The reserve pays for a later rise in fees, within its patience.
-"""
-
-from collections import defaultdict
 from functools import cache
 from statistics import median_low
 
-from .outsiders import blocks_missed
 from .transactions import uptimes
 
 CLAUSES = {
@@ -15,10 +10,8 @@ CLAUSES = {
     "price": "its `fee` is the documented price, for its place in its payout",
     "too_low": "`fee_too_low` names a documented price, which is above what was signed for",
     "quoted": "a quote is the price of starting a batch, and its `max_fee` the documented bound",
-    "deposit_fee": "a deposit paid the documented fee if it was credited or lacks only a memo, and otherwise nothing",
+    "deposit_fee": "a deposit paid the documented fee if it was credited or lacks only a memo, and otherwise at its release",
     "available": "what was shown as `available` is the balance, less the credit of young deposits",
-    "patience": "while fees stayed up, a payout was mined within `fee_patience_blocks`, a pinned one too",
-    "thrift": "and none had its last child, which pays the highest rate, until that patience had nearly run out",
 }
 
 BATCH_VBYTES, INPUT_VBYTES, MAX_INPUTS, LAG_MS = 212, 58, 172, 2_000
@@ -28,7 +21,7 @@ SPLIT_VBYTES, MIN_PIECE = 60, 100_000
 def check(facts):
     params, (payout_rate, price_rate) = facts.params, rates(facts)
 
-    def prices(request, position, rate, starts, inputs=MAX_INPUTS):
+    def prices(request, position, flat, rate, starts, inputs=MAX_INPUTS):
         """In ascending order of further inputs. In this vault, those and pieces may come to one input for each 0.01 BTC."""
         sizes = [9 + len(request["script"]) // 2 + BATCH_VBYTES * start for start in starts]
         limit = request["amount"] // 1_000_000
@@ -37,7 +30,7 @@ def check(facts):
             for count in range(min(inputs, limit) + 1)
             for vbytes in (split_vbytes(request["amount"], position) if limit else [0])
         }
-        return [params.withdrawal_fee + cover(params, rate * (v + more)) for more in sorted(further) for v in sizes]
+        return [flat + cover(params, rate * (v + more)) for more in sorted(further) for v in sizes]
 
     @cache
     def vault(position):
@@ -52,45 +45,35 @@ def check(facts):
 
     for request, paid in zip(facts.accepted, facts.payments):
         told = {answer["body"].get("fee") for answer in facts.decisions[request["number"]]}
-        yield "capped", told == {request["fee"]} and request["fee"] <= bound(params, request), (request, told)
+        position, flat = request["position"], facts.params_at(request["position"]).withdrawal_fee
+        yield "capped", told == {request["fee"]} and request["fee"] <= request.get("max_fee", flat), (request, told)
         further = len(facts.taken[paid.txid][0].inputs) - 1
-        due = prices(request, request["position"], price_rate[request["position"] - 1], [paid.vout == 0], further)
+        due = prices(request, position, flat, price_rate[position - 1], [paid.vout == 0], further)
         yield "price", request["fee"] in due, (request, due)
     for request, answers in zip(facts.requests, facts.decisions):
+        if facts.payee_of(request):
+            continue
         for body in (answer["body"] for answer in answers if answer["body"].get("code") == "fee_too_low"):
-            due = prices(request, body["position"], price_rate[body["position"] - 1], [False, True])
-            yield "too_low", body["price"] in due and body["price"] > bound(params, request), (request, body, due)
+            position, flat = body["position"], facts.params_at(body["position"]).withdrawal_fee
+            due = prices(request, position, flat, price_rate[position - 1], [False, True])
+            yield "too_low", body["price"] in due and body["price"] > request.get("max_fee", flat), (request, body, due)
     for quote in facts.rows["quote"]:
         position, fee, max_fee = (quote["body"][field] for field in ("position", "fee", "max_fee"))
-        doubled = prices(quote, position, clamp(params, 2 * payout_rate[position] + 10), [True])[-1]
-        is_bound = max_fee == max(doubled, fee + (fee - params.withdrawal_fee) // 4)
-        yield "quoted", is_bound and fee in prices(quote, position, price_rate[position], [True]), (quote, doubled)
+        flat = facts.params_at(position + 1).withdrawal_fee
+        doubled = prices(quote, position, flat, clamp(params, 2 * payout_rate[position] + 10), [True])[-1]
+        is_bound = max_fee == max(doubled, fee + (fee - flat) // 4)
+        yield "quoted", is_bound and fee in prices(quote, position, flat, price_rate[position], [True]), (quote, doubled)
     for deposit in facts.deposits:
         # Each is under a hundredth of a piece, and so pays for its input alone.
         due = min(deposit["amount"], cover(params, INPUT_VBYTES * payout_rate[facts.settled_at[deposit["height"]]]))
         pays = deposit["reason"] is None or deposit["reason"] == "no_memo" and deposit["amount"] >= params.min_deposit
         yield "deposit_fee", deposit["fee"] == due * pays, (deposit, due)
+        if (coin := (deposit["txid"], deposit["vout"])) in facts.releases:
+            due = min(deposit["amount"], cover(params, INPUT_VBYTES * payout_rate[facts.releases[coin][0] - 1]))
+            yield "deposit_fee", facts.release_fees[coin] == due * (not pays), (deposit, due)
     for read in (row["body"] for row in facts.reads("/v1/accounts/")):
         young = facts.young_credit(read["account"], read["position"] + 1)
         yield "available", read["available"] == read["balance"] - young, (read, young)
-    yield from check_patience(facts)
-
-
-def check_patience(facts):
-    span, patience = facts.span("patient"), facts.params.fee_patience_blocks
-    children = defaultdict(list)
-    times = {txid: facts.log[position].time for txid, position in facts.planned_at.items()}
-    for plan in (plan for plan in facts.plans if "child" in plan["purpose"] and times[plan["txid"]] <= span["end"]):
-        children[plan["purpose"]["child"]["parent"]].append(facts.highest_tip(times[plan["txid"]]))
-    for txid in (plan["txid"] for plan in facts.plans if plan["payments"] and times[plan["txid"]] <= span["end"]):
-        yield "patience", blocks_missed(facts, txid, times[txid], span["end"]) < patience, txid
-        if len(tips := children[txid]) > 1:
-            # Our tip may have been a block ahead of the federation's when the first was planned.
-            yield "thrift", tips[-1] - tips[0] >= patience - 2 - 1, (txid, tips)
-
-
-def bound(params, request):
-    return request.get("max_fee", params.withdrawal_fee)
 
 
 def cover(params, fee):

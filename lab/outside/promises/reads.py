@@ -62,6 +62,7 @@ def check_progress(facts):
         path(request): answers[0]["body"]["position"]
         for request, answers in zip(facts.requests, facts.decisions)
         if answers and answers[0]["status"] == 422 and answers[0]["body"]["code"] != "expired"
+        if not facts.payee_of(request)
     }
     for row in facts.reads("/v1/withdrawals/", (200, 404)):
         read, (request, paid) = row["body"], accepted.get(row["path"], (None, None))
@@ -100,6 +101,8 @@ def check_books(facts):
         position = books["position"]
         balances = sum(facts.balance_after(account, position) for account in list(facts.movements))
         settled = [each for each in facts.deposits if facts.settled_at[each["height"]] <= position]
+        released = {coin for coin, (at, _) in facts.releases.items() if at <= position}
+        settled = [each for each in settled if (each["txid"], each["vout"]) not in released]
         held = sum(each["amount"] - each["fee"] for each in settled if each["status"] == "held")
         owed = balances + held + books["unsettled"]["amount"]
         holds = (books["balances"], books["held"]["amount"], books["assets"]) == (

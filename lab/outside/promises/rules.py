@@ -54,8 +54,8 @@ def decision(event):
         case "deposit_credited":
             txid, vout = event["deposit"]["outpoint"].split(":")
             return b"\5" + bitcoin_hash(txid) + leb128(int(vout)) + b"\1" + bytes.fromhex(event["deposit"]["account"])
-        case "accepted" | "refused":
-            index, request = b"\6" if event["type"] == "accepted" else b"\7", event["request"]
+        case "accepted" | "transferred" | "refused":
+            index, request = b"\7" if event["type"] == "refused" else b"\6", event["request"]
             return index + bytes.fromhex(request["account"]) + uuid.UUID(request["id"]).bytes
         case "planned":
             return b"\x08" + bitcoin_hash(event["transaction"]["txid"])

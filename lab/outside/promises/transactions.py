@@ -52,8 +52,9 @@ def check_transaction(facts, transaction, position):
     is_bounded = facts.params.min_fee_rate <= rate and (is_child or rate <= facts.params.max_fee_rate)
     yield "fee", is_bounded and transaction.vbytes <= MAX_VBYTES, (txid, rate, transaction.vbytes)
 
-    if not facts.held.isdisjoint(inputs):
-        yield "apart", facts.held.issuperset(inputs) and not payments, txid
+    apart = [coin in facts.held and position < facts.releases.get(coin, [NEVER])[0] for coin in inputs]
+    if any(apart):
+        yield "apart", all(apart) and not payments, txid
 
 
 def last_free_outputs(facts, parent, position, count):
@@ -104,6 +105,7 @@ def check_batches(facts):
         due = opened if opened - last_close >= max(QUIET_MS, interval) else opened + interval
         # A request that needs another key's coins, or more room, starts the next batch at once.
         may_be_cut = following.get("position") == close or facts.taken[txid][0].vbytes > MAX_VBYTES // 3
+        may_be_cut = may_be_cut or any(volume.base == close for volume in facts.volumes)  # So does a volume's end.
         is_late = close > start and waited(uptime, start, close - 1) >= max(due, last_close + gap_at(close - 1))
         yield "batched", (waited(uptime, start, close) >= due or may_be_cut) and not is_late, (txid, start, close)
         last_close = uptime[close]

@@ -48,10 +48,13 @@ def is_fitting(facts, request, answer):
         return status == 400 and not facts.places[request["signature"]] and not facts.entries["forged"]
     if (status, code) == (422, "expired"):
         return answer["received"] > facts.time_of(request) + facts.params.request_lifetime_s * 1000
+    if facts.payee_of(request):  # `transfers.decided` has the exact answer.
+        return status in (200, 422) or (status, request["intent"]) == (409, "conflict")
     if request["intent"] in REFUSED:
         return (status, code) == (422, REFUSED[request["intent"]])
     is_refusal = status == 422 and code in ("insufficient_balance", "not_available", "insufficient_liquidity")
     is_refusal = is_refusal or (facts.params.fee_cover_percent and (status, code) == (422, "fee_too_low"))
+    is_refusal = is_refusal or (facts.params.outflow_limit and (status, code) == (422, "over_limit"))
     return status == 200 or is_refusal or (status, request["intent"]) == (409, "conflict")
 
 
@@ -64,6 +67,8 @@ def check_answers(facts):
         yield "fitting", all(is_fitting(facts, request, answer) for answer in answers), (request, outcomes)
         if answers and request["intent"] == "conflict":
             rivals[request["id"]].append(outcome(answers[0]))
+        if facts.payee_of(request):
+            continue
         if answers and (code := outcome(answers[0])[1]) in ("insufficient_balance", "not_available"):
             yield "funded", code in refusals_on_funds(facts, request, answers[0]["body"]["position"]), request
     for id, outcomes in rivals.items():
@@ -73,7 +78,7 @@ def check_answers(facts):
 
 def refusals_on_funds(facts, request, position):
     """The flat fee is tried first. A refusal for the price does not say what that was, but it was within the bound."""
-    flat = facts.params.withdrawal_fee
+    flat = facts.params_at(position).withdrawal_fee
     if (verdict := verdict_on_funds(facts, request, position, flat)) != "covered":
         return {verdict}
     verdict = verdict_on_funds(facts, request, position, request.get("max_fee", flat))

@@ -1,0 +1,44 @@
+"""Amendments and releases take a threshold of custodians, and do what was voted.
+
+`bulletin.read_export` works out each volume's namespace and replicas, so `keys.certified` covers the seams.
+"""
+
+CLAUSES = {
+    "carried": "a volume ends, and a release credits, with the block that holds a threshold's last approval",
+    "amended": "`status` and `replicas` showed the volume, the parameters and the replicas of the amendments until then",
+    "released": "a release credited each held deposit that it lists, once, and no other was released",
+}
+
+
+def check(facts):
+    proposals = facts.entries["rotate"] + facts.entries["amend"] + facts.entries["release"]
+    for number, volume in enumerate(facts.volumes[1:]):
+        amendment = volume.proposal.amendment
+        same = (each for each in proposals if getattr(each, "amendment", None) == amendment)
+        is_carried = any(is_completed(facts, each, volume.base) for each in same)
+        yield "carried", is_carried and amendment.volume == number, volume.base
+    for position in {position for position, _ in facts.releases.values()}:
+        yield "carried", any(is_completed(facts, each, position) for each in facts.entries["release"]), position
+
+    for status in (row["body"] for row in facts.reads("/v1/status")):
+        due = facts.volume_at(status["position"] + 1), vars(facts.params_at(status["position"] + 1))
+        yield "amended", (status["volume"], status["params"]) == due, status
+    listed = [(each["name"], each["address"]) for each in facts.last("/v1/replicas")["items"]]
+    voted = [(each["name"], each["client_address"]) for each in facts.volumes[-1].proposal.amendment.replicas]
+    yield "amended", listed == voted, (listed, voted)
+
+    held = {(each["txid"], each["vout"]) for each in facts.deposits if each["status"] == "held"}
+    due = sorted(("{}:{}".format(*coin), *release) for coin, release in facts.releases.items() if coin in held)
+    told = [(each["deposit"]["outpoint"], each["position"], each["account"]) for each in facts.happened("deposit_released")]
+    yield "released", sorted(told) == due and len(due) == len(facts.releases) > 1, (told, due)
+
+
+def is_completed(facts, proposal, position):
+    committee = facts.committee(facts.ceremony_of(facts.epoch_at(position)["epoch"]))
+    votes = [vote for vote in facts.entries[proposal.kind] + facts.entries["approve"] if vote.motion == proposal.motion]
+
+    def count(until):
+        voters = {vote.author for vote in votes if vote.position <= until}
+        return sum(card["custodian"] in voters for card in committee["members"])
+
+    return count(position - 1) < committee["threshold"] <= count(position)

@@ -1,0 +1,82 @@
+"""A gateway's proof, checked by the four steps of docs/protocol.md with nothing but the genesis file."""
+
+from functools import partial
+from types import SimpleNamespace
+
+from bitcoin import Reader, sha256, tagged, verifies
+from bulletin import counted, many, motion, report
+
+REASONS = ["bad_destination", "dust", "insufficient_balance", "insufficient_liquidity", "reserve_low", "fee_too_low"]
+REASONS += ["not_available", "over_limit"]
+
+
+def with_bytes(item, reader):
+    start, value = reader.at, item(reader)
+    return value, reader.data[start : reader.at]
+
+
+def seal(reader):
+    return SimpleNamespace(author=reader.take(32), signature=counted(reader), basis=counted(reader))
+
+
+def vote(reader):
+    """The committee that it is for, and each seal with the statement that it covers."""
+    fields, encoded = with_bytes(motion, reader)
+    statements = b"\0" + encoded, b"\1" + fields["motion"]
+    return fields["committee"], many(reader, lambda _: (statements[reader.leb128()], seal(reader)))
+
+
+def header(reader):
+    start, sheet = reader.at, SimpleNamespace(number=reader.leb128(), position=reader.leb128(), block=reader.take(32))
+    sheet.time, sheet.active = reader.leb128(), reader.take(32 * reader.leb128()).hex()
+    sheet.contents, sheet.links = reader.take(32), [reader.take(32) for _ in range(6)]
+    sheet.hash = tagged("custody/sheet/v1", reader.data[start : reader.at])
+    return sheet
+
+
+def fate(reader):
+    if reader.leb128() == 0:
+        return {"sequence": reader.leb128(), "fee": reader.leb128()}
+    return {"code": REASONS[reader.leb128()]} | {"price": price for price in many(reader, Reader.leb128)}
+
+
+def contents(reader):
+    decided = dict(many(reader, lambda _: (reader.leb128(), (reader.take(32), fate(reader)))))
+    expired = range(reader.leb128(), reader.leb128())
+    return SimpleNamespace(decided=decided, expired=expired, forgotten=many(reader, Reader.leb128))
+
+
+def verify(text, federation, founders):
+    """The headers from the newest back, and the last one's contents if they are given. None if it is no proof."""
+    reader, trusted = Reader(bytes.fromhex(text)), [founders]
+
+    def is_vouched(role, sealed):
+        authors = {
+            it.author.hex()
+            for statement, it in sealed
+            if verifies(it.author, tagged("custody/statement/v1", federation + it.author + statement + it.basis), it.signature)
+        }
+        return any(sum(card[role] in authors for card in each["members"]) >= each["threshold"] for each in trusted)
+
+    for committee, sealed in many(reader, vote):
+        if is_vouched("custodian", sealed):
+            trusted.append(committee)
+    reports = many(reader, lambda _: (seal(reader), *with_bytes(report, reader)))
+    headers = [header(reader), *many(reader, header)]
+    given, encoded = next(iter(many(reader, partial(with_bytes, contents))), (None, None))
+    naming = [(b"\6" + statement, it) for it, said, statement in reports if said["sheet"] == headers[0].hash[:16]]
+    is_linked = all(earlier.hash in later.links for later, earlier in zip(headers, headers[1:]))
+    is_named = not given or tagged("custody/contents/v1", encoded) == headers[-1].contents
+    return (headers, given) if reader.done() and is_vouched("identity", naming) and is_linked and is_named else None
+
+
+def fate_of(request, federation, sheet):
+    """What a sheet's contents show of a request: fields of its answer, "never" to be paid, or None."""
+    account, id = bytes.fromhex(request["account"]), bytes.fromhex(request["id"].replace("-", ""))
+    amounts = [request[field].to_bytes(8) for field in ("amount", "max_fee") if field in request]
+    signed = federation + account + id + b"".join(amounts) + bytes.fromhex(request["script"])
+    mark = int.from_bytes(id[:6] + sha256(id + account)[:10])
+    if mark in sheet.decided:
+        message, decision = sheet.decided[mark]
+        return decision if message == tagged(f"ledgerline/withdrawal/v{len(amounts)}", signed) else "never"
+    return "never" if int.from_bytes(id[:6]) in sheet.expired and mark not in sheet.forgotten else None
