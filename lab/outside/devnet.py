@@ -1,6 +1,7 @@
 """A devnet as an outsider handles it: the `custody` command, devnet.json, signals and data folders."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 import signal
@@ -42,7 +43,8 @@ class Devnet:
         try:
             out, err = await process.communicate()
         except asyncio.CancelledError:
-            process.kill()
+            with contextlib.suppress(ProcessLookupError):  # It may have just ended.
+                process.kill()
             raise
         result = json.loads(out) if out.strip() else None
         return self.record(kind, words=words, sent=sent, code=process.returncode, out=result, err=err.decode())

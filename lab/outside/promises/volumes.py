@@ -23,9 +23,10 @@ def check(facts):
     for status in (row["body"] for row in facts.reads("/v1/status")):
         due = facts.volume_at(status["position"] + 1), vars(facts.params_at(status["position"] + 1))
         yield "amended", (status["volume"], status["params"]) == due, status
-    listed = [(each["name"], each["address"]) for each in facts.last("/v1/replicas")["items"]]
-    voted = [(each["name"], each["client_address"]) for each in facts.volumes[-1].proposal.amendment.replicas]
-    yield "amended", listed == voted, (listed, voted)
+    for row in facts.reads("/v1/replicas"):  # They are read after the last amendment.
+        listed = [(each["name"], each["address"]) for each in row["body"]["items"]]
+        voted = [(each["name"], each["client_address"]) for each in facts.volumes[-1].proposal.amendment.replicas]
+        yield "amended", listed == voted, (listed, voted)
 
     held = {(each["txid"], each["vout"]) for each in facts.deposits if each["status"] == "held"}
     due = sorted(("{}:{}".format(*coin), *release) for coin, release in facts.releases.items() if coin in held)
