@@ -40,7 +40,7 @@ then needs only the address of one of today's, which need not be trusted. No pro
 
 Both were found by asking what one liar can do at the boundary, after the tests with kills and pauses had passed.
 
-**"A new volume is just another start"** (`3b9c949`). A starting replica waits until it cannot vote twice, and a liar that called the empty log live could stretch that to fifteen view timeouts: 4.5 s on one site, and 13.5 s in regions,
+**"A new volume is just another start"** (`3b9c949`). A starting replica waits until it cannot vote twice, and a liar that called the empty log live could stretch that to fifteen view timeouts: 4.5 s on one site, and 13.5 s in regions (argued, and not run),
 at every change. But a replica that was already running when the last block was made cannot have voted in the next volume before. It now votes at once, and asks nobody (`ab119e6`).
 
 **"A replica that has not voted in a volume owes it nothing"** (`3b9c949`). A liar that alone holds the last block's certificate can show it to a wiped replica's follower, and go silent. That replica left the volume, and the other two had
