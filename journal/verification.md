@@ -160,6 +160,12 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Colliding marks could spoil waiting requests for no fee. A lying gateway's quote lifts the bound that `custody account` signs | **Left,** and in SECURITY.md. Neither attack was built |
 | The gateway's tests, at a load average of 90 | Withdrawals were refused as `reserve_low` while that alarm stayed off. It left out the recipient's output and any second coin, so its test **failed** or passed by what the last payout happened to leave | The alarm tries out the least withdrawal |
 | Reading the change of volume at `3b9c949` | One lying replica could hold each change up for 4.5 s, and with a wiped replica beside it could stall one for good | [Both are mended](36-volumes.md#two-wrong-guesses) (`ab119e6`, `d4eac04`) |
+| Attack on volumes | Former replicas that certified another past stopped each new replica that copied their volume, even one with a bookmark | It gives up that copy, and goes on (`0b4543c`). **Left:** a copy is not compared with the block that its volume ended with, so it can be false |
+| | Former replicas that said they were live kept a reader from ever asking its mirror, and so in the past. That takes only f + 1 keys | Each mirror is asked once (`0b4543c`). **Left:** until it answers, the past can pass for the present |
+| | Whoever had the founders' addresses could turn every new node and command away as foreign, in spite of a mirror | A mirror that has the log overrules them (`0b4543c`) |
+| | With an anchor from before an upgrade and a snapshot from after it, each release would hand over to the other for ever | An anchor is checked under any rules (`0b4543c`) |
+| | `motion check` passed an upgrade whose leaving replicas lacked the next release, and would stop at the last block | It calls the old set too (`8f01fc1`) |
+| | A replica that was down through an upgrade goes back to the old release, which cannot read a newer bookmark. If its volume is pruned, it needs the archive or a wipe | **Left.** By reading |
 
 ## Reviews and runs
 
@@ -266,3 +272,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `3b9c949` | The log's tests | One **failed**, since the line that it reads in a replica's log had changed. The line is as it was again (`d2affaf`) |
 | `b1044ce` | Random histories with amendments: 1,500 with flat fees at `d4c9872`, and 1,000 that also amend prices and limits | The first passed. Of the second kind 21 in 600 **failed** the check that no write-off overdraws the reserve, which assumes that every coin has prepaid today's prices. It now excepts amended histories with prices on, SECURITY.md says so, and all passed |
 | `5ec8d67` | Three planted bugs in the change of volume: no check of an anchor in an earlier volume, a writer that believes a void block, and no quick start. Then `lab/chaos amend 101 106` | The test of forks caught the first, and the replicas' test the last. The writer's **survived**, until it got a test of its own. All six seeds passed |
+| `8f01fc1` | An attack on volumes by a reviewer who wrote none of them. 32 changes to four random replicas of eight, under load and with both timings. One old and one new replica were paused, and another was restarted, rolled back or wiped, or all were killed, within 0.4 s of the vote | The checker passed, and each next withdrawal was paid in 2 to 16 s on a busy host. Attacks by former replicas **failed** it: see [the findings](#findings) |
+| `d4eac04` | Random histories that amend 15 parameters to the ends of their ranges, and at last back to usual values | Nothing panicked. With `grace_blocks` up to a million and flat fees at the end, over 100 of 1,500 seeds **failed** to retire a key in time. With it up to 100 and prices on, all 1,000 passed |
+| `8f01fc1` | 76,000 hellos for unknown volumes in 10 s, from 200 addresses | The replica grew by 0.6 MB of memory, and held about 1,024 more descriptors meanwhile |
