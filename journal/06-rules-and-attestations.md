@@ -56,13 +56,6 @@ with the position of the difference. `may-leave --briefly` then refused the seco
 payout, and the sound one's passed with a warning that named the member. The alarm cleared when the old build was back, and every withdrawal
 was paid. The runbook now starts an upgrade with that audit, which would have stopped this one before any node ran it.
 
-## Room for amendments
-
-`State::rules` is the log's version at that position, and comes first in a snapshot, so that the next build can tell what it must convert.
-`Rules::check` is called in `Genesis::parse`; once a motion can change the version, it moves to where a follower takes its starting state
-and each block. `Attestation::rules` then shows who has upgraded. The fingerprint does not depend on how the state is encoded, so it can run
-on across a conversion.
-
 ## Does it still stand?
 
 Yes. The rules are now at version 2, with a recorded log of their own, and two things have changed.
@@ -76,4 +69,5 @@ These limits remain.
 - A signer that is far behind may meet a signed checkpoint before it has caught up and reported. It then exits, and is shown as absent.
 - Gateways and replicas attest nothing. They stop when they are outvoted, and report their rules only as a metric and in `/v1/status`.
 - A build that cannot decode reports hears no attestations. The recorded log is what catches that.
-- The rules of a running federation cannot be changed yet.
+
+The rules of a running federation can now be changed, by [handing over to the next release](37-upgrades-and-the-decade.md).

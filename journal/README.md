@@ -45,6 +45,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. |
 | 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. |
 | 36 | [Volumes](36-volumes.md) | A vote ends the log's bulletin and opens another, with other replicas, parameters or rules, so consensus never has to change its members. |
+| 37 | [Upgrades, and ten years in one run](37-upgrades-and-the-decade.md) | A process that needs rules that it lacks replaces itself with the release that has them, and custodians rehearse that before they vote. |
 | 38 | [Archives and pruning](38-archives-and-pruning.md) | Finished volumes go to a folder that every reader prefers, and only a replica's own operator prunes, with that folder in reach. |
 | 39 | [Bookmarks](39-bookmarks.md) | A new node starts from a verified snapshot beside the genesis file, and a gateway that does so says what it lacks. |
 | 40 | [Transfers](40-transfers.md) | A transfer is a request that pays an account's memo, and costs no less than a withdrawal, or than a deposit if it opens an account. |

@@ -275,3 +275,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `8f01fc1` | An attack on volumes by a reviewer who wrote none of them. 32 changes to four random replicas of eight, under load and with both timings. One old and one new replica were paused, and another was restarted, rolled back or wiped, or all were killed, within 0.4 s of the vote | The checker passed, and each next withdrawal was paid in 2 to 16 s on a busy host. Attacks by former replicas **failed** it: see [the findings](#findings) |
 | `d4eac04` | Random histories that amend 15 parameters to the ends of their ranges, and at last back to usual values | Nothing panicked. With `grace_blocks` up to a million and flat fees at the end, over 100 of 1,500 seeds **failed** to retire a key in time. With it up to 100 and prices on, all 1,000 passed |
 | `8f01fc1` | 76,000 hellos for unknown volumes in 10 s, from 200 addresses | The replica grew by 0.6 MB of memory, and held about 1,024 more descriptors meanwhile |
+| `113036f` | The profile `amendments`: 400 simulator seeds | All passed, with 994 amendments, and with forks at each of the three blocks before a volume's last, at that one, and at the three after it |
+| `c66dc91` | `lab/chaos amend 1 12`, and `bench decade --seed 1` at full length | All passed, and every request was accepted. Under chaos the longest waits were 2 to 18 s. [The decade's figures](37-upgrades-and-the-decade.md#the-decade) |
+| `c66dc91` and after | The upgrade between two builds, ten times, three of them on two cores | All passed. Requests [waited up to 4.9 s](37-upgrades-and-the-decade.md#the-test-of-two-builds), and up to 8.7 s on two cores, where we had wanted 2 |

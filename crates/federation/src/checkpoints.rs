@@ -48,7 +48,9 @@ impl State {
 
     pub(crate) fn count_toward_snapshot(&mut self, entries: u64) {
         self.checkpoints.work += 1 + entries;
-        if self.until_snapshot() == 0 {
+        // A new release cannot read the log before it, so its commands need a snapshot of its own to start from.
+        let are_rules_new = self.volume_at(Position(self.position.0 - 1)).rules != self.rules;
+        if self.until_snapshot() == 0 || are_rules_new {
             self.checkpoints.work = 0;
         }
     }

@@ -4,7 +4,7 @@
 //! No one build can follow this log, so the promises are checked on what the clients and the ledger saw.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bitcoin::{Address, Amount, ScriptBuf, Txid};
 use federation::{Digest, Key, RULES, Sequence};
@@ -32,7 +32,7 @@ const REQUEST_EVERY: Duration = Duration::from_millis(50);
 #[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
 async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows() {
     let next = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names the second build");
-    let mut founders = Founders::found_with("--set snapshot_interval=300").await;
+    let mut founders = Founders::found().await;
     let payer = Payer::funded(&founders).await;
     let mut accepted = vec![(payer.withdraw(SMALL).await.unwrap(), SMALL)];
     let stop = CancellationToken::new();
@@ -105,6 +105,13 @@ async fn catch_up_and_restart(founders: &mut Founders) {
         founders.operators[CAROL].hot.kill(role).await;
     }
     founders.assert_pays().await;
+
+    // Carol's old binary now meets snapshots that it cannot read, and must not take them for damaged.
+    let carol = &mut founders.operators[CAROL];
+    carol.hot.start("bulletin");
+    eventually("Carol's replica", async || carol.replica_is_ready().await.then_some(())).await;
+    let log = std::fs::read_to_string(carol.hot.file("bulletin.log")).unwrap();
+    assert!(log.matches("handing over").count() == 2 && !log.contains("deleting a snapshot"), "{log}");
 }
 
 /// The new release cannot read the log from its start, so the custodians' commands start from a bookmark.
@@ -189,8 +196,11 @@ impl Payer {
         for sats in (FIRST_AMOUNT..).take_while(|_| !stop.is_cancelled()) {
             ticks.tick().await;
             let payer = self.clone();
-            requests.spawn(async move { (payer.withdraw(sats).await.unwrap(), sats) });
+            let sent = Instant::now();
+            requests.spawn(async move { ((payer.withdraw(sats).await.unwrap(), sats), sent.elapsed()) });
         }
-        requests.join_all().await
+        let (accepted, waits): (_, Vec<_>) = requests.join_all().await.into_iter().unzip();
+        println!("{} requests waited at most {:?} to be accepted", waits.len(), waits.iter().max().unwrap());
+        accepted
     }
 }
