@@ -129,7 +129,7 @@ fn whose_replica_key(key: &ReplicaKey, federation: &Federation) -> Result<String
     match federation.volume().replicas.iter().find(|replica| replica.key == replica_public_key(key)) {
         Some(replica) => Ok(format!("the key of replica {}", replica.name)),
         None => {
-            bail!("the genesis file lists no replica with this key, so it is a spare unless an amendment has")
+            bail!("no replica that it knows of has this key, so it is a spare until an amendment lists it")
         }
     }
 }

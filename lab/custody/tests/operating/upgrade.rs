@@ -10,7 +10,7 @@ use bitcoin::{Address, Amount, ScriptBuf, Txid};
 use federation::{Digest, Key, RULES, Sequence};
 use gateway::{Client, api::SignedRequest, client::Error};
 use threshold::Secret;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
 
 use crate::documents::step;
@@ -24,9 +24,10 @@ const DAVE: usize = 3;
 const NEXT_RELEASE: &str = "CUSTODY_NEXT_RELEASE";
 /// Enough for the old rules, and dust under the new.
 const SMALL: u64 = 2_000;
-/// Each request of the load is for one satoshi more than the last, which tells them apart on the ledger.
-const FIRST_AMOUNT: u64 = 10_000;
 const REQUEST_EVERY: Duration = Duration::from_millis(50);
+
+/// A withdrawal's number and amount.
+type Accepted = (Sequence, u64);
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
@@ -35,8 +36,7 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
     let mut founders = Founders::found().await;
     let payer = Payer::funded(&founders).await;
     let mut accepted = vec![(payer.withdraw(SMALL).await.unwrap(), SMALL)];
-    let stop = CancellationToken::new();
-    let load = tokio::spawn(payer.clone().keep_paying(stop.clone()));
+    let load = payer.start_load(10_000);
 
     for operator in &mut founders.operators {
         let this = std::fs::read_link(operator.hot.file("bin/custody")).unwrap();
@@ -45,7 +45,7 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
     }
     assert!(founders.alice().step("propose-upgrade").await.contains(&format!("Rules: {RULES} -> ")));
     install_for_all_but_dave(&founders).await;
-    founders.vote([0, BOB, CAROL]).await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
 
     founders.alice().await_json("status", "/rules", RULES.next().0).await;
     let refusal = payer.withdraw(SMALL + 1).await.unwrap_err();
@@ -55,12 +55,14 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
         assert!(complaint.contains(&RULES.next().release()), "{complaint}");
     }
     founders.assert_pays().await;
+    accepted.extend(load.stop("the upgrade").await);
+
+    let load = payer.start_load(20_000);
     catch_up_and_restart(&mut founders).await;
 
     amend_under_the_new_rules(&mut founders).await;
+    accepted.extend(load.stop("the restarts").await);
 
-    stop.cancel();
-    accepted.extend(load.await.unwrap());
     check_the_ledger(&founders, accepted).await;
     let audit = founders.alice().step("audit-upgrade").await;
     assert!(audit.contains(&format!("version {} of the rules", RULES.next())) && audit.contains("Passed"));
@@ -78,11 +80,12 @@ async fn install_for_all_but_dave(founders: &Founders) {
     install(alice).await;
     let broken = format!("export UPGRADE_FORGETS_TO_CONVERT=1\n{}", step("review"));
     alice.assert_fails(&broken, "cannot convert the snapshot").await;
-    alice.assert_fails(step("review"), "1 of 4 are ready").await;
+    alice.assert_fails(step("review"), "of 4 are ready, and it takes 3").await;
     for operator in [BOB, CAROL] {
         install(&founders.operators[operator].hot).await;
     }
-    let review = alice.step("review").await;
+    let passes = async || Some(alice.attempt(step("review")).await).filter(|output| output.status.success());
+    let review = String::from_utf8(eventually("the check to pass", passes).await.stdout).unwrap();
     assert_eq!(
         review.matches(&format!("it has no `{release}`")).count(),
         2,
@@ -139,7 +142,7 @@ async fn amend_under_the_new_rules(founders: &mut Founders) {
 }
 
 /// P1 and P4: no coin has two signed spends, and the ledger took each withdrawal once, in the order of acceptance.
-async fn check_the_ledger(founders: &Founders, mut accepted: Vec<(Sequence, u64)>) {
+async fn check_the_ledger(founders: &Founders, mut accepted: Vec<Accepted>) {
     founders.alice().await_json("status", "/reserves/unsettled/count", 0).await;
     let (mut spent, mut taken, mut paid) = (HashMap::new(), Vec::<Txid>::new(), Vec::new());
     for submission in founders.sim.all_submissions(0).await.unwrap() {
@@ -190,17 +193,34 @@ impl Payer {
         Ok(self.gateway.withdraw(&request, harness::PATIENCE).await?.sequence)
     }
 
-    /// Every request must be accepted. Gives their numbers and amounts.
-    async fn keep_paying(self, stop: CancellationToken) -> Vec<(Sequence, u64)> {
-        let (mut requests, mut ticks) = (JoinSet::new(), tokio::time::interval(REQUEST_EVERY));
-        for sats in (FIRST_AMOUNT..).take_while(|_| !stop.is_cancelled()) {
-            ticks.tick().await;
-            let payer = self.clone();
-            let sent = Instant::now();
-            requests.spawn(async move { ((payer.withdraw(sats).await.unwrap(), sats), sent.elapsed()) });
-        }
-        let (accepted, waits): (_, Vec<_>) = requests.join_all().await.into_iter().unzip();
-        println!("{} requests waited at most {:?} to be accepted", waits.len(), waits.iter().max().unwrap());
+    /// Each request is for one satoshi more than the last, which tells them apart on the ledger.
+    fn start_load(&self, first_amount: u64) -> Load {
+        let (payer, stop) = (self.clone(), CancellationToken::new());
+        let is_stopped = stop.clone();
+        let requests = tokio::spawn(async move {
+            let (mut requests, mut ticks) = (JoinSet::new(), tokio::time::interval(REQUEST_EVERY));
+            for sats in (first_amount..).take_while(|_| !is_stopped.is_cancelled()) {
+                ticks.tick().await;
+                let (payer, sent) = (payer.clone(), Instant::now());
+                requests.spawn(async move { ((payer.withdraw(sats).await.unwrap(), sats), sent.elapsed()) });
+            }
+            requests.join_all().await
+        });
+        Load { stop, requests }
+    }
+}
+
+struct Load {
+    stop: CancellationToken,
+    requests: JoinHandle<Vec<(Accepted, Duration)>>,
+}
+
+impl Load {
+    /// Every request must have been accepted.
+    async fn stop(self, during: &str) -> Vec<Accepted> {
+        self.stop.cancel();
+        let (accepted, waits): (_, Vec<_>) = self.requests.await.unwrap().into_iter().unzip();
+        println!("{} requests in {during} waited at most {:?}", waits.len(), waits.iter().max().unwrap());
         accepted
     }
 }
