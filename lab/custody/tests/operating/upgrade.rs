@@ -99,7 +99,9 @@ async fn catch_up_and_restart(founders: &mut Founders) {
     founders.operators[DAVE].hot.step("install-release").await;
     ["signer", "bulletin"].into_iter().for_each(|role| founders.operators[DAVE].hot.start(role));
     founders.alice().await_json("status", "/replicas/voting", 4).await;
-    let bob = &mut founders.operators[BOB].hot;
+    // His search for a snapshot must stop where the rules change, or the two releases would call each other for ever.
+    let (source, bob) = (founders.operators[0].replica_url(), &mut founders.operators[BOB].hot);
+    bob.set("CUSTODY_FOLLOWER__RECOVERY__SOURCES", format!("[{source:?}]"));
     bob.step("adopt-release").await;
     bob.kill("signer").await;
     std::fs::remove_dir_all(bob.file("signer-data")).unwrap();
