@@ -277,4 +277,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `8f01fc1` | 76,000 hellos for unknown volumes in 10 s, from 200 addresses | The replica grew by 0.6 MB of memory, and held about 1,024 more descriptors meanwhile |
 | `113036f` | The profile `amendments`: 400 simulator seeds | All passed, with 994 amendments, and with forks at each of the three blocks before a volume's last, at that one, and at the three after it |
 | `c66dc91` | `lab/chaos amend 1 12`, and `bench decade --seed 1` at full length | All passed, and every request was accepted. Under chaos the longest waits were 2 to 18 s. [The decade's figures](37-upgrades-and-the-decade.md#the-decade) |
-| `c66dc91` and after | The upgrade between two builds, ten times, three of them on two cores | All passed. Requests [waited up to 4.9 s](37-upgrades-and-the-decade.md#the-test-of-two-builds), and up to 8.7 s on two cores, where we had wanted 2 |
+| `c66dc91` and after | The upgrade between two builds, eleven times, three of them on two cores | All passed. Requests [waited up to 4.9 s](37-upgrades-and-the-decade.md#the-test-of-two-builds), and up to 8.7 s on two cores, where we had wanted 2 |
+| `c66dc91` and after | A planted bug that leaves an amended fee uncharged | The checker caught it in the simulator, at seed 5 |
