@@ -37,7 +37,11 @@ fn random_histories_keep_every_promise_with_amendments() {
 
 #[test]
 fn random_histories_keep_every_promise_while_prices_and_limits_are_amended() {
-    run_each_seed(|seed| Chaos { amendments: Some(random_prices), ..Chaos::new(seed, seed % 3) }.run());
+    run_each_seed(|seed| {
+        let mut chaos = Chaos { amendments: Some(random_prices), ..Chaos::new(seed, seed % 3) };
+        chaos.world.unpriced_dust_may_overdraw = true;
+        chaos.run()
+    });
 }
 
 fn run_seeds(seasoning_blocks: fn(u64) -> u64) {

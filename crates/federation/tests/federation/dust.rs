@@ -142,6 +142,7 @@ fn hand_over_with_prices(reserve: u64, small: &[u64], memo: Option<Memo>, rates:
 #[test]
 fn with_prices_on_an_overdrawn_reserve_and_one_dust_coin_hold_up_no_retirement() {
     let mut world = hand_over_with_prices(0, &[330], Some(Memo::Reserve), [FeeRate(1), LASTING_RATE]);
+    world.unpriced_dust_may_overdraw = true;
     world.advance(40);
     assert!(world.state.reserve().is_negative() && world.is_retired(0));
     assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 1);

@@ -70,6 +70,8 @@ pub struct World {
     pub unsigned: BTreeSet<Epoch>,
     /// Whether a retired epoch's operators switch off, for good.
     pub operators_leave: bool,
+    /// Whether the test is about dust that has not paid for its handover. In any other, no dust may overdraw the reserve.
+    pub unpriced_dust_may_overdraw: bool,
     history: History,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
@@ -123,6 +125,7 @@ impl World {
             market: FeeRate(1),
             unsigned: BTreeSet::new(),
             operators_leave: false,
+            unpriced_dust_may_overdraw: false,
             history: History::default(),
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
@@ -172,7 +175,7 @@ impl World {
         assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
         let is_for_dust = |event: &Event| match event {
             Event::Planned { transaction } => matches!(transaction.purpose, Purpose::Move { .. }),
-            Event::CoinLeft { coin, .. } => !self.is_priced_gift(coin.outpoint),
+            Event::CoinLeft { coin, .. } => !self.may_overdraw(coin.outpoint),
             _ => false,
         };
         let last_cost = events.iter().rfind(|e| matches!(e, Event::Planned { .. } | Event::CoinLeft { .. }));
@@ -187,13 +190,20 @@ impl World {
         events
     }
 
-    /// With prices on, no retirement waits for the reserve. Leaving a gift then takes back only what that gift brought.
-    fn is_priced_gift(&self, coin: OutPoint) -> bool {
-        let is_it =
-            |event: &Event| matches!(event, Event::ReserveFunded { deposit } if deposit.outpoint == coin);
-        // A coin from before an amendment has not paid today's prices either.
-        self.state.params().are_prices_on()
-            && (self.events.iter().any(is_it) || self.state.volume().number > 0)
+    /// With prices on, no retirement waits for the reserve. So it may have to write off a gift, a crumb, or a deposit
+    /// from before an amendment, but never a deposit that has paid today's prices.
+    fn may_overdraw(&self, coin: OutPoint) -> bool {
+        let is_its_deposit = |event: &Event| match event {
+            Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
+                deposit.outpoint == coin
+            }
+            _ => false,
+        };
+        let mut since_amended =
+            self.events.iter().rev().take_while(|event| !matches!(event, Event::VolumeOpened { .. }));
+        self.unpriced_dust_may_overdraw
+            && self.state.params().are_prices_on()
+            && !since_amended.any(is_its_deposit)
     }
 
     pub fn step(&mut self) -> Vec<Event> {

@@ -281,10 +281,12 @@ impl Recorder {
         let accounts: BTreeSet<Key> =
             exchanges.iter().take(MAX_READINGS).map(|it| it.request.account).collect();
         let (mut readings, mut listings) = (Vec::new(), Vec::new());
+        // A gateway's word that it lacks the past excuses no more than the bookmarks that it was given.
+        let excused = self.federation.bookmarks()?.first().map_or(Position(0), |newest| newest.position);
         for gateway in self.depositor.clients.gateways() {
             if let Ok((read, listing)) = read_gateway(&gateway, &accounts).await {
                 readings.extend(read);
-                listings.push(listing);
+                listings.push(Listing { history_after: listing.history_after.min(excused), ..listing });
             }
         }
         let sim = &self.depositor.ledger;
