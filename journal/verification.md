@@ -280,3 +280,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `c66dc91` and after | The upgrade between two builds, eleven times, three of them on two cores | All passed. Requests [waited up to 4.9 s](37-upgrades-and-the-decade.md#the-test-of-two-builds), and up to 8.7 s on two cores, where we had wanted 2 |
 | `c66dc91` and after | A planted bug that leaves an amended fee uncharged | The checker caught it in the simulator, at seed 5 |
 | `5ea40e2` | After that review's fixes: the gateway's 18 tests, the spoilers, the log's floods, and 900 simulator seeds in five profiles | All passed. Before the last fix one gateway test had **failed,** on the alarm `reserve_low` (see the findings) |
+| `dc63b70` | `lab/upgrade/run` after those fixes | The first run **failed**, because the tree moved between its two builds, and their states were encoded differently. With both from this commit it passed |
