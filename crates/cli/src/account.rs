@@ -11,7 +11,8 @@ use federation::settlement::Memo;
 use federation::{Amount, Genesis, Key};
 use gateway::api::{AccountName, Recipient, SignedRequest, WithdrawalStatus};
 use keys::AnyKeys;
-use operator::depositor::{self, Instructions, Order};
+use operator::depositor::{self, Order};
+use operator::instructions::Instructions;
 use operator::proven;
 
 use crate::keys::{NewFile, print_public};

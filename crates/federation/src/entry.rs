@@ -11,7 +11,7 @@ use threshold::{Claim, Hints, Secret, keygen::Complaint};
 use crate::{
     CeremonyId, Checkpoint, Digest, Key, PlanNumber, Position, Request, State,
     ceremony::Findings,
-    governance::Motion,
+    motion::Motion,
     settlement::{Chunk, Observation, Report},
 };
 

@@ -33,6 +33,7 @@ pub mod event;
 pub mod genesis;
 pub mod governance;
 mod key_age;
+mod motion;
 pub mod outflow;
 pub mod params;
 pub mod pause;

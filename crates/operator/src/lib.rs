@@ -14,6 +14,7 @@ pub mod depositor;
 pub mod files;
 pub mod founding;
 pub mod inquiry;
+pub mod instructions;
 pub mod links;
 pub mod lists;
 pub mod log;

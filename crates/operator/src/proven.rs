@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use gateway::{Client, api::SignedRequest};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::depositor::Instructions;
+use crate::instructions::Instructions;
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 

@@ -2,9 +2,8 @@
 
 use std::{
     convert::Infallible,
-    fs, io,
+    io,
     net::SocketAddr,
-    path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -36,6 +35,7 @@ use super::{
     network::{self, Channel, Network},
     node::Node,
     observer::Observer,
+    partitions::{forget_votes_before, partition},
     proposer::Proposer,
     rejoin,
     rota::Rota,
@@ -121,23 +121,6 @@ async fn hang_up_on_all(port: TcpListener) -> Infallible {
         let _ = port.accept().await;
         sleep(PORT_RETRY).await;
     }
-}
-
-/// The name under which the engine stores something of this volume.
-pub(super) fn partition(node: &Node, name: &str) -> String {
-    format!("{}-{name}", node.number)
-}
-
-/// What a failure leaves behind goes with the next volume.
-fn forget_votes_before(folder: &Path, number: u64) -> io::Result<()> {
-    for partition in fs::read_dir(folder)? {
-        let partition = partition?;
-        let volume = partition.file_name().to_str().and_then(|name| name.split_once('-')?.0.parse().ok());
-        if volume.is_some_and(|volume: u64| volume < number) {
-            fs::remove_dir_all(partition.path())?;
-        }
-    }
-    Ok(())
 }
 
 async fn take_part(

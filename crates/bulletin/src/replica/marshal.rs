@@ -25,7 +25,7 @@ use commonware_storage::{archive::prunable, translator::EightCap};
 use commonware_utils::{Acknowledgement, NZDuration, NZU64, NZUsize, acknowledgement::Exact};
 use tokio::{sync::mpsc, time::interval};
 
-use super::{ReplicaError, engine::partition, network::Channel, node::Node, proposer::digested};
+use super::{ReplicaError, network::Channel, node::Node, partitions::partition, proposer::digested};
 use crate::{
     block::{RawBlock, Record},
     certificate::Finalization,

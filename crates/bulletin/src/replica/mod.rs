@@ -22,6 +22,7 @@ mod marshal;
 mod network;
 mod node;
 mod observer;
+mod partitions;
 mod pool;
 mod proposer;
 mod queue;

@@ -7,10 +7,11 @@ use std::{fs, io, path::Path};
 use serde::Serialize;
 use service::config::resolve;
 
-use super::{Config, volumes};
+use super::{
+    Config,
+    volumes::{self, FIRST_KEPT_FILE, first_kept},
+};
 use crate::{Error, archive::check_whole, snapshots::Store};
-
-const FILE: &str = "first-volume";
 
 /// What [`prune`] has done.
 #[derive(Debug, Serialize)]
@@ -44,18 +45,13 @@ pub fn prune(config: &Config, file: &Path) -> Result<Pruned, Error> {
             None if !engine.has_blocks_of(volume.number) => {}
             None => return Ok(Pruned { reason: "the archive beside the genesis file lacks it", ..done }),
         }
-        service::write_atomically(data_dir.join(FILE), next.number.to_string())?;
+        service::write_atomically(data_dir.join(FIRST_KEPT_FILE), next.number.to_string())?;
         // All before it too, in case an earlier run was cut short.
         delete_before(&engine, next.number)?;
         done.pruned.push(volume.number);
         done.first_kept = next.number;
     }
     Ok(done)
-}
-
-/// The oldest volume that has not been pruned.
-pub(super) fn first_kept(data_dir: &Path) -> u64 {
-    fs::read_to_string(data_dir.join(FILE)).ok().and_then(|text| text.parse().ok()).unwrap_or(0)
 }
 
 fn delete_before(engine: &bulletin::Config, first: u64) -> Result<(), Error> {

@@ -6,10 +6,11 @@ use std::{convert::Infallible, fs, io, path::Path, sync::Arc, time::Duration};
 use federation::Volume;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
-use super::prune;
 use crate::{Error, Federation};
 
 const FILE: &str = "volumes.json";
+/// Where pruning writes the number of the first volume to keep.
+pub(super) const FIRST_KEPT_FILE: &str = "first-volume";
 /// How soon a running replica lets go of the files of a volume that has been pruned.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -27,6 +28,11 @@ pub(super) fn recall(federation: &Federation, data_dir: &Path) -> Result<(), Err
     Ok(())
 }
 
+/// The oldest volume that has not been pruned.
+pub(super) fn first_kept(data_dir: &Path) -> u64 {
+    fs::read_to_string(data_dir.join(FIRST_KEPT_FILE)).ok().and_then(|text| text.parse().ok()).unwrap_or(0)
+}
+
 /// What the replica is to keep.
 pub(super) fn list(federation: &Federation, data_dir: &Path) -> Vec<bulletin::Volume> {
     let describe = |volume: Arc<Volume>| bulletin::Volume {
@@ -36,7 +42,7 @@ pub(super) fn list(federation: &Federation, data_dir: &Path) -> Vec<bulletin::Vo
         last: federation.end_of(&volume).map(|end| end.since(volume.base)),
     };
     let known = federation.volumes();
-    let first = prune::first_kept(data_dir).min(known.len() as u64 - 1);
+    let first = first_kept(data_dir).min(known.len() as u64 - 1);
     known.into_iter().skip(first as usize).map(describe).collect()
 }
 
@@ -46,14 +52,14 @@ pub(super) async fn keep_current(
     kept: watch::Sender<Vec<bulletin::Volume>>,
 ) -> Result<Infallible, Error> {
     loop {
-        let (newest, first) = (federation.volume(), prune::first_kept(data_dir));
+        let (newest, first) = (federation.volume(), first_kept(data_dir));
         kept.send_replace(list(federation, data_dir));
         let (path, bytes) = (data_dir.join(FILE), serde_json::to_vec(&federation.volumes()));
         let save = move || service::write_atomically(&path, bytes.expect("a volume is plain data"));
         let saved = spawn_blocking(save).await.map_err(|_| Error::Stopped)?;
         saved.map_err(|error| Error::file(data_dir.join(FILE), error))?;
         let pruned = async {
-            while prune::first_kept(data_dir) == first {
+            while first_kept(data_dir) == first {
                 sleep(LOOK_EVERY).await;
             }
         };

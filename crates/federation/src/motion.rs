@@ -1,0 +1,62 @@
+//! What a motion says. [`crate::governance`] counts its approvals and carries it out.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Txid};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amendment, CeremonyId, Committee, Digest, Epoch, Height, Key, Timestamp};
+
+/// What custodians vote on. Their signatures bind it to the federation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Motion {
+    /// The newest ceremony when the motion was made. The start of another voids it.
+    pub ceremony: CeremonyId,
+    /// The last moment at which it can be carried.
+    pub expires: Timestamp,
+    /// What it does.
+    pub action: Action,
+}
+
+/// What a motion does. The order of the variants is part of the format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Action {
+    /// Starts a ceremony for the epoch after `parent`, which must be the active one.
+    Rotate { parent: Epoch, committee: Arc<Committee> },
+    /// Ends the running ceremony.
+    Abort,
+    /// Ends a halt. `height` is the last settled block that is still on the ledger.
+    Resume { height: Height },
+    /// Credits each of these held deposits to its account: all of them, or none.
+    Release(Vec<(OutPoint, Key)>),
+    /// Lets later payouts pass one that cannot be signed or mined: P4's one exception.
+    Pass { txid: Txid },
+    /// Stops waiting for a deposit that a deep reorganisation took away, and for all of ours that descends from it.
+    Abandon { txid: Txid },
+    /// Ends the volume, and opens the next with other replicas, parameters or rules. It may also start a ceremony.
+    Amend(Arc<Amendment>),
+}
+
+impl Action {
+    /// The committee that it starts a ceremony for.
+    pub fn committee(&self) -> Option<&Arc<Committee>> {
+        match self {
+            Self::Rotate { committee, .. } => Some(committee),
+            Self::Amend(amendment) => amendment.committee.as_ref(),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_about_succession(&self) -> bool {
+        matches!(self, Self::Rotate { .. } | Self::Abort | Self::Amend(_))
+    }
+}
+
+impl Motion {
+    /// What approvals name it by.
+    pub fn id(&self) -> Digest {
+        Digest::of("custody/motion/v1", self)
+    }
+}

@@ -1,0 +1,61 @@
+//! Where to pay a deposit, on a gateway's word. [`crate::proven`] checks that word.
+
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::ScriptBuf;
+use federation::settlement::Memo;
+use federation::{Amount, Epoch, Params};
+use gateway::Client;
+use serde::Serialize;
+
+use crate::words::sat;
+
+/// How to make a deposit.
+#[derive(Serialize)]
+pub struct Instructions {
+    /// The active epoch's address.
+    pub address: String,
+    epoch: Epoch,
+    /// What the `OP_RETURN` output pushes.
+    #[serde(with = "hex")]
+    memo: Vec<u8>,
+    memo_script: ScriptBuf,
+    min_deposit: Amount,
+    /// What would be taken off a deposit of `min_deposit` now.
+    fee: Amount,
+    confirmation_depth: u64,
+    seasoning_blocks: u64,
+}
+
+impl Instructions {
+    /// Asks the gateway for today's address.
+    pub async fn fetch(gateway: &Client, memo: Memo) -> Result<Self> {
+        let status = gateway.status().await?;
+        ensure!(status.caught_up, "the gateway is not caught up, so its address may be an old one");
+        let (address, epoch) =
+            status.deposit_address.zip(status.epoch).context("there is no active key yet")?;
+        let (memo_script, params) = (memo.script(), status.params);
+        // After `OP_RETURN` and the length.
+        let memo = memo_script.as_bytes()[2..].to_vec();
+        let (Params { min_deposit, confirmation_depth, seasoning_blocks, .. }, fee) =
+            (params, status.deposit_fee);
+        Ok(Self { address, epoch, memo, memo_script, min_deposit, fee, confirmation_depth, seasoning_blocks })
+    }
+}
+
+impl fmt::Display for Instructions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Make one transaction with these two outputs, in any order:")?;
+        writeln!(f, "  1. {}\tat least {}", self.address, sat(self.min_deposit.to_sat()))?;
+        writeln!(f, "  2. OP_RETURN {}", hex::encode(&self.memo))?;
+        writeln!(f, "It is credited after {} confirmations.", self.confirmation_depth)?;
+        if self.fee > Amount::ZERO {
+            writeln!(f, "An account pays a fee out of it, which is from {} now.", sat(self.fee.to_sat()))?;
+        }
+        if self.seasoning_blocks > 0 {
+            writeln!(f, "It can be withdrawn {} blocks after that.", self.seasoning_blocks)?;
+        }
+        writeln!(f, "The address changes with the committee: ask again before every deposit.")
+    }
+}
