@@ -42,7 +42,8 @@ class Traders(Shoppers):
         match kind:
             case "opening" | "thin":
                 self.accounts.append(Account(rng))
-                payee, amount = self.accounts[-1].key, MIN_DEPOSIT if kind == "opening" else rng.choice([0, MIN_DEPOSIT - 1])
+                payee = self.accounts[-1].key
+                amount = MIN_DEPOSIT if kind == "opening" else rng.choice([0, MIN_DEPOSIT - 1])
             case "spendthrift":  # Much of its credit is young.
                 account = rng.choice([each for each in self.newcomers if each.key in self.funded] or self.poor)
             case "oneself":
@@ -67,7 +68,8 @@ class Traders(Shoppers):
     async def ask_for_proofs(self, gateway):
         while True:
             await asyncio.sleep(0.5)
-            await self.ask_for_proof(self.routes.choice([None, *self.routes.choices(range(len(self.sent)), k=3)]), gateway)
+            number = self.routes.randrange(len(self.sent)) if self.sent and self.routes.random() < 0.75 else None
+            await self.ask_for_proof(number, gateway)
 
 
 class Amended(Priced):
@@ -77,7 +79,6 @@ class Amended(Priced):
     clients_class = Traders
 
     async def ordeal(self, tasks):
-        await asyncio.sleep(1)
         others = [self.clients.ask_for_quotes(gateway) for gateway in self.gateways]
         others += [self.clients.ask_for_proofs(gateway) for gateway in self.gateways]
         others += [self.clients.ask_for_heads(spare) for spare in self.replicas()[self.options.replicas :]]
@@ -152,14 +153,16 @@ class Amended(Priced):
     async def vote(self, members, *words):
         async def cast(names):
             for home in (self.net.folder / name for name in names):
-                await self.insist("pause", "--config", home / "config.toml", "--passphrase-file", home / "passphrase", *words)
+                files = "--config", home / "config.toml", "--passphrase-file", home / "passphrase"
+                await self.insist("pause", *files, *words)
 
         await asyncio.gather(*(cast(members[first::8]) for first in range(8)))
 
     async def release(self):
         """One motion, voted as docs/operating.md says, credits every held deposit that it can, coinbases aside."""
         net, heir, epoch = self.net, Account(self.rng), self.clients.epochs[-1]
-        motion, custodians, genesis = net.folder / "release.motion", net.folder / "custodians", ("--genesis", net.genesis)
+        motion, custodians = net.folder / "release.motion", net.folder / "custodians"
+        genesis = "--genesis", net.genesis
 
         async def releasable():
             page = await net.fetch(net.gateways[0] + "/v1/deposits?status=held&limit=500")

@@ -51,11 +51,11 @@ def verify(text, federation, founders):
     reader, trusted = Reader(bytes.fromhex(text)), [founders]
 
     def is_vouched(role, sealed):
-        authors = {
-            it.author.hex()
-            for statement, it in sealed
-            if verifies(it.author, tagged("custody/statement/v1", federation + it.author + statement + it.basis), it.signature)
-        }
+        authors = set()
+        for statement, it in sealed:
+            message = tagged("custody/statement/v1", federation + it.author + statement + it.basis)
+            if verifies(it.author, message, it.signature):
+                authors.add(it.author.hex())
         return any(sum(card[role] in authors for card in each["members"]) >= each["threshold"] for each in trusted)
 
     for committee, sealed in many(reader, vote):

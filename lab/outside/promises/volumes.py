@@ -30,7 +30,8 @@ def check(facts):
 
     held = {(each["txid"], each["vout"]) for each in facts.deposits if each["status"] == "held"}
     due = sorted(("{}:{}".format(*coin), *release) for coin, release in facts.releases.items() if coin in held)
-    told = [(each["deposit"]["outpoint"], each["position"], each["account"]) for each in facts.happened("deposit_released")]
+    events = facts.happened("deposit_released")
+    told = [(event["deposit"]["outpoint"], event["position"], event["account"]) for event in events]
     yield "released", sorted(told) == due and len(due) == len(facts.releases) > 1, (told, due)
 
 
