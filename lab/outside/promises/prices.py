@@ -22,9 +22,9 @@ def check(facts):
     params, (payout_rate, price_rate) = facts.params, rates(facts)
 
     def prices(request, position, flat, rate, starts, inputs=MAX_INPUTS):
-        """In ascending order of further inputs. In this vault, those and pieces may come to one input for each 0.01 BTC."""
+        """In ascending order of further inputs. Those and pieces together have a limit."""
         sizes = [9 + len(request["script"]) // 2 + BATCH_VBYTES * start for start in starts]
-        limit = request["amount"] // 1_000_000
+        limit = request["amount"] // max(1_000_000, balances(position) // params.max_coins)
         further = {
             min(INPUT_VBYTES * count + vbytes, INPUT_VBYTES * limit)
             for count in range(min(inputs, limit) + 1)
@@ -33,9 +33,13 @@ def check(facts):
         return [flat + cover(params, rate * (v + more)) for more in sorted(further) for v in sizes]
 
     @cache
+    def balances(position):
+        return sum(facts.balance_after(account, position) for account in list(facts.movements))
+
+    @cache
     def vault(position):
         reserve = sum(change for at, change in facts.reserve_changes.items() if at <= position)
-        return sum(facts.balance_after(account, position) for account in list(facts.movements)) + max(reserve, 0)
+        return balances(position) + max(reserve, 0)
 
     def split_vbytes(amount, position):
         """The books move within a block, so each figure between those of its two ends will do."""
