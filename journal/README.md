@@ -44,6 +44,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 31 | [Prices](31-prices.md) | Each user pays for the vbytes that it adds, and whoever makes a coin pays for spending it. |
 | 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. |
 | 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. |
+| 34 | [Pinning the rules](34-pinning-the-rules.md) | The recording has a digest of every history that the state machine's tests play, and mutants show what it misses. |
 | 36 | [Volumes](36-volumes.md) | A vote ends the log's bulletin and opens another, with other replicas, parameters or rules, so consensus never has to change its members. |
 | 37 | [Upgrades, and ten years in one run](37-upgrades-and-the-decade.md) | A process that needs rules that it lacks replaces itself with the release that has them, and custodians rehearse that before they vote. |
 | 38 | [Archives and pruning](38-archives-and-pruning.md) | Finished volumes go to a folder that every reader prefers, and only a replica's own operator prunes, with that folder in reach. |
