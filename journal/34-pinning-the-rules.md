@@ -20,7 +20,7 @@ It was also a binary file, so nobody could see what a new recording had changed.
 
 Whoever adds a rule adds a test for it, so the tests are the script that nobody forgets. Each `World` hashes every entry that it applies, every event, and the whole state: after each block, or more seldom
 when the state is over 10 kB. The recording is a text file with a line for each test. A diff therefore names the histories that changed, and a conflict is mended by [one command](../CONTRIBUTING.md#changing-the-rules).
-Playing the tests again took 29 s on two cores.
+Playing the tests again takes about 57 s of processor time.
 
 **What it costs.** A changed test changes its line just as a changed rule does, and only the author knows which it was. So tests are recorded anew in a commit that leaves the code alone. Tests must also be
 deterministic: five drew a request's id from the operating system, which the first comparison showed.

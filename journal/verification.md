@@ -281,3 +281,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `c66dc91` and after | A planted bug that leaves an amended fee uncharged | The checker caught it in the simulator, at seed 5 |
 | `5ea40e2` | After that review's fixes: the gateway's 18 tests, the spoilers, the log's floods, and 900 simulator seeds in five profiles | All passed. Before the last fix one gateway test had **failed,** on the alarm `reserve_low` (see the findings) |
 | `dc63b70` | `lab/upgrade/run` after those fixes | The first run **failed**, because the tree moved between its two builds, and their states were encoded differently. With both from this commit it passed |
+| Before `803bb18` | 1,600 seeds of the profile `priced`, and `lab/outside/run --profile priced` | The second checker passed. Seed 1320 **failed** to retire, through [a join that could not pay for its child](11-dust.md#crumbs). That is mended, and all 1,600 passed at `7a9767e` |
+| `6dc8cb0` | `custody bench vault --reserve-btc 10`, five seeds of each scenario | None refused or late. `year` ends with 80.6 BTC, `quarter` 77.8, `hostile-clients` 17.8, and `fee-market` pays at most 1.39 times the market. A first run of `hostile-clients` **failed** the benchmark's own books, which had not taken off the fee of a deposit without a memo |
+| `6dc8cb0` | `lab/mutants/run` | The recording caught [1,082 of 1,209](34-pinning-the-rules.md#how-we-know) |
