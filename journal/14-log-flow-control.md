@@ -175,6 +175,7 @@ set only when a block became final, so it froze just when it mattered.
 
 Yes. [SECURITY.md](../SECURITY.md#known-weaknesses) says what a liar can still do with its own share. Beside that:
 
+- An honest member's entry waits for as many bytes of each other author's as that member has lately posted. One liar counts as four authors, since its custodian can post too, and chunks wait apart from other statements.
 - A flood of deposits settles at 2,000 outputs for each round trip of the log, so 40,000 take about 17 s in four regions, and longer on thin links.
 - The budget assumes that readers spread evenly over the replicas. When one replica is down its readers move, and a full log then overfills another's link.
 - The derived deadline allows for dealings, and not for many escrows while liars also flood. Each escrow that arrives puts its deadline off, but the first must come in time.

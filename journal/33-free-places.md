@@ -55,6 +55,17 @@ The sums of stakes, the sets of ids and the reserved half are deleted. The queue
 Its places were shared evenly among accounts, so enough accounts could hold them all with requests that the replicas put off. `more_accounts_than_places_leave_room_for_one_that_pays_if_they_do_not` has 32 accounts and 8 places, and the honest request
 was still `busy` after three minutes. The places are now for rank 0, and all other requests share a quarter as many more, by rank. One line for all would have let the attackers hold every place for 3 s at a time.
 
+## What an attacker pays
+
+This is arithmetic, for links of 100 Mbit/s. The budget then carries about 2,200 requests a second.
+
+**Against an account with no refusal.** A round has one request of each account, so the attacker pays one fee for each of its own accounts that takes a turn, and again each time that the queue has emptied.
+A second's delay costs about 400 fees a second, and keeping requests out about 950. A lying leader wastes half of the budget, and with lying members rank 0 keeps five sixteenths of the rest. The queue's 2 s then take 13 s to serve,
+and the two figures fall to 13 and 170. A transfer changes two balances for one fee, so it can halve each figure.
+
+**Against an account with refusals.** Some 8 fees a second keep rank 0 full, which leaves the other ranks their eighth. There, an account that has had *r* refusals in a row can be passed *r*(*r* + 1) ÷ 2 times for each further fee.
+We put the cost of keeping it out at about 140 fees a second for one refusal, and 30 for three.
+
 ## Does it still stand?
 
 Yes. [SECURITY.md](../SECURITY.md#known-weaknesses) prices what is left. The worst of it is that an honest account with very many refusals in a row is cheap to hold up, until someone pays it.
