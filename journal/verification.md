@@ -4,7 +4,7 @@ Everything here is the project's own work. **Nobody outside the project has audi
 write the code in question. The *second checker* is [`lab/outside`](../lab/outside/README.md), our own client and checker, which shares no
 code with the federation. [The entry on fault tests](28-fault-tests.md) describes the tests themselves.
 
-The first table has what our reviews and tests found, each with its fix. The second has each review, and each run of the fault tests that a
+The first table has what our reviews and tests found, each with its fix. Then come the fault tests that have changed. The last table has each review, and each run of the fault tests that a
 decision or a claim rests on, failures included. Add new rows at the end of a table.
 
 ## Findings
@@ -166,6 +166,38 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | With an anchor from before an upgrade and a snapshot from after it, each release would hand over to the other for ever | An anchor is checked under any rules (`0b4543c`) |
 | | `motion check` passed an upgrade whose leaving replicas lacked the next release, and would stop at the last block | It calls the old set too (`8f01fc1`) |
 | | A replica that was down through an upgrade goes back to the old release, which cannot read a newer bookmark. If its volume is pruned, it needs the archive or a wipe | **Left.** By reading |
+
+## Fault tests that have changed since `c780bb3`
+
+A test that is eased after it fails proves less than it seems to. So a second reader took this list from the diffs, and judged each change: limits, timing,
+workload, seeds and clients, in the tests, the two checkers, the profiles and `.ci/run`. Changes marked † were read line by line in earlier reviews, which
+have rows below, and were only sampled again. New tests are not listed, and nor are changes that only follow a renamed type or field.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Seeds, sizes and options of the simulator, `lab/chaos` and `.ci/run` | Profiles and steps were added. Four small federations now share the machine | As strict. No seed or fault step is gone, and each new profile has its own script |
+| The load's client in chaos on thin links | It backed off for up to 8 s, after seed 3 had failed | **Was weaker.** Restored (`01a1e23`), as it had been for the other profiles (`0f34967`) |
+| The documented client, which the greedy profile and the benchmarks use | It calls every gateway, and its window fell from 8,192 requests to 4,096 (`3989ead`) | As strict for fault tests, whose load never fills that window. **Gentler in the overload benchmark,** so figures from before and after are not of one load |
+| The search of memory for keys | It skips anonymous pages that are neither in memory nor in swap (`1708019`) | As strict. Those read as zeros, and the search must still find each node's own secrets |
+| Tests on real processes | They take all the descriptors allowed (`1708019`) | As strict. The test of running out still holds its replicas to 1,024 |
+| The state machine's check that dust never overdraws the reserve | With prices on it excused every gift, and every coin after an amendment (`803bb18`, `b1044ce`) | **Was weaker.** Now only the two tests about such dust are excused, and never for a deposit that paid today's prices (`1c095a1`). Crumbs are still excused there: in 4 of 1,500 seeds, one that held priced deposits was left, with fees at or near their maximum |
+| The history checker: a gateway lists every deposit | It excused whatever came before the gateway's own `history_after` | **Was weaker.** It now excuses only what a bookmark explains (`1c095a1`) |
+| Both checkers: prices, books, authority and the log's clock | They follow amendments, transfers, releases, and the fees for pieces and for deposits without a memo | As strict on the old profiles. An exact price became a narrow range, since the books move within a block |
+| The second checker: `fairness.doubtful` | After it had failed, it came to allow one more entry in each block | **Right, but blunt.** That is the documented top-up. In one run the flood took 1.07 sixteenths of the budget, and 1.77 would have passed |
+| The second checker: `disks` | Of a snapshot that is a replica's plus a signature, it searches the last 95 bytes (`c1d4eef`) | As strict. A replica's bytes were always left out |
+| The second checker: `lean`, `retired`, `backed` | It forks below the deposit, and knows of coins that are left | As strict. What is left must not have been worth a sweep |
+| The greedy profile with four signers | After it had failed, `min_ready` went from four to the three honest members (`fbe256a`) | The test was wrong, since that veto is documented. Every honest proof is still needed, and larger committees keep the usual value |
+| False attestations | The fingerprint has 4 bytes, where it had 8 | As strict. It is the whole field |
+| Forged snapshots for a wiped node | Three kinds of trust gave way to bookmarks (`3f5f419`) | As strict. The same forgeries meet the fetch and the bookmark |
+| The queue of requests | Three unit tests went with their mechanisms (`2872738`), and a refused request may also be proven expired (`46c58b1`) | As strict. Attacks on real processes replace them, and a paid request still has one provable fate |
+| The recorded log | It has a digest of every test's history, in place of one script | Stricter. But it can now be overwritten, so a reviewer must notice that it changed |
+| The upgrade, and a replica in a new volume | Both are new. The first now waits for `motion check` to pass (`007010c`), and the second opens each volume with the last one pruned | Their assertions stand. The upgrade prints its longest wait, and asserts that every request is paid |
+| Hung coordinators, the simulator's orphans, children's inputs | The fault came too late, and two checks had been eased | **Were weaker.** Restored (`e2cf289`). That commit was read too, and loses nothing |
+| A payout's submissions | The count was printed, and not asserted | It is asserted: at most 8. Every other figure that a test prints has an assertion, or a limit that bounds it |
+| The planner's overhead, and an oversized payout with flat fees † | 26 vB where it was 25, and three blocks where it was one | **Still weaker.** They are [the price of two outputs, and of flat fees](08-raising-a-fee.md), which real coins may not use |
+| The log's floods, thin links and rejoining † | Limits are in bytes, and markers and receipts are gone. A control entry passes a full queue of 8 MiB, where it was 16 | As strict, for the budget that replaced those mechanisms |
+| The gateway's connections, the signer's job queue and floods † | Fewer are let in, and the attacks ask for the most that is allowed | As strict |
+| Hostile ledgers and the signer's tests † | They set a patience of 3 blocks, which was a constant, and `max_fee_rate` 30 | As strict. The default patience has a profile of its own |
 
 ## Reviews and runs
 
