@@ -257,7 +257,8 @@ class Amended(Priced):
         (net.folder / "archive").rename(net.folder / "archive-elsewhere")
         (net.folder / "new-machine/bookmarks").rename(net.folder / "bookmarks")
         net.start(name)
-        status = await until("a gateway to start from a bookmark", lambda: decided(net.fetch(origin + "/v1/status")))
+        await until("a gateway to start from a bookmark", lambda: decided(net.fetch(origin + "/v1/status")))
+        (bookmark,) = (net.folder / "bookmarks").iterdir()
         for number, request in enumerate(self.clients.sent):
             answer = await net.fetch(origin + path_for(request), request)
-            net.record("recalled", request=number, history_after=status["body"]["history_after"], **answer)
+            net.record("recalled", request=number, bookmarked=int(bookmark.name.split("-")[0]), **answer)

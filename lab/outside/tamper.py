@@ -185,6 +185,11 @@ def accept_after(kind):
     return lambda facts: facts.accepted[-1].update(position=facts.happened(kind)[0]["position"] + 1)
 
 
+def overstate_a_price(facts):
+    rows = answers(facts, lambda row, request: "price" in row["body"] and not facts.payee_of(request))
+    bump(rows[0]["body"], "price")
+
+
 def last_command(facts, name):
     return [row for row in facts.rows["command"] if row["words"][0] == name][-1]
 
@@ -299,7 +304,7 @@ TAMPERINGS = {
     "missing": lambda facts: bump(facts.last("/v1/reserves"), "missing"),
     "capped": lambda facts: facts.accepted[-1].update(max_fee=facts.accepted[-1]["fee"] - 1),
     "price": lambda facts: bump(facts.accepted[-1], "fee"),
-    "too_low": lambda facts: bump(answers(facts, lambda row, _: "price" in row["body"])[0]["body"], "price"),
+    "too_low": overstate_a_price,
     "quoted": lambda facts: bump(facts.rows["quote"][-1]["body"], "max_fee"),
     "deposit_fee": lambda facts: bump(facts.deposits[-1], "fee"),
     "available": lambda facts: bump(facts.last("/v1/accounts/"), "available", -1),

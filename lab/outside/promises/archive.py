@@ -24,7 +24,7 @@ def check(facts):
         yield "pruned", row["first_kept"] == row["archived"] > max(row["pruned"], default=-1), row
     for row in facts.rows["recalled"]:
         request, told = facts.requests[row["request"]], outcome(facts.decisions[row["request"]][0])
-        is_old = facts.time_of(request) <= facts.log[row["history_after"]].time + 2_000
+        is_old = facts.time_of(request) <= facts.log[row["bookmarked"]].time + 2_000
         yield "recalled", outcome(row) == told or is_old and outcome(row) == (503, "archived", None), (request, row)
     for row in facts.rows["found"]:
         request, told = facts.requests[row["request"]], facts.decisions[row["request"]][0]
