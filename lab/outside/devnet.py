@@ -5,11 +5,14 @@ import contextlib
 import json
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
 
 import aiohttp
+
+PORTS_PER_LOCK = 16
 
 
 def now_ms():
@@ -33,7 +36,7 @@ class Devnet:
 
     def __init__(self, binary, folder, http, record):
         self.binary, self.folder, self.http, self.record = binary, Path(folder), http, record
-        self.processes = {}
+        self.processes, self.locks = {}, []
 
     async def custody(self, *words, kind="command"):
         sent, words = now_ms(), [str(word) for word in words]
@@ -65,7 +68,16 @@ class Devnet:
         self.gateways = self.manifest["gateways"]
         self.namespaces = [bytes.fromhex(self.manifest["federation_id"])]
 
+    def keep_ports(self):
+        """Other devnets and tests on this host would take a node's ports while it is down, but for these locks."""
+        slots = {port // PORTS_PER_LOCK for node in self.nodes.values() for port in node["ports"]}
+        for slot in slots:
+            self.locks.append(socket.socket(type=socket.SOCK_DGRAM))
+            with contextlib.suppress(OSError):  # Another search for free ports may hold it for a moment.
+                self.locks[-1].bind(("127.0.0.1", slot * PORTS_PER_LOCK))
+
     async def found(self):
+        self.keep_ports()
         for name in self.nodes:
             self.start(name)
         await self.must("devnet", "fund", self.folder)
