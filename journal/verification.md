@@ -316,3 +316,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | Before `803bb18` | 1,600 seeds of the profile `priced`, and `lab/outside/run --profile priced` | The second checker passed. Seed 1320 **failed** to retire, through [a join that could not pay for its child](11-dust.md#crumbs). That is mended, and all 1,600 passed at `7a9767e` |
 | `6dc8cb0` | `custody bench vault --reserve-btc 10`, five seeds of each scenario | None refused or late. `year` ends with 80.6 BTC, `quarter` 77.8, `hostile-clients` 17.8, and `fee-market` pays at most 1.39 times the market. A first run of `hostile-clients` **failed** the benchmark's own books, which had not taken off the fee of a deposit without a memo |
 | `6dc8cb0` | `lab/mutants/run` | The recording caught [1,082 of 1,209](34-pinning-the-rules.md#how-we-know) |
+| `c6d1d40` | `cargo test --workspace`, at a load average of 120 | **One failed,** and the test was wrong. With two gateways, its customer was accepted by one and at once asked the other, which did not list the withdrawal. We take that one to have been behind, as it may be. The test now waits until that gateway has read as far, and then demands the same |
