@@ -180,15 +180,22 @@ shows. It replays the members' reports instead, and the documents were enough to
 client among lying gateways, and found that a silent one could make the honest quote stale. Signing as soon as one gateway has quoted would let a quick liar set the bound,
 so the client still waits for all, and asks the early ones again (`5ccb37e`). [Its README](../lab/outside/README.md#what-is-promised-and-what-checks-it) lists each promise with its clauses.
 
+A third reader added `amended`, for transfers, the brake, amendments, releases, archives and proofs. It could have taken each volume's namespace and replicas from a gateway or from
+the export's headers. It works them out from the amendment's bytes on the log instead, and it replays the outflow limit and the votes to pause, so that each is exact at every position. The documents were
+enough for all of that, and for proofs whose votes include an amendment. They left four things to guess, and now say them: that a transfer is `Accepted` in the fingerprint, that its price has
+no part for splits, what `outflow_room` is, and how a released deposit is listed. It found no defect in the system. The recorder can now also
+[drive nodes that run elsewhere](../lab/outside/README.md#nodes-on-other-machines).
+
 It cannot see the following.
 
 - **Most of P5**: memory, messages between signers, and what a group below the threshold could work out. A secret on disk is found only as
   32 big-endian bytes, and only if it is still there at the end.
 - **A signature that was never submitted.** P1 is checked on what reached the ledger.
 - **Lying members and replicas**, and so complaints, and a forked bulletin. A normal build cannot lie.
-- **Delay, thin links and power loss.** A killed process loses no written page. The ledger is paused, but never killed or cut off.
+- **Delay, thin links and power loss,** unless the nodes run elsewhere. A killed process loses no written page. The ledger is paused, but never killed or cut off.
   Partitions are relays that hold bytes back, so a node sees a silent peer and not lost packets.
 - **What takes months or a thief**: the bound on the number of coins, keys that expire, forged snapshots, and floods between signers.
+- **Ranks in the request queue, and upgrades.** Our load never fills a queue, and an upgrade takes a second build.
 - **The planner's choices.** `insufficient_liquidity` would be believed, though no run got one; `early` deposits are not sent.
 - **Some positions are the gateway's word**: where a block settled, a phase closed and a motion was carried. Each is held against the log's
   signed entries, which shows that it was not too early, but not that it was the first possible.
