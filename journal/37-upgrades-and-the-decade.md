@@ -39,9 +39,32 @@ of the state alone, so each custodian's own machine does it: the old release wri
 A feature in `federation` would have put a test's rules in the production code. So the second build is a patch of five lines, compiled as an example of the workspace, which shares the tests' dependencies. It takes about 7 minutes
 of processor time. No build can follow the whole of that log, so the history checker cannot be used, and the test holds the clients' answers against the ledger's record.
 
-With four operators, one of them late, each node was back in its new release 0.1 to 0.15 s after the volume's last block. The first new block came 2.3 s later, from the three replicas that were left, and we have not found out why.
+With four operators, one of them late, each node was back in its new release 0.1 to 0.15 s after the volume's last block. The first new block came 2.3 s later, from the three replicas that were left, for [the reason below](#why-the-log-pauses).
 In four runs the longest wait for acceptance was 2.9, 4.6, 4.8 and 4.9 s, which includes the client's backoff. **That misses the 2 s that other amendments keep.** These were test builds with small states, on four cores of a busy
 host, and with key files that open at once. Real ones take about a second more.
+
+### Why the log pauses
+
+**The replicas turn away one another's first calls, and wait 0.9 to 1.8 s to call again.** Each volume makes its links afresh, and all replicas dial at about the same moment. After any attempt at a peer, also one that failed,
+the network library refuses that peer's calls for `peer_connection_cooldown`, and dials again after once to twice that time. `bulletin/src/replica/network.rs` sets it to the view timeout, which is 900 ms with the timing `regions`,
+as in the test. So a pair stays apart if one dials before the other listens, or if their calls cross. The replicas that are left after one of four has stopped need every vote, so one missing link can stop the log.
+A proposal that is made while a link is missing does not reach that peer, and its view can then cost another 900 ms.
+
+We measured this without the second build, in a release build on four cores of a busy host: `custody devnet up DIR --signers 4 --regions`, with `CUSTODY_LOG=info,commonware_p2p=debug,commonware_consensus::simplex=debug`,
+and then `custody devnet amend`. Each replica was stopped or restarted as its `volumes.json` changed. A refused call is logged as `unable to reserve connection to peer`. Times run from the last replica's `voting`.
+
+| As the volume ends | Runs | Refused calls in each | Seconds to the first final block |
+|---|---|---|---|
+| three replicas restart, and the fourth stops | 9 | 1 to 8 | 0.09 (and 2.06 to the second), 0.17, 1.13, 1.15, 1.51, 1.75, 2.22, 2.62, 3.50 |
+| three keep running, and the fourth stops | 11 | 1 to 4 | 1.29 to 2.43, with a median of 1.82 |
+| all four keep running | 6 | 1 to 10 | 0.27 to 1.35 |
+
+In the run of 2.62 s, all three links were refused, and were made after 1.05, 1.18 and 1.33 s. The second view's proposal went out 0.03 s before the last of them, and that view timed out at 2.24 s.
+Twelve more runs were timed only by the log's file, to the second. It had a block after 1 s in four like the second row, after 1 to 2 s in four like the third, and after 2 to 3 s in four in which all replicas restarted.
+
+We first suspected the wait in `rejoin.rs`, but restarted replicas voted within 0.6 s of their first call. Nor is the restart the cause: **any amendment can pause the log for more than 2 s while a replica is down.**
+This is not mended. A shorter cooldown alone would not do, since distant replicas whose calls cross would then refuse each other for ever. Keeping the links from volume to volume would not help an upgrade.
+It might be enough to let only one replica of each pair dial first, or to accept a call after one's own has failed. Neither has been tried.
 
 ## The decade
 
