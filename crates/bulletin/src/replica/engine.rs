@@ -97,6 +97,7 @@ async fn take_turns(runtime: Runtime, shelf: &Shelf, listen: SocketAddr) -> Resu
 /// Votes in this volume, if it lists this replica.
 async fn attend(runtime: Runtime, node: Arc<Node>, listen: SocketAddr) -> Result<Infallible, ReplicaError> {
     let port = reclaim(listen).await.map_err(ReplicaError::Listen)?;
+    node.status.set_started();
     if node.me.is_none() {
         return Ok(hang_up_on_all(port).await);
     }

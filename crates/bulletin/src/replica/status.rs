@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 #[derive(Clone, Debug, Default)]
 pub struct Status {
     voting: Arc<AtomicBool>,
+    started: Arc<AtomicBool>,
     pub(super) stop: CancellationToken,
 }
 
@@ -18,6 +19,11 @@ impl Status {
     /// Whether the replica has caught up since it started, and takes part in consensus.
     pub fn is_voting(&self) -> bool {
         self.voting.load(Ordering::Relaxed)
+    }
+
+    /// Whether its engine has started and opened the peer port. That first flushes the disk, which can take seconds.
+    pub fn has_started(&self) -> bool {
+        self.started.load(Ordering::Relaxed)
     }
 
     /// Makes the replica stop. Killing its process instead loses nothing either.
@@ -28,6 +34,10 @@ impl Status {
     /// A value that does the same when it is dropped.
     pub fn stop_on_drop(&self) -> impl Drop + use<> {
         self.stop.clone().drop_guard()
+    }
+
+    pub(super) fn set_started(&self) {
+        self.started.store(true, Ordering::Relaxed);
     }
 
     pub(super) fn set_voting(&self, voting: bool) {

@@ -196,6 +196,8 @@ async fn amend_replaces_every_replica_and_a_later_command_still_finds_the_log() 
     })
     .await?;
     for founder in ["b1", "b2", "b3", "b4"] {
+        // Until it has heard that the new replicas are live, a gateway rightly says that it cannot tell.
+        devnet.await_ready("g1").await?;
         run(&mut devnet.custody(&["may-leave", founder, "--gateway", &devnet.manifest().gateways[0]]), 0);
         devnet.discard(founder).await?;
     }
