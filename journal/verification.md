@@ -192,6 +192,7 @@ have rows below, and were only sampled again. New tests are not listed, and nor 
 | The queue of requests | Three unit tests went with their mechanisms (`2872738`), and a refused request may also be proven expired (`46c58b1`) | As strict. Attacks on real processes replace them, and a paid request still has one provable fate |
 | The recorded log | It has a digest of every test's history, in place of one script | Stricter. But it can now be overwritten, so a reviewer must notice that it changed |
 | The upgrade, and a replica in a new volume | Both are new. The first now waits for `motion check` to pass (`007010c`), and the second opens each volume with the last one pruned | Their assertions stand. The upgrade prints its longest wait, and asserts that every request is paid |
+| A scenario's withdrawal, and the replacement of every replica | Each had a race. One now waits for its gateway to read as far as the acceptance (`6ec4335`), and the other for it to be ready (`d9ec6fa`) | The tests were wrong, since a gateway answers as of its own position. With one gateway, the withdrawal must still be listed at once |
 | Hung coordinators, the simulator's orphans, children's inputs | The fault came too late, and two checks had been eased | **Were weaker.** Restored (`e2cf289`). That commit was read too, and loses nothing |
 | A payout's submissions | The count was printed, and not asserted | It is asserted: at most 8. Every other figure that a test prints has an assertion, or a limit that bounds it |
 | The planner's overhead, and an oversized payout with flat fees † | 26 vB where it was 25, and three blocks where it was one | **Still weaker.** They are [the price of two outputs, and of flat fees](08-raising-a-fee.md), which real coins may not use |
