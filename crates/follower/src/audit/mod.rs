@@ -198,10 +198,10 @@ fn read_part(
     loop {
         let (mut run, mut end) = (Run::default(), None);
         let (audited, hash) = (auditor.state().position().0, auditor.hash());
-        let is_open = auditor.state().volume().number == volume;
+        let (is_open, base) = (auditor.state().volume().number == volume, auditor.state().volume().base.0);
         while end.is_none() && !run.is_full() {
             match blocks.next().transpose() {
-                Ok(Some(block)) if is_open && block.height == audited && block.hash != hash => {
+                Ok(Some(block)) if is_open && hash_at(audited, base, &block).is_some_and(|it| it != hash) => {
                     return Err(Failure::at(audited, "this is not the block that was audited before"));
                 }
                 Ok(Some(block)) if is_open && block.height > audited => run.push(block),
@@ -213,6 +213,15 @@ fn read_part(
         if let Some(end) = end {
             return end;
         }
+    }
+}
+
+/// The hash that this block gives to a position. A volume's first block names its namespace, and no position.
+fn hash_at(position: u64, base: u64, block: &Block) -> Option<bulletin::Hash> {
+    match block.height.checked_sub(position)? {
+        0 => Some(block.hash),
+        1 if position > base => Some(block.parent),
+        _ => None,
     }
 }
 

@@ -1,6 +1,6 @@
 //! Audits of the live log, of its export, and of exports that someone has changed.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use federation::{Checkpoint, Digest, Position, Statement};
 use follower::{EpochView, Error, audit};
@@ -57,4 +57,21 @@ async fn a_committee_that_signs_a_false_snapshot_is_found_out() {
     let lie = Checkpoint { position: Position(1), bytes: 1, digest: Digest([1; 32]) };
     let told = site.say(&site.founder.identity, Statement::Checkpoint(lie)).await;
     assert_eq!(audit::live(&site.federation, None).await.unwrap().failure.unwrap().position, told);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_audit_does_not_go_on_in_another_branch_that_starts_at_its_next_block() {
+    let site = Site::new();
+    let (progress, file) = (site.path("progress"), site.path("export"));
+    let replica = site.corrupt_replica("one history");
+    site.state_at(Position(3)).await;
+    let audited = audit::live(&site.federation, Some(&progress)).await.unwrap().position;
+    drop(replica);
+
+    let _replica = site.corrupt_replica("another");
+    site.state_at(audited + 2).await;
+    let (cluster, next) = (site.federation.cluster(), audited.0 + 1);
+    bulletin::export::write(&cluster, next..=next, &file, Duration::from_secs(60)).await.unwrap();
+    let report = audit::exports(&site.federation, &[&file], Some(&progress)).unwrap();
+    assert!(report.failure.is_some_and(|it| it.to_string().contains("audited before")));
 }
