@@ -51,7 +51,7 @@ Each row is one run, on 32 vCPUs (Xeon at 2.3 GHz) shared with other builds. The
 bytes a request were the set. The rest was payouts in the 64 settled blocks that a rewind can reach, which does not grow with the log. At 5
 million the set alone would have been 245 MB, so we did not run that. A request is now its time and 80 bits of a hash: 18 bytes in a
 snapshot. To block someone's request one would need its id beforehand and 2⁸⁰ hashes. One can make two requests of one's own collide in 2⁴⁰,
-and gains nothing: the second is never decided, and expires.
+and we thought that this gained nothing. It [did](33-free-places.md#the-choice), and the hash now has 128 bits.
 
 **The interval between snapshots counts work, not time.** A restart's cost is the entries since the last snapshot, so that is what the state
 machine counts. A fixed 100,000 would have every node write 100 MB every few seconds under the heaviest load, so the interval stretches to a

@@ -44,6 +44,10 @@ pay one fee each and are never refused, so about eight fees a second kept rank 0
 ahead of the next rank, here and at the gateway, so above rank 0 each waiting request counts as refused already. Doing that at rank 0 too would need no second queue, but under honest overload it would put a busy account's older requests behind its newer ones; we did not build it.
 The price is that rank 0 is sure of five sixteenths of the log, where it had seven.
 
+**A request's mark must not collide.** The rule needs every spoilt request to end in a fee or a refusal. But the state skips a request whose mark it has decided, and a mark had 80 bits of hash, so an owner of two accounts could find a
+collision in 2⁴⁰ tries. With a lying leader and some tens of graphics cards, by a reviewer's estimate, places were free again. A mark now has 128 bits of hash, which makes each spoilt request cost 2⁶⁴ tries, and takes 22 bytes where it took 16.
+No test finds a collision of the old kind: that would take longer than all the others.
+
 **The last entry gives way.** A full queue used to turn newcomers away, whoever they were. Now room follows the same order as service.
 
 The sums of stakes, the sets of ids and the reserved half are deleted. The queue holds 2 s and not 4, and a request must have 60 s left and not 30, since one that expires in the queue causes no refusal.

@@ -41,9 +41,9 @@ def fate(reader):
 
 
 def contents(reader):
-    decided = dict(many(reader, lambda _: (reader.leb128(), (reader.take(32), fate(reader)))))
+    decided = dict(many(reader, lambda _: (reader.take(22), (reader.take(32), fate(reader)))))
     expired = range(reader.leb128(), reader.leb128())
-    return SimpleNamespace(decided=decided, expired=expired, forgotten=many(reader, Reader.leb128))
+    return SimpleNamespace(decided=decided, expired=expired, forgotten=many(reader, lambda _: reader.take(22)))
 
 
 def verify(text, federation, founders):
@@ -75,7 +75,7 @@ def fate_of(request, federation, sheet):
     account, id = bytes.fromhex(request["account"]), bytes.fromhex(request["id"].replace("-", ""))
     amounts = [request[field].to_bytes(8) for field in ("amount", "max_fee") if field in request]
     signed = federation + account + id + b"".join(amounts) + bytes.fromhex(request["script"])
-    mark = int.from_bytes(id[:6] + sha256(id + account)[:10])
+    mark = id[:6] + sha256(id + account)[:16]
     if mark in sheet.decided:
         message, decision = sheet.decided[mark]
         return decision if message == tagged(f"ledgerline/withdrawal/v{len(amounts)}", signed) else "never"

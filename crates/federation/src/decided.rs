@@ -1,8 +1,8 @@
 //! The requests that have been decided and have not expired, so that no one can replay them from the log.
 //!
-//! At thousands of requests a second this is most of the state, so each takes 16 bytes and not 48: the time in
-//! its id, then 80 bits of the hash of its id and account. A collision could only leave the later request
-//! undecided. It would never pay one twice.
+//! At thousands of requests a second this is most of the state, so each takes 22 bytes and not 48: the time in
+//! its id, then 128 bits of the hash of its id and account. A collision would pay nothing twice, but it would skip the
+//! later request with no refusal. So it must be too dear even for an attacker who chooses both requests.
 
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
@@ -10,11 +10,21 @@ use sha2::{Digest, Sha256};
 
 use crate::{Request, Timestamp};
 
-const HASH_BITS: u32 = 80;
 /// Refusals are free, and millions can be made to expire at once. A block forgets this many, which is more than it can add.
 const MAX_REFUSALS_FORGOTTEN: usize = 10_000;
 
-pub(crate) type Mark = u128;
+/// The time is big-endian, so marks sort by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    time: [u8; 6],
+    hash: [u8; 16],
+}
+
+impl Mark {
+    fn time(&self) -> Timestamp {
+        Timestamp(self.time.iter().fold(0, |ms, byte| ms << 8 | u64::from(*byte)))
+    }
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Decided {
@@ -24,8 +34,10 @@ pub(crate) struct Decided {
 
 pub(crate) fn mark(request: &Request) -> Mark {
     let hash = Sha256::new().chain_update(request.id.as_bytes()).chain_update(request.account.0).finalize();
-    let hash = u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
-    u128::from(request.id.time().0) << HASH_BITS | hash >> (u128::BITS - HASH_BITS)
+    Mark {
+        time: *request.id.as_bytes().first_chunk().expect("an id starts with its time"),
+        hash: *hash.first_chunk().expect("a hash has 32 bytes"),
+    }
 }
 
 impl Decided {
@@ -53,9 +65,8 @@ impl Decided {
     }
 }
 
-/// Marks sort by their time, so the oldest come first.
 fn take_before(marks: &mut OrdSet<Mark>, before: Timestamp) -> impl Iterator<Item = Mark> {
-    let is_older = move |mark: &&Mark| Timestamp((*mark >> HASH_BITS) as u64) < before;
+    let is_older = move |mark: &&Mark| mark.time() < before;
     std::iter::from_fn(move || {
         marks.get_min().filter(is_older)?;
         marks.remove_min()
@@ -68,7 +79,8 @@ mod tests {
 
     #[test]
     fn refusals_that_expire_together_are_forgotten_over_several_blocks() {
-        let marks = 0..MAX_REFUSALS_FORGOTTEN as Mark + 1;
+        let marks =
+            (0..=MAX_REFUSALS_FORGOTTEN as u128).map(|it| Mark { time: [0; 6], hash: it.to_be_bytes() });
         let mut decided = Decided { accepted: OrdSet::new(), refused: marks.collect() };
         let left = [(); 2].map(|()| (decided.forget(Timestamp(1)).len(), decided.count()));
         assert_eq!(left, [(0, 1), (0, 0)]);

@@ -98,7 +98,8 @@ where
     newest.into_values().collect()
 }
 
-/// Terms that the log accepts if any one offer is true. A bound that is too high is harmless: the log sets the price.
+/// Terms that the log accepts if any one offer is true. The log sets the price, so a lie can only lift the bound
+/// on it. A user who fears that gives its own.
 fn reconcile(offers: Vec<Result<Offer>>, federation: Option<Digest>) -> Result<Offer> {
     let check = |offer: Offer| {
         ensure!(federation.is_none_or(|ours| ours == offer.0), "the gateway serves another federation");
