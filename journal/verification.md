@@ -4,7 +4,7 @@ Everything here is the project's own work. **Nobody outside the project has audi
 write the code in question. The *second checker* is [`lab/outside`](../lab/outside/README.md), our own client and checker, which shares no
 code with the federation. [The entry on fault tests](28-fault-tests.md) describes the tests themselves.
 
-The first table has what our reviews and tests found, each with its fix. Then come the fault tests that have changed. The last table has each review, and each run of the fault tests that a
+The first table has what our reviews and tests found, each with its fix. Then come the fault tests that have changed, and old attacks that were tried again. The last table has each review, and each run of the fault tests that a
 decision or a claim rests on, failures included. Add new rows at the end of a table.
 
 ## Findings
@@ -201,6 +201,34 @@ have rows below, and were only sampled again. New tests are not listed, and nor 
 | The log's floods, thin links and rejoining † | Limits are in bytes, and markers and receipts are gone. A control entry passes a full queue of 8 MiB, where it was 16 | As strict, for the budget that replaced those mechanisms |
 | The gateway's connections, the signer's job queue and floods † | Fewer are let in, and the attacks ask for the most that is allowed | As strict |
 | Hostile ledgers and the signer's tests † | They set a patience of 3 blocks, which was a constant, and `max_fee_rate` 30 | As strict. The default patience has a profile of its own |
+
+## The attacks on `7ebe2eb`, tried again
+
+A review of `7ebe2eb` left a rough script or test for each attack that worked. A fix can make such a script pass by making its attack impossible to
+send, so each row also says whether the attack still took place. Each ran once, on real processes at `d9ec6fa`. Those marked ‡ ran on a build from up to
+half an hour before it, on a crowded host. Where a script was stale, the row names the test that makes the same attack. Those passed at `d2da8d7`.
+
+| Attack | Did it take place? | Result |
+|---|---|---|
+| A member of 16 floods the log to block its own expulsion | Ported, since equal entries are now one. 29,244 junk entries were answered as final | It was expelled, and every withdrawal was accepted |
+| A member floods links of 100 Mbit/s ‡ | Ported likewise. 7,717 were answered as final, and 158,357 refused | The longest wait was 0.6 s |
+| An outsider aborts ceremonies with false receipts ‡ | **No:** receipts are gone. The greedy profile's outsider stalls feeds instead | The key activated, with seven signers, which proves nothing |
+| 500 requests a second at 20 Mbit/s abort a ceremony of 64 ‡ | Yes | No abort, and nothing refused. **Waits reached 96 s,** since that link is sure to fit only 190 a second |
+| A lying replica beside a restart | Stale. `a_restarted_replica_votes_again_although_only_a_liars_empty_blocks_become_final` | Passed |
+| A gateway always says `overloaded` | Yes, 3,014 times | None of 3,001 was refused |
+| An account with 1 sat fills a gateway | Yes, at 935 requests a second | All 100 honest requests were accepted |
+| Verdicts and reports copied from another start, or from an altered snapshot | Stale. `federation`'s `basis` tests, and `a_signer_starts_only_from_a_snapshot_that_it_has_signed` | Passed, but not on real processes |
+| False blame, false proofs, an expelled member's pings, and calls that wait | Stale. `an_abort_that_liars_cause_unseen…`, `a_false_proof_is_the_last…`, `an_expelled_member_cannot_slow…`, `nothing_behind_a_call_that_waits…` | Passed. They count work, and processor time was not measured again |
+| A new passphrase changes a key file's owner | Yes | The owner stays |
+| 172 coins less 330 sat, in a handover | It is accepted. `no_amount_leaves_a_payout_without…` tries the exact amounts | The longest wait was 1 s |
+| A depositor turns the vault young | Yes, until its own credit is all young | All 150 honest requests were accepted within five blocks |
+| A handover shreds batches | Yes | 300 requests made 5 payouts |
+| Fees ripple, rise once, or are outbid by our own backlog | Yes | 671 withdrawals cost the reserve 0.002 BTC, packages paid 1.8 times the market, and the backlog left the reserve richer |
+| Held deposits are moved in every handover | Ported, since a move now joins coins | 600 deposits became 15 coins |
+| A jump in fees meets a small reserve, in `bench vault` ‡ | Yes | None was refused or late |
+| A payout with little change is evicted in a handover, with blocks 30 s apart | Yes | The longest wait was 11 s. **50 of 489 requests were deferred** as `coins_in_flight`, which is not explained. An earlier run had none, and nor had one with ordinary change ‡ |
+| A recipient pins 40 payouts | The ledger refuses the large pin, so the script tries small ones | The key retired in 13 blocks |
+| Three rules change behind the recorded log ‡ | Yes | Its test fails, as it should, because the tests that it plays do |
 
 ## Reviews and runs
 
