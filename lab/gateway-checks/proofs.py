@@ -69,8 +69,8 @@ class Reader(io.BytesIO):
         return {"reason": self.number(), "price": self.many(self.number)}
 
     def contents(self):
-        decided = dict(self.many(lambda: (self.number(), (self.read(32), self.fate()))))
-        _expired_from, _expired_before, _forgotten = self.number(), self.number(), self.many(self.number)
+        decided = dict(self.many(lambda: (self.read(22), (self.read(32), self.fate()))))
+        _expired_from, _expired_before, _forgotten = self.number(), self.number(), self.many(lambda: self.read(22))
         return decided
 
 
@@ -115,7 +115,7 @@ def check(devnet):
     assert [key.hex() for key in newest["active"]] == [devnet.get("epochs")["items"][-1]["group_key"]]
 
     id, account = uuid.UUID(request["id"]).bytes, bytes.fromhex(request["account"])
-    message, fate = decided[int.from_bytes(id[:6] + hashlib.sha256(id + account).digest()[:10])]
+    message, fate = decided[id[:6] + hashlib.sha256(id + account).digest()[:16]]
     signed = devnet.federation_id + account + id + request["amount"].to_bytes(8) + devnets.RECIPIENT_SCRIPT
     assert message == tagged("ledgerline/withdrawal/v1", signed)
     assert fate.items() <= devnet.get(f"withdrawals/{path}").items()
