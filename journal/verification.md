@@ -351,3 +351,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `d4eac04` to `fdc655a` | The second checker's new profile `amended`, by a reader who listed the promises anew, as it was written, at load averages of 30 to 160 on 32 vCPUs | Seeds 1 to 6 pass its 88 clauses and their tamperings, with 4 or 7 replicas and 7 or 16 signers. Five earlier runs **failed** by the checker's own mistakes: two crashed its recorder, two misjudged released deposits, and one falsified a transfer where it meant a withdrawal. A trial at 43-of-64 **failed** `reads.alive` alone: after a blackout, one signer found its port taken. The recorder had not held the locks that keep other tests on the host off its ports, and now does. We did not see which process took it |
 | Before `defaa07` | 38 amendments on a devnet with the timing `regions`, most with one of four replicas stopped | All took effect. With a replica down the log [paused for up to 3.5 s](37-upgrades-and-the-decade.md#why-the-log-pauses), which **misses** the target of 2 s and is not mended |
 | `6ec4335` | The tests of amendments, archives, proofs and the brake, three times each and all at once, on a busy disk | **Two failed, every time.** A spare replica said that it was ready while its engine was still flushing the disk, and had not opened the peer port. It now waits for that. The other test asked a gateway whether a replica may leave while the gateway was not caught up, and was rightly told so. It now waits until the gateway is ready |
+| `d9ec6fa` | `.ci/run`, whole, from a fresh clone with nothing built, on 32 vCPUs and with a soft limit of 1,024 open files | All passed, in 32 minutes |
+| `bc88275`, `71b9805` | The reproduction of an evicted payout with small change, three runs of each. Its blocks slow from 1 s to 30 s as a handover begins | No accepted withdrawal waited over 18 s. In one run of the newer code, **11 of 429 requests were deferred** as `coins_in_flight`: after 168 s the old key's float was spent, and none of the new key's 646 coins had settled. So the cause is a float that was sized for blocks 30 times as quick. Three runs do not show whether that has become more likely |
