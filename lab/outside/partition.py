@@ -43,7 +43,7 @@ class Relays:
     def __init__(self):
         self.side, self.neutral = set(), set()
         self.diallers = {}  # By source port and port dialled: a node's name, or None for anyone else.
-        self.looking = asyncio.Lock()
+        self.looking, self.unknown = asyncio.Lock(), set()
 
     async def serve(self, owners):
         for port, name in owners.items():
@@ -70,12 +70,17 @@ class Relays:
             await asyncio.gather(pump(reader, calls), pump(answers, writer))
 
     async def crosses(self, link, name):
+        """One search answers every link that waits. With one each, those that had timed out would hold up the rest."""
+        if name in self.neutral:
+            return False
         if link not in self.diallers:
+            self.unknown.add(link)
             async with self.looking:
                 if link not in self.diallers:
-                    self.diallers |= {link: None} | await asyncio.to_thread(find_diallers)
+                    asked, self.unknown = self.unknown, set()
+                    self.diallers |= dict.fromkeys(asked) | await asyncio.to_thread(find_diallers)
         dialler = self.diallers.get(link)
-        return dialler and (dialler in self.side) != (name in self.side) and not self.neutral & {dialler, name}
+        return dialler and (dialler in self.side) != (name in self.side) and dialler not in self.neutral
 
 
 def find_diallers():
