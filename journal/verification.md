@@ -353,3 +353,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `6ec4335` | The tests of amendments, archives, proofs and the brake, three times each and all at once, on a busy disk | **Two failed, every time.** A spare replica said that it was ready while its engine was still flushing the disk, and had not opened the peer port. It now waits for that. The other test asked a gateway whether a replica may leave while the gateway was not caught up, and was rightly told so. It now waits until the gateway is ready |
 | `d9ec6fa` | `.ci/run`, whole, from a fresh clone with nothing built, on 32 vCPUs and with a soft limit of 1,024 open files | All passed, in 32 minutes |
 | `bc88275`, `71b9805` | The reproduction of an evicted payout with small change, three runs of each. Its blocks slow from 1 s to 30 s as a handover begins | No accepted withdrawal waited over 18 s. In one run of the newer code, **11 of 429 requests were deferred** as `coins_in_flight`: after 168 s the old key's float was spent, and none of the new key's 646 coins had settled. So the cause is a float that was sized for blocks 30 times as quick. Three runs do not show whether that has become more likely |
+| `d9ec6fa` | The second checker, by the same reader: all five profiles with their tampering, and the interface, on 8 shared vCPUs | All passed at the first try |
+| `71b9805` | The same after the last two fixes, and `amended` at 43-of-64 with 40,000 coins on 32 vCPUs | The default profile (57 clauses), `amended` (88), `priced` (74) and `lean` (38) passed with their tampering, as did the interface (145). So did 43-of-64 (88), where the longest wait from acceptance to the ledger was 5.2 s. `hostile` **failed**: the log stood still for the 296 s of its split. The test was wrong. Its relays looked up each new link in turn, so links that had timed out held up live ones for ever, also those to replicas, which that split does not cut. The checker's own calls went unanswered too, and the log grew again a second after the split ended |
+| `737b0e5` | `hostile` with relays that need no lookup for a neutral node, and make one for all links that wait | With 2 s added to each lookup, the old relays stopped the log in the same way, and the new ones did not. Without that delay, all 73 clauses and their tamperings passed |
+| `71b9805` | A second reader read the longer mark and the audit's check of a parent | Both are sound, but `lab/gateway-checks` and one line of the protocol still had the old mark (mended in `05b2d87`) |
