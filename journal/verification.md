@@ -357,3 +357,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `71b9805` | The same after the last two fixes, and `amended` at 43-of-64 with 40,000 coins on 32 vCPUs | The default profile (57 clauses), `amended` (88), `priced` (74) and `lean` (38) passed with their tampering, as did the interface (145). So did 43-of-64 (88), where the longest wait from acceptance to the ledger was 5.2 s. `hostile` **failed**: the log stood still for the 296 s of its split. The test was wrong. Its relays looked up each new link in turn, so links that had timed out held up live ones for ever, also those to replicas, which that split does not cut. The checker's own calls went unanswered too, and the log grew again a second after the split ended |
 | `737b0e5` | `hostile` with relays that need no lookup for a neutral node, and make one for all links that wait | With 2 s added to each lookup, the old relays stopped the log in the same way, and the new ones did not. Without that delay, all 73 clauses and their tamperings passed |
 | `71b9805` | A second reader read the longer mark and the audit's check of a parent | Both are sound, but `lab/gateway-checks` and one line of the protocol still had the old mark (mended in `05b2d87`) |
+| `737b0e5` | The second checker's mended relays, and the cases that its older clauses gained for amendments, transfers and releases, read by a second reader | As strict as before. The relays cut the same links, and the new cases arise in none of the older profiles |
