@@ -1,4 +1,4 @@
-# Who leads the log: the `f + 1` nearest replicas, in rotation
+# Who leads the log: the `f + 1` nearest replicas, in rotation, proposing early
 
 ## The problem
 
@@ -38,8 +38,8 @@ disk can sync builds a queue, where a rotating leader simply slows down. And a l
 against one when an entry is overdue. But replicas' queues differ in honest ways (a copy that one found stale and another did not), and a
 liar can fill its blocks with junk, which no voter can tell from overload. When leaders rotate, nothing needs detecting.
 
-**Pipelined hand-offs** (`handoff`) gained nothing with four leaders (446 against 429), and about 15 ms with two. A leader that votes before
-its parent is notarised trusts the leader before it, so with two leaders a liar could spoil every honest leader's block.
+**Early proposals** (`handoff`) gained nothing with four leaders (446 against 429), and about 15 ms with two. We dropped them, which was
+a mistake: that host was too noisy, and a median hides what they do for the slowest requests. [They won later](#again-on-the-byte-budget).
 
 ## The choice
 
@@ -72,8 +72,44 @@ skipped; the miss is the first second. We did not split that between its timeout
 [Later runs, at `a2cc236`](27-real-machines.md#on-the-byte-budget), show that one run says little about thin links: at 20 Mbit/s the
 worst 5 s ranged from 2,115 to 5,460 ms.
 
-On the byte budget, a paused eastern leader still gave 962 ms (`cf7df24`). A leader timeout of 200 ms gave 902, which is no clear gain in one run each, so we kept 350. With it the slowest request
-was planned after 372 ms, so the rest of its wait came afterwards. We take that to be the eastern signers moving to another replica. Once they have moved, waits stay near 680 ms, because every quorum then spans the longest links.
+## Again, on the byte budget
+
+With the budget that `genesis assemble` derives for 100 Mbit/s and an MTU of 1,500 bytes, plain rotation gave 571 ms against a target of 480. The leaders' blocks were 125 and 160 ms apart.
+The slowest request just misses the western leader's block, and the eastern leader cannot propose until a quorum has voted on that. In a ceremony each block also holds
+all the dealings that its leader has earned since its last turn, and takes 100 ms longer to reach the signers. Both costs shrink if blocks come more often.
+
+We built the rivals again in `cf28d75`, where `BULLETIN_TRIAL` chooses, and ran them in turn on [75 machines](35-four-regions.md) with that MTU. In the sweep
+[the one ledger's link overflowed](35-four-regions.md#where-the-misses-come-from), whoever led the log, so the table also gives the slowest wait before the rotation and in the ceremony. Cells are ms, and each is one run.
+
+| | Before the rotation | In the ceremony | Worst 5 s p99 | The eastern replica is paused | It proposes only empty blocks |
+|---|---|---|---|---|---|
+| rotation | 467 | 577 | 571 | 979, at `fe0fad2` with a large MTU | not run |
+| rotation, and the first leader proposes early (`early=1`) | 472 | 539 | 579 | 905 | not run |
+| **rotation, and both do** (`early=2,pace=50`) | 458 | 485 | 613 | 942, and then about 720 | **766** |
+| a standing leader (`term=1000,overdue=1000`) | 451 | 501 | 551 | not run | not run |
+| the same, pipelined (`ahead=2,pace=85`) | 390 | 429 | 484 | **the log stopped for good**; 1,379, and then about 600 | **2,859**, with `term=100` |
+
+The runs with a paused replica had a leader's timeout of 200 ms, but for the last, which had 250. Its peak was in the sweep, and its first seconds had 873 ms.
+
+**The standing leader is the quickest while all is well, by about 60 ms, and we still removed it** (`43bae23`). It needs a way to detect a censor. Ours had each voter refuse
+a block once one entry had been first in its queue for a second.
+
+- A censor then costs that second and a failed view in each of its terms. Waits were 1.6 to 2.9 s, with terms that we had shortened so that it would come back within a run. Under rotation the other leader's next block has the entry.
+- In one run with the eastern replica paused, the detector itself stopped the log. The timeouts had grown, so by each new term's first block an entry was overdue again, and a voter refused the honest leader's block every time.
+  That flaw could be mended, but it shows what the rule is: a way for a voter's queue to depose an honest leader.
+- Outsiders can steer that queue. Whoever writes an entry only to two replicas that do not lead can make them refuse, for the price of one withdrawal. We did not run that. The cure is to forward overdue entries to the leader, which is one more mechanism.
+- A standing leader needs the whole budget, so each of two leaders had a bucket for all of it, and a change of leader overdraws the links. A shared bucket [lost earlier](14-log-flow-control.md).
+
+**Early proposals get about half of that gain, and detect nothing.** A leader proposes 50 ms after it has seen the block before, without waiting for the votes on it. Blocks are then about 92 ms apart.
+With a large MTU the worst 5 s were [437, 491, 464 and 453 ms](../docs/performance.md#a-machine-for-each-node), on a budget fifteen times smaller than the one that had given 474 to 496.
+
+A leader that proposes early trusts the one before it. A liar that shows its block only to the next leader makes that one build on a block that will fail, and so could spoil every honest block. We therefore
+propose early only when no view has failed for 64 views. A liar can turn the gain off, and can spoil one block in 64 views. The test in `networks.rs` plays that attack, and without the rule the log stopped.
+
+**The price is in fees.** With `batch_interval_ms` at 25 each block is a payout, so there are about 10.8 payouts a second where there were 7.3, and the overhead for each withdrawal rises in proportion. On Bitcoin, where
+a batch lasts 10 s, neither the gain nor the price matters. Slow disks [may pay too](35-four-regions.md#where-the-misses-come-from).
+
+We also cut the leader's timeout from 350 to 250 ms, the longest round trip that the preset is meant for. A failed leader costs that timeout twice, before the engine begins to skip its turns.
 
 ## A leader that stamps its block ahead
 
@@ -86,6 +122,6 @@ every ceremony's deadline at twice the speed. Closing the batch at once would le
 
 ## Does it still stand?
 
-Yes, although it misses three of its seven targets above. If a quorum's clocks jump a year ahead, accepted withdrawals are still planned,
+Yes, although [a failed leader still misses its target](35-four-regions.md#where-the-misses-come-from). If a quorum's clocks jump a year ahead, accepted withdrawals are still planned,
 but every new request is expired and no ceremony's deadline passes until real time catches up. We accept that, because a clock that could go
 back would let an expired request be paid.

@@ -103,7 +103,7 @@ power cuts missed the sweeps.
 ## On the byte budget
 
 We measured again at `fe0fad2`, after the log had been given [a budget and paced feeds](14-log-flow-control.md#pacing-on-real-machines), and the client had begun to
-[call every gateway at once](23-client-and-overload.md). The benchmark now had a machine of its own. [docs/performance.md](../docs/performance.md#a-machine-for-each-node) has every run.
+[call every gateway at once](23-client-and-overload.md). The benchmark now had a machine of its own. [Later runs](35-four-regions.md) have replaced these in the documents.
 The two series ran on different machines and not in turn, so small differences mean little.
 
 | | Target | `a2cc236` | `fe0fad2` |

@@ -25,7 +25,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 12 | [The log's engine](12-log-engine.md) | The log runs on `commonware` simplex, with a flat file for its history. |
 | 13 | [The log's clients](13-log-clients.md) | Writers, readers and returning replicas believe no single replica. |
 | 14 | [Flow control on the log](14-log-flow-control.md) | The log has a fixed budget of bytes, shared fairly among leaders, members and requests. A window that adapted lost, since anyone could steer it. |
-| 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation. |
+| 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation, and propose early. A standing leader was quicker, but lost to a censor. |
 | 16 | [The anchor and restarts](16-anchor-and-restarts.md) | A signer syncs one hash before it signs, and syncs no snapshot. |
 | 17 | [Trusting a snapshot](17-trusting-a-snapshot.md) | A wiped node believes only a snapshot that the committee in charge signed on the log, and a signer signs its own. |
 | 18 | [What a peer may ask](18-what-a-peer-may-ask.md) | A peer may ask a signer for only as much work as the log has planned. |
@@ -45,6 +45,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. |
 | 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. |
 | 34 | [Pinning the rules](34-pinning-the-rules.md) | The recording has a digest of every history that the state machine's tests play, and mutants show what it misses. |
+| 35 | [Four regions](35-four-regions.md) | We measure on the budget that founders get, trace each miss to its cause, and tune nothing for the benchmark's one ledger. |
 | 36 | [Volumes](36-volumes.md) | A vote ends the log's bulletin and opens another, with other replicas, parameters or rules, so consensus never has to change its members. |
 | 37 | [Upgrades, and ten years in one run](37-upgrades-and-the-decade.md) | A process that needs rules that it lacks replaces itself with the release that has them, and custodians rehearse that before they vote. |
 | 38 | [Archives and pruning](38-archives-and-pruning.md) | Finished volumes go to a folder that every reader prefers, and only a replica's own operator prunes, with that folder in reach. |

@@ -331,6 +331,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `2872738` | The attack with free places, at a replica and at a gateway; then the log's, the follower's and the gateway's tests | Both attacks **worked** on the code before, and neither does now. The other tests passed |
 | `04a4b9d` | The greedy profile, seed 1 with one handover, on four busy vCPUs | Passed, with a worst 5 s p99 of 5,830 ms |
 | before `04a4b9d` | 28 runs of steady load and overload on an idle host | All kept every promise. The steady rate and [the worst second](23-client-and-overload.md#why-the-seconds-are-uneven) **missed** their targets |
+| `cf28d75` to `d9ec6fa` | About 60 handovers with a machine for each node, with faults, thin links and 128 signers; a leader that shows its blocks only to the next | No run that finished broke a promise or refused a request. The trial of a standing leader **stopped the log** once, and [was removed](15-leading-the-log.md#again-on-the-byte-budget). The new test **failed** without the rule that it guards. [Several waits miss their targets](35-four-regions.md) |
 | `a65bff3` | A second reader's 600 random histories with prices on: tiny, late and memoless deposits, transfers, releases of many and three handovers, half of them with jumps in fees | Every epoch retired, no withdrawal was stopped, and no young credit was available. Two with a reserve of under 0.001 BTC left a crumb, and 30 wrote released dust off an overdrawn reserve. In a steady market 63 of 300 ended poorer than a twin with no deposits, by at most a sixth of what was still held |
 | `3b9c949` | The log's tests | One **failed**, since the line that it reads in a replica's log had changed. The line is as it was again (`d2affaf`) |
 | `b1044ce` | Random histories with amendments: 1,500 with flat fees at `d4c9872`, and 1,000 that also amend prices and limits | The first passed. Of the second kind 21 in 600 **failed** the check that no write-off overdraws the reserve, which assumes that every coin has prepaid today's prices. It now excepts amended histories with prices on, SECURITY.md says so, and all passed |
