@@ -138,7 +138,7 @@ effect.
 ### Measurements
 
 We ran `custody bench handover --absent N` at `a2cc236`, on an otherwise idle machine with 32 vCPUs of AMD EPYC, without AVX-512 IFMA. All
-were correct and refused nothing. Each row meets its targets, but most are [single runs](../docs/performance.md#on-one-host-without-ifma).
+were correct and refused nothing. Each row meets its targets, but most are [single runs](26-measuring-waits.md#earlier-series-on-one-host).
 
 | Absent | Key generation, s | Target | Worst 5 s p99, ms (target 300) |
 |---|---|---|---|

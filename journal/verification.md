@@ -318,7 +318,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `4ac3118` | The same after one more change to the rules, at load averages of 160 to 260, without 43-of-64 | The default profile, `lean`, `priced` and the interface passed. `hostile` was **cut short** before it was judged, and was not run again. Its log had **stood still for 147 s** from the moment of the split, and then everything settled. No replica answered even itself or our own calls, which all pass the checker's relays. So the likely cause is the relays' search of `/proc` on the crowded host, but **that is not shown** |
 | `e2ab960` | `lab/outside/run --tamper --profile hostile` once more, on an idle host, to see whether that stall was the system's | All 73 clauses and their tamperings passed. That fits the relays as the cause, but does not prove it |
 | `fe0fad2` | The greedy profile on an idle host: seeds 1 to 3, four runs of its parts, and seven controls | All passed. The worst 5 s p99 **missed** its target, at 2.8 to 5.2 s against 0.45. One control had [a wait of 12 s that is **not explained**](30-greedy-parties.md#with-the-smaller-budget) |
-| `7ebe2eb`, `fe0fad2` | The default handover on one host, three pairs | All were correct, and nothing was refused. The waits' ranges overlap, and [overhead **rose** in every pair](../docs/performance.md#on-one-host-without-ifma) |
+| `7ebe2eb`, `fe0fad2` | The default handover on one host, three pairs | All were correct, and nothing was refused. The waits' ranges overlap, and [overhead **rose** in every pair](26-measuring-waits.md#earlier-series-on-one-host) |
 | `fe0fad2` | `bench vault --reserve-btc 10`, five seeds: `year`, `quarter`, `hostile-clients`, `outbid` and the nine of `fee-market` | All were correct, and no honest request was refused or late. The table is as it was at `2605581`. It was not run again after the rules changed in `4ac3118` |
 | `fe0fad2` | 19 handovers with a machine for each node in four regions: delays, floods, thin links, and a paused or killed replica, gateway or payout lead | No promise was broken, and nothing was refused. Six [**missed** their target for the wait](27-real-machines.md#on-the-byte-budget). One signer's machine was lost before the last, and we do not know why. A twentieth run, at 20 Mbit/s without that signer, **timed out** after 150 s of founding and funding, and was not repeated |
 | `e2ab960` | `.ci/run`, whole, on 32 vCPUs with most dependencies already built | All passed, in 25 minutes. An earlier run at `ca1c316` had failed on thin-links seed 195 and on the greedy campaign, both of which have rows above |
@@ -359,3 +359,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `737b0e5` | `hostile` with relays that need no lookup for a neutral node, and make one for all links that wait | With 2 s added to each lookup, the old relays stopped the log in the same way, and the new ones did not. Without that delay, all 73 clauses and their tamperings passed |
 | `71b9805` | A second reader read the longer mark and the audit's check of a parent | Both are sound, but `lab/gateway-checks` and one line of the protocol still had the old mark (mended in `05b2d87`) |
 | `737b0e5` | The second checker's mended relays, and the cases that its older clauses gained for amendments, transfers and releases, read by a second reader | As strict as before. The relays cut the same links, and the new cases arise in none of the older profiles |
+| `d9ec6fa` | 15 runs of `custody bench handover`, in turn with 10 of `7ebe2eb` and 3 of `0d1fd4a`, and seeds 1 to 3 of the greedy profile with their controls, on 32 idle vCPUs without IFMA | All kept every promise, and nothing was refused. Overhead, 128 signers, the log's bytes and the waits among greedy parties [**miss** their targets](../docs/performance.md#on-one-host-without-ifma) |
