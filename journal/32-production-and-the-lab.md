@@ -46,5 +46,6 @@ the rest went with the URL parser's Unicode tables, since host names are ASCII, 
 Yes, with these limits.
 
 - Chaos and the benchmarks run the lab's binary. It has the same code for every node, but it is not the same file.
+- Production is larger than we wanted. It had 26,077 lines before amendments, archives, transfers, the brake and proofs, against a target of 25,000, and has 29,682 with them.
 - Test hooks still lie in production's sources, behind their features: `signer/src/misbehave` is the largest.
 - Several dependencies come in two versions, mostly through `commonware` and `age`. We allow that, since they are not ours to remove.

@@ -40,8 +40,10 @@ retransmits 40 to 180 packets a second. A payout needs an answer from every one 
 payouts wait behind it. The worst 5 s is the unluckiest of about a hundred such draws. At 100 Mbit/s the same thing made the peak of 728 ms. [Pacing the sweep](21-nonces-and-priorities.md#pacing-the-sweep-on-thin-links) gained nothing while
 the log's blocks hid this, and we have not tried it again.
 
-**Slow disks got worse.** At 500 operations a second the worst 5 s were 766 ms, where they had been 588. Waits were as long before the rotation, and blocks were no more frequent than with a dead leader. We suspect that early proposals make
-more syncs than such a disk can take, but we did not trace it, and five signers' machines had been lost in that run.
+**Slow disks got worse.** At 500 operations a second the worst 5 s were 766 ms, where they had been 588. Waits were as long before the rotation, and blocks were no more frequent than with a dead leader. Five signers' machines had been lost in that run,
+so we ran the final code and `bc88275` one after the other, on the same machines and with none lost. They gave 711 and 588 ms, with medians of 516 and 436. In both, every replica wrote 496 to 502 times a second, so its disk was
+the limit throughout. Early proposals are the likely difference: they keep more blocks under way, whose syncs queue for the same disk. That is one pair of runs, and other changes lie between the two commits.
+We keep early proposals, and replicas need disks that take well over 500 writes a second.
 
 **A paused payout lead now meets its target, with no change to the signer.** The western lead's session stalls on the paused member for 260 ms, and its second session takes 110. We do not know why an earlier run took 923 ms.
 
