@@ -84,7 +84,7 @@ starts it again is left with no signer.
 | Option | |
 |---|---|
 | *Weighed:* a longer wait again | No length is enough, and an operator who starts a second node by mistake would wait as long to be told |
-| *Weighed:* no idle class | It is what lets a payout take the processor from the sweep at once |
+| *Weighed:* no idle class | It is what lets a payout take the processor from the sweep at once. It [has since gone](bugs/35-starved-handover.md) |
 | *Weighed:* a file table of their own for the idle threads | The ports would go with the other threads. But workers wake the runtime through a file descriptor, and it takes `unsafe` |
 | *Weighed:* the holder's pid in the lock file | A wipe deletes that file, and the ports are still taken |
 | **Built:** wait while any process of this program is dying | Linux shows one as a zombie that still has threads. It serves the lock and the ports alike, and a live holder is reported as soon as no node on the host is dying |

@@ -162,5 +162,6 @@ Whether that sweep still takes no more than 16.7 s has not been measured on an i
 
 ## Does it still stand?
 
-Yes, but we chose the stockpile and the idle class when a signature cost over 3 ms, and it [now costs 0.5](02-curve-arithmetic.md). We have
-not yet measured whether they still earn their lines, on one host or with a machine for each node.
+The idle class does not: it [let a busy host stall a handover](bugs/35-starved-handover.md), and every background thread now runs five nice levels down.
+The stockpile does, but we chose it when a signature cost over 3 ms, and it [now costs 0.5](02-curve-arithmetic.md). We have
+not yet measured whether it still earns its lines, on one host or with a machine for each node.

@@ -74,6 +74,7 @@ In the second it ran at ordinary priority, with `--busy-threads 32`.
 
 We chose B. The gate about halves the p99 in the first table. Low priority gains nothing there, but on an overloaded host it gave the lower
 p99 in each of three rounds, at the price of a sweep up to eight times as long. A payout's wait matters most.
+The lowest priority later [stalled handovers](bugs/35-starved-handover.md), and those threads now run only five nice levels down.
 
 On an idle EPYC at `d30f084`, the slowest sweep took 0.20, 0.18 and 0.21 s, and the payouts' p99 was 9.7, 6.8 and 9.9 ms. **But payouts that
 were due during a sweep missed the target,** at 62, 49 and 52 ms. We left that, since the benchmark offers 40,000 inputs in one instant,

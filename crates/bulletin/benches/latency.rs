@@ -198,7 +198,7 @@ async fn saturated() {
             }
         });
     }
-    bench.measure("130 readers, 50/s, all cores busy at nice 19", LIGHT).await;
+    bench.measure("130 readers, 50/s, all cores busy at low priority", LIGHT).await;
     SPINNING.store(false, Ordering::Relaxed);
 }
 

@@ -14,15 +14,12 @@ use tokio::{
 use super::{Error, QUEUED_INPUTS, Shell, gauges, ledger, links::Links, public, workers::Workers};
 use crate::{Config, Signer, checkup::Health};
 
-/// Reading the ledger's blocks and a sweep's messages must yield to payouts, and still outrun the sweep's arithmetic.
-const READER_NICENESS: i32 = 10;
-
 /// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
 /// Its data folder stays locked until the process ends.
 pub fn run(config: &Config, file: &Path) -> Result<(), Error> {
     let aside = Builder::new_multi_thread().worker_threads(1).thread_name("aside").enable_all().build()?;
     let reader = (Builder::new_multi_thread().worker_threads(1).thread_name("reader").enable_all())
-        .on_thread_start(|| service::set_thread_niceness(READER_NICENESS))
+        .on_thread_start(service::lower_thread_priority)
         .build()?;
     let main = Builder::new_current_thread().enable_all().build()?;
     let outcome = main.block_on(async {

@@ -70,6 +70,33 @@ async fn a_core_dump_of_a_signer_would_hold_no_memory() -> Result<()> {
     Ok(())
 }
 
+/// Beside ordinary work, a thread of the idle class or at nice 19 gets next to no time, and a handover waits for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_thread_of_any_node_can_be_starved_by_ordinary_work() -> Result<()> {
+    // The policy and the nice value are fields 41 and 19, and the thread's name is the second.
+    let scheduling = |stat: &str| -> Option<(u32, i32)> {
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        Some((fields.get(38)?.parse().ok()?, fields.get(16)?.parse().ok()?))
+    };
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let mut lowered = 0;
+    for node in [Role::Ledger, Role::Bulletin, Role::Signer, Role::Gateway]
+        .iter()
+        .flat_map(|it| devnet.with_role(*it))
+    {
+        let pid = devnet.pid(&node.name).context("the node runs")?.as_raw_nonzero();
+        let usual = scheduling(&fs::read_to_string(format!("/proc/{pid}/stat"))?).context("its status")?;
+        for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+            let Ok(stat) = fs::read_to_string(thread?.path().join("stat")) else { continue };
+            let (policy, nice) = scheduling(&stat).context("a thread's status")?;
+            assert!(policy == usual.0 && nice <= usual.1 + 5, "{} can starve: {stat}", node.name);
+            lowered += usize::from(nice > usual.1 || nice == 19);
+        }
+    }
+    assert!(lowered > 0, "no background thread was looked at");
+    Ok(())
+}
+
 /// With escape codes, an error could wipe its own line and show a motion or an address instead.
 #[test]
 fn a_hostile_file_cannot_write_on_the_terminal_through_an_error() {

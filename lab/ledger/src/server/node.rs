@@ -36,7 +36,7 @@ pub struct Node {
     record_syncer: Syncer,
     /// Whoever holds this is the only one who changes the chain.
     chain: Queue<ChainFile>,
-    /// Low-priority threads. They take no lock, so starving them holds up no one else.
+    /// Low-priority threads. They take no lock, so their slowness holds up no one else.
     background: rayon::ThreadPool,
     /// Held while a sweep is judged, so that copies of one sweep that come at once are verified once.
     txid_locks: Vec<Queue<()>>,

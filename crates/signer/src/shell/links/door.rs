@@ -17,8 +17,6 @@ use crate::{Input, checkup};
 /// For strangers, and as many again for our peers' addresses, so that no crowd of strangers can end a peer's handshake.
 /// None counts as in use, so a newcomer always gets in: the oldest from the busiest address gives way.
 const MAX_HANDSHAKES: usize = if cfg!(test) { 64 } else { 512 };
-/// A flood yields to payouts, but a sweep does not hold up new links.
-const NICENESS: i32 = 10;
 /// What a new link takes from its peer's allowance. It wakes every duty, and makes us dial that peer at once.
 const LINK_PRICE: f64 = 16.0;
 
@@ -30,7 +28,7 @@ pub(super) fn open(listener: TcpListener, shared: Arc<Shared>) -> io::Result<()>
         TcpListener::from_std(listener)?
     };
     let serve = async move {
-        service::set_thread_niceness(NICENESS);
+        service::lower_thread_priority();
         tokio::select! {
             () = listen(listener, &shared) => {}
             () = shared.inputs.closed() => {}

@@ -46,7 +46,7 @@ pub struct Plan {
     /// Clients that wait for each block and fetch it.
     #[arg(long, default_value_t = 64)]
     watchers: u32,
-    /// Threads that spin at the lowest priority, as signers do during a sweep.
+    /// Threads that spin at low priority, as signers do during a sweep.
     #[arg(long, default_value_t = 0)]
     busy_threads: u32,
 }
