@@ -1,5 +1,6 @@
 //! Replicas as real processes, with real sockets and disks.
 
+mod host;
 pub mod relay;
 
 use std::{
@@ -36,6 +37,8 @@ pub struct Testnet {
     pub cluster: Cluster,
     pub setups: Vec<Setup>,
     processes: Vec<Option<Child>>,
+    /// What each process gets beside the test's own.
+    environment: Vec<(&'static str, PathBuf)>,
     folder: TempDir,
     ports: Ports,
 }
@@ -58,7 +61,14 @@ impl Testnet {
             replicas: (0..replicas).map(info).collect(),
             bytes_per_s: BYTES_PER_S,
         };
-        let mut net = Self { cluster, setups: Vec::new(), processes: Vec::new(), folder, ports };
+        let mut net = Self {
+            cluster,
+            setups: Vec::new(),
+            processes: Vec::new(),
+            environment: Vec::new(),
+            folder,
+            ports,
+        };
         keys.iter().for_each(|key| net.add_process(key.to_bytes()));
         net
     }
@@ -97,6 +107,7 @@ impl Testnet {
         fs::write(&file, serde_json::to_vec(&self.setups[index]).unwrap()).unwrap();
         let log = File::options().create(true).append(true).open(self.path(&format!("log-{index}"))).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_open-replica"));
+        command.envs(self.environment.clone()).env("CLOCK_FILE", self.clock_file(index));
         self.processes[index] = Some(command.arg(file).stdin(Stdio::piped()).stderr(log).spawn().unwrap());
     }
 

@@ -1,0 +1,33 @@
+//! Accidents on the replicas' hosts.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::{
+    load::{Load, until_voting},
+    testnet::Testnet,
+};
+
+async fn start(net: &mut Testnet) -> Load {
+    net.start_all();
+    for index in net.running() {
+        until_voting(net, index, 1).await;
+    }
+    Load::start(&net.cluster).await
+}
+
+/// No two clocks are ever wrong together.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_vote_again_once_their_clocks_are_put_right() {
+    let mut net = Testnet::new(4).on_faulty_hosts();
+    let load = start(&mut net).await;
+    for index in 0..4 {
+        net.set_clock(index, 3_600);
+        sleep(Duration::from_secs(1)).await;
+        load.flows(10).await;
+        net.set_clock(index, 0);
+        load.flows(10).await;
+    }
+    load.check(&net).await;
+}

@@ -1,0 +1,33 @@
+//! Faults of a replica's host. They are played inside the C library, so they reach every crate, and need no root.
+
+use std::{
+    fs,
+    io::Write,
+    path::PathBuf,
+    process::{Command, Stdio},
+};
+
+use super::Testnet;
+
+impl Testnet {
+    /// The processes that start from now on run with `host.c`.
+    pub fn on_faulty_hosts(mut self) -> Self {
+        let library = self.path("host.so");
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-x", "c", "-", "-ldl", "-o"]).arg(&library);
+        let mut compiler = compiler.stdin(Stdio::piped()).spawn().unwrap();
+        compiler.stdin.take().unwrap().write_all(include_bytes!("host.c")).unwrap();
+        assert!(compiler.wait().unwrap().success());
+        self.environment.push(("LD_PRELOAD", library));
+        self
+    }
+
+    /// Sets the system's clock ahead of the true time, for this running replica.
+    pub fn set_clock(&self, index: usize, ahead_s: u64) {
+        fs::File::create(self.clock_file(index)).unwrap().set_len(ahead_s).unwrap();
+    }
+
+    pub(super) fn clock_file(&self, index: usize) -> PathBuf {
+        self.path(&format!("clock-{index}"))
+    }
+}
