@@ -31,3 +31,26 @@ async fn replicas_vote_again_once_their_clocks_are_put_right() {
     }
     load.check(&net).await;
 }
+
+/// Each replica keeps asking its mirrors for blocks, and here one of its peers has such a name too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn names_whose_lookups_never_end_hold_up_no_entry() {
+    let mut net = Testnet::new(4).on_faulty_hosts();
+    let load = start(&mut net).await;
+    for setup in &mut net.setups[..3] {
+        setup.cluster.mirrors = (0..16).map(|number| format!("mirror-{number}.dead:7000")).collect();
+        let replica = &mut setup.cluster.replicas[3];
+        (replica.peer_address, replica.client_address) = ("b3.dead:7000".into(), "b3.dead:7001".into());
+    }
+    for index in 0..3 {
+        net.kill(index);
+        net.start(index);
+        until_voting(&net, index, 2).await;
+    }
+    net.kill(3);
+    for _ in 0..10 {
+        sleep(Duration::from_secs(1)).await;
+        load.flows(10).await;
+    }
+    load.check(&net).await;
+}

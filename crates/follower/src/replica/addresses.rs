@@ -11,7 +11,7 @@ use std::{
 
 use federation::State;
 use futures::future::join_all;
-use tokio::{net::lookup_host, sync::watch, time::timeout};
+use tokio::{sync::watch, time::timeout};
 
 use crate::Federation;
 
@@ -36,8 +36,9 @@ pub(super) async fn keep_current(
             let members = state.serving_committees().flat_map(|committee| &committee.members);
             hosts.extend(members.map(|card| card.endpoint.clone()));
         }
-        let found = join_all(hosts.into_iter().map(|host| timeout(LOOK_UP_TIMEOUT, lookup_host(host)))).await;
-        let found = found.into_iter().flatten().flatten().flat_map(|all| all.take(ADDRESSES_PER_HOST));
+        let found = join_all(hosts.iter().map(|host| timeout(LOOK_UP_TIMEOUT, service::look_up(host)))).await;
+        let found =
+            found.into_iter().flatten().flatten().flat_map(|all| all.into_iter().take(ADDRESSES_PER_HOST));
         let addresses = found.map(|address| address.ip()).chain(others.iter().copied());
         known.send_replace(addresses.map(service::network).collect());
         let _ = timeout(LOOK_UP_EVERY, federation.volume_after(&volume)).await;

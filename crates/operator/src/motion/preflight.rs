@@ -8,7 +8,7 @@ use federation::governance::{Action, Motion};
 use federation::{Amendment, Card, Rules, State, genesis::Replica};
 use follower::replica::Health;
 use futures::future::join_all;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 
 use crate::checks::Checks;
 use crate::log::Log;
@@ -121,7 +121,7 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
     let copied = cluster.height_of(&replica).await.unwrap_or(0);
     ensure!(copied >= needed, "it is still copying the log, at block {copied} of this volume's {needed}");
     let peer_port =
-        async { anyhow::Ok(timeout(CONNECT_TIMEOUT, TcpStream::connect(&card.peer_address)).await??) };
+        async { anyhow::Ok(timeout(CONNECT_TIMEOUT, service::connect(&card.peer_address)).await??) };
     peer_port.await.with_context(|| format!("its peer address, {}", card.peer_address))?;
     let Health { position, next_release } = serde_json::from_slice(&cluster.health_of(&replica).await?)?;
     ensure!(

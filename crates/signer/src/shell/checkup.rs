@@ -47,7 +47,7 @@ impl Health {
 pub async fn call(card: &Card) -> io::Result<Health> {
     let challenge: [u8; 32] = rand::random();
     let exchange = async {
-        let (mut socket, mut answer) = (TcpStream::connect(&card.endpoint).await?, Vec::new());
+        let (mut socket, mut answer) = (service::connect(&card.endpoint).await?, Vec::new());
         socket.write_all(&[&[OPENING][..], &challenge].concat()).await?;
         socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await.map(|_| answer)
     };

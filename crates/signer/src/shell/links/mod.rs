@@ -162,7 +162,7 @@ impl Shared {
             let (woken, began) = (is_back.notified(), Instant::now());
             let dial = async {
                 let socket =
-                    timeout(CONNECT_TIMEOUT + REDIAL.pause(failures, seed), TcpStream::connect(&endpoint))
+                    timeout(CONNECT_TIMEOUT + REDIAL.pause(failures, seed), service::connect(&endpoint))
                         .await??;
                 self.table().note_address(&peer, true, socket.peer_addr()?.ip());
                 timeout(HANDSHAKE_TIMEOUT, self.credentials.dial(tuned(socket)?, peer, lane)).await?
