@@ -1,6 +1,6 @@
 //! An operator's vote to pause. It goes straight to the replicas, so it needs neither a gateway nor a running signer.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use federation::{Key, Statement};
 use gateway::api::Pause;
 use keys::SignerKeys;
@@ -16,9 +16,17 @@ pub async fn vote(log: &mut Log, keys: &SignerKeys, pause: bool) -> Result<Pause
     ensure!(is_member, "only members of the active committee vote, and this signer is not one");
 
     let vote = Statement::Pause { position: log.state().position(), pause };
-    let position = log.append(vote.seal(log.state(), &keys.identity)).await??;
+    // Replicas also refuse a vote that has been counted, so only the log can say how it stands.
+    let appended = log.append(vote.seal(log.state(), &keys.identity)).await?;
+    let position = match appended {
+        Ok(position) => position,
+        Err(_) => log.head().await?,
+    };
     log.read_to(position).await?;
     let stands = log.state().pause_voters().any(|card| card.identity == identity);
-    ensure!(stands == pause, "the log has moved on, and did not count the vote; run this again");
+    if stands != pause {
+        appended?;
+        bail!("the log has moved on, and did not count the vote; run this again");
+    }
     Ok(Pause::of(log.state()))
 }

@@ -9,6 +9,7 @@ mod audit;
 mod dissent;
 mod forger;
 mod forks;
+mod late_answers;
 mod member;
 mod restart;
 mod site;

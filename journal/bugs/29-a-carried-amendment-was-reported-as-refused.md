@@ -1,0 +1,19 @@
+# 29. A carried amendment was reported as refused, and an eviction is not shown
+
+**Status:** partly fixed
+
+**How it showed.** A test of the audit failed now and then with "the entry can no longer have any effect", for a motion that had been carried. `custody pause` would have given the same error for a vote that had been counted.
+Apart from that, three simulator seeds (1003843, 1003908 and 1002576) had an evicted payout that was not shown as evicted.
+
+**Cause.** When a volume ends, the writer sends what is still open to the next one too. Replicas refuse an entry that has had its effect, and that refusal could arrive before the old volume's "final".
+
+**Fix.** A refusal by the next volume waits for the old one's answer. If none comes in 5 s, because those replicas are gone, the error says that the entry may be in the old volume.
+No caller takes a refusal to mean "had no effect": `pause` now reads the log after one, as `motion submit` and the gateway did already.
+
+**Tests.** `a_carried_amendment_is_not_reported_as_refused` holds the old answer back for 1.5 s, and `a_writer_that_never_hears_from_the_old_volume_says_that_the_entry_may_be_there` for ever.
+
+**Cost.** A true refusal at a change of volume can come 5 s later.
+
+**What failed.** The trial gave a plain refusal after its wait, which is still a wrong answer.
+
+**Still open.** An evicted payout is sometimes not shown as evicted.
