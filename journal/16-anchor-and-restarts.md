@@ -99,6 +99,5 @@ vCPUs, three times for each cell.
 
 ## Does it still stand?
 
-Yes, but the wait for a predecessor has weaknesses. It is silent and has no bound, so a process that is stuck on a dead disk turns a clear
-refusal into a hang. It cannot see a predecessor in another container, or one whose main thread has not run since the kill. No test has a
-real dying process, as that takes an overloaded host.
+Yes, but the wait for a predecessor has changed. It was silent, had no bound, and took any dying process of this program for the holder, which was
+[bug 42](bugs/42-a-node-that-cannot-start-does-not-say-why.md). It still cannot see a predecessor in another container, or one whose main thread has not run since the kill.

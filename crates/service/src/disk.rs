@@ -5,7 +5,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::{explain, predecessor::outwait};
+use crate::{
+    explain,
+    predecessor::{Held, outwait},
+};
 
 /// A predecessor that was asked to stop may need this long to put its affairs in order.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
@@ -28,8 +31,9 @@ impl DataDir {
     fn try_lock(path: &Path) -> io::Result<Self> {
         fs::create_dir_all(path)?;
         sync_folder(folder_of(path))?;
-        let lock = File::create(path.join("lock"))?;
-        outwait(LOCK_PATIENCE, io::ErrorKind::ResourceBusy, || match lock.try_lock() {
+        let name = path.join("lock");
+        let lock = File::create(&name)?;
+        outwait(Held::File(&name), LOCK_PATIENCE, io::ErrorKind::ResourceBusy, || match lock.try_lock() {
             Ok(()) => Ok(()),
             Err(TryLockError::WouldBlock) => {
                 Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is in use by another running node"))

@@ -10,7 +10,10 @@ use rand::Rng;
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
 
-use crate::{explain, predecessor::outwait};
+use crate::{
+    explain,
+    predecessor::{Held, outwait},
+};
 
 /// Above the ports that people pick by hand, and below those that a kernel usually gives to outgoing connections.
 const RESERVABLE: Range<u16> = 10_240..32_768;
@@ -22,7 +25,8 @@ const ATTEMPTS: u32 = 1_000;
 /// Listens on `address`, also straight after a predecessor was killed there. Accepted connections inherit
 /// `TCP_NODELAY`. Must be called inside a Tokio runtime.
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = outwait(Duration::ZERO, io::ErrorKind::AddrInUse, || listen(address));
+    let socket =
+        outwait(Held::Port(address.port()), Duration::ZERO, io::ErrorKind::AddrInUse, || listen(address));
     let socket = socket.map_err(|error| match error.kind() {
         io::ErrorKind::AddrInUse => io::Error::new(
             error.kind(),

@@ -1,105 +1,84 @@
 //! Waiting for a killed node to let go of its folder and its ports.
 //!
-//! A process keeps them until its last thread has ended, and a thread must run in order to end. On a busy host one of
-//! [the lowest priority](crate::lower_thread_priority) can wait minutes for that, so no fixed patience is enough.
+//! A process keeps them until its last thread has ended, and a thread that is writing to a busy disk can take long to end.
 
 use std::{
     fs, io,
+    path::{Path, PathBuf},
     thread::sleep,
     time::{Duration, Instant},
 };
 
 const PAUSE: Duration = Duration::from_millis(50);
-/// Reading every process's status takes processor time, which is just what a dying one lacks.
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A process that takes longer to die is stuck, and needs an operator.
+const LONGEST_DEATH: Duration = Duration::from_mins(2);
 
-/// Repeats `attempt` while it fails as `busy`: for `patience`, and then for as long as any node is dying.
-pub(crate) fn outwait<T>(
-    patience: Duration,
-    busy: io::ErrorKind,
-    attempt: impl FnMut() -> io::Result<T>,
-) -> io::Result<T> {
-    repeat(patience, busy, attempt, is_any_node_dying)
+/// What another process may still have open.
+#[derive(Clone, Copy)]
+pub(crate) enum Held<'a> {
+    File(&'a Path),
+    Port(u16),
 }
 
-fn repeat<T>(
+/// Repeats `attempt` while it fails as `busy`: for `patience`, and longer if the holder is dying.
+pub(crate) fn outwait<T>(
+    held: Held,
     patience: Duration,
     busy: io::ErrorKind,
     mut attempt: impl FnMut() -> io::Result<T>,
-    mut is_any_dying: impl FnMut() -> bool,
 ) -> io::Result<T> {
-    let mut look_at = Instant::now() + patience;
-    loop {
-        match attempt() {
-            Err(error) if error.kind() == busy => {}
-            outcome => return outcome,
-        }
-        if Instant::now() >= look_at {
-            if !is_any_dying() {
-                // It may have ended just now.
-                return attempt();
+    let mut try_for = |span: Duration| {
+        let end = Instant::now() + span;
+        loop {
+            match attempt() {
+                Err(error) if error.kind() == busy && Instant::now() < end => sleep(PAUSE),
+                outcome => return outcome,
             }
-            // No warning: that node may have nothing to do with us, and a refusal must stay one clear line.
-            tracing::debug!("waiting for a node that was stopped to end; this host is short of processors");
-            look_at = Instant::now() + LOOK_EVERY;
         }
-        sleep(PAUSE);
-    }
-}
-
-/// Whether a process of this program has lost its main thread, and not yet its others. Only Linux tells.
-fn is_any_node_dying() -> bool {
-    let (Ok(ours), Ok(processes)) = (fs::read_to_string("/proc/self/status"), fs::read_dir("/proc")) else {
-        return false;
     };
-    let mut statuses = processes.flatten().flat_map(|it| fs::read_to_string(it.path().join("status")));
-    statuses.any(|status| is_dying_namesake(&ours, &status))
+    let is_busy = |outcome: &io::Result<T>| outcome.as_ref().is_err_and(|error| error.kind() == busy);
+    let outcome = try_for(patience);
+    if !is_busy(&outcome) {
+        return outcome;
+    }
+    // One that is closing its files just now no longer shows them.
+    let Some(process) = dying_holder(held) else { return try_for(4 * PAUSE) };
+    tracing::warn!(process, "waiting for a process that was stopped to end");
+    let outcome = try_for(LONGEST_DEATH);
+    if is_busy(&outcome) && dying_holder(held) == Some(process) {
+        return Err(io::Error::other(format!("process {process} was stopped, but cannot end")));
+    }
+    outcome
 }
 
-fn is_dying_namesake(ours: &str, theirs: &str) -> bool {
-    let is_namesake = ours.lines().next() == theirs.lines().next();
-    is_namesake && theirs.contains("\nState:\tZ") && !theirs.contains("\nThreads:\t1\n")
+/// A process that has lost its main thread, and whose other threads still have this open. Only Linux tells.
+fn dying_holder(held: Held) -> Option<u32> {
+    let names = match held {
+        Held::File(path) => vec![path.canonicalize().ok()?],
+        Held::Port(port) => sockets_on(port),
+    };
+    let is_dying =
+        |it: &Path| fs::read_to_string(it.join("status")).is_ok_and(|it| it.contains("\nState:\tZ"));
+    let holds_it = |process: &Path| {
+        let mut open = entries(process.join("task")).flat_map(|thread| entries(thread.join("fd")));
+        open.any(|descriptor| fs::read_link(descriptor).is_ok_and(|name| names.contains(&name)))
+    };
+    let holder = entries("/proc".into()).find(|process| is_dying(process) && holds_it(process))?;
+    holder.file_name()?.to_str()?.parse().ok()
 }
 
-#[cfg(test)]
-mod tests {
-    use io::ErrorKind::{AddrInUse, PermissionDenied};
+/// The names that the sockets on this port have among a process's open files.
+fn sockets_on(port: u16) -> Vec<PathBuf> {
+    let tables =
+        ["tcp", "tcp6"].map(|name| fs::read_to_string(format!("/proc/net/{name}")).unwrap_or_default());
+    let name = |row: &str| {
+        let mut columns = row.split_whitespace();
+        let (local, inode) = (columns.nth(1)?, columns.nth(7)?);
+        local.ends_with(&format!(":{port:04X}")).then(|| format!("socket:[{inode}]").into())
+    };
+    tables.iter().flat_map(|table| table.lines()).filter_map(name).collect()
+}
 
-    use super::*;
-
-    /// The outcome of attempts of which the first five fail in this way.
-    fn after_five_failures(failure: io::ErrorKind, is_any_dying: bool) -> io::Result<()> {
-        let mut failures = std::iter::repeat_n(failure, 5);
-        let attempt = || failures.next().map_or(Ok(()), |kind| Err(kind.into()));
-        repeat(Duration::ZERO, AddrInUse, attempt, || is_any_dying)
-    }
-
-    #[test]
-    fn only_a_dying_node_is_waited_for_beyond_the_patience() {
-        assert!(after_five_failures(AddrInUse, true).is_ok());
-        assert!(after_five_failures(AddrInUse, false).is_err());
-        assert!(after_five_failures(PermissionDenied, true).is_err());
-    }
-
-    #[test]
-    fn a_stranger_that_is_dying_adds_no_line_to_a_refusal() {
-        let log = tempfile::NamedTempFile::new().unwrap();
-        let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
-        let mut looks = [true, false].into_iter();
-        let outcome: io::Result<()> = tracing::subscriber::with_default(logger, || {
-            repeat(Duration::ZERO, AddrInUse, || Err(AddrInUse.into()), || looks.next().unwrap())
-        });
-        assert_eq!(outcome.unwrap_err().kind(), AddrInUse);
-        assert_eq!(fs::read_to_string(log.path()).unwrap(), "");
-    }
-
-    #[test]
-    fn a_node_is_dying_from_the_end_of_its_main_thread_to_that_of_its_last() {
-        let status = |name, state, threads| format!("Name:\t{name}\nState:\t{state}\nThreads:\t{threads}\n");
-        let ours = status("custody", "R (running)", 3);
-        assert!(is_dying_namesake(&ours, &status("custody", "Z (zombie)", 12)));
-        assert!(!is_dying_namesake(&ours, &status("custody", "Z (zombie)", 1)));
-        assert!(!is_dying_namesake(&ours, &status("custody", "T (stopped)", 12)));
-        assert!(!is_dying_namesake(&ours, &status("other", "Z (zombie)", 12)));
-    }
+fn entries(folder: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
 }

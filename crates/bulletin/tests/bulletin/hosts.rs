@@ -1,11 +1,11 @@
 //! Accidents on the replicas' hosts.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use tokio::time::sleep;
 
 use crate::{
-    load::{Load, until_voting},
+    load::{Load, until, until_voting},
     testnet::Testnet,
 };
 
@@ -53,4 +53,24 @@ async fn names_whose_lookups_never_end_hold_up_no_entry() {
         load.flows(10).await;
     }
     load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the replica neither recovers nor names its folder")]
+async fn known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder() {
+    let mut net = Testnet::new(1);
+    drop(start(&mut net).await);
+    net.kill(0);
+    for file in fs::read_dir(net.data_dir(0).join("engine/0-marshal-application-metadata")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[0] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    net.start(0);
+    let has_panicked = || net.log(0).contains("panicked");
+    let has_recovered = || net.log(0).matches("voting").count() > 1;
+    let names_its_folder = || net.log(0).contains(net.data_dir(0).to_str().unwrap());
+    until("the replica to speak", || has_panicked() || has_recovered() || names_its_folder()).await;
+    assert!(!has_panicked(), "the replica neither recovers nor names its folder");
 }

@@ -1,0 +1,24 @@
+# 42. A node that could not start did not say why
+
+**Status:** partly fixed
+
+**How it showed.** There were three faults.
+- A node that was started twice hung in silence, for as long as any process of the same name on the host was dying. That also failed a test on busy hosts.
+- Of 175 damaged files in a replica's folder, 28 made it panic at every start, in words that name no folder.
+- The shipped unit sets `data_dir` in its environment, so `log prune` and `config check` look in another folder than the node, and fail.
+
+**Cause.** The wait for [a dying predecessor](../16-anchor-and-restarts.md#a-dying-predecessor) took any dying namesake for the holder of the folder or the port, had no bound, and was logged only for debugging.
+The panic comes from the consensus library, which unwraps the errors of its own storage.
+
+**Fix.** A node now waits only for a dying process that has that very lock file or socket open. It says so, names the process, and gives up after two minutes with an error that the runbook lists.
+For the other two, it is left to have a replica name its folder and exit with 1 when the engine fails, and to move `data_dir` into the configuration.
+
+**Tests.** `only_a_dying_process_that_holds_the_folder_or_the_port_is_waited_for` uses real processes that have lost their main thread.
+
+**Cost.** A refusal takes 0.2 s longer. A predecessor that needs over two minutes to die now fails the start, which the unit repeats.
+
+**What failed.** We weighed deleting the wait, since [no thread starves any more](35-starved-handover.md). But a thread that is flushing a busy disk cannot be killed, and a starting replica flushes its whole file system.
+The new test replaces three that fed made-up statuses to the old code. It checks on real processes what they did: a dying holder is waited for, and a stranger is not.
+
+**Still open.** A damaged file in the engine's folder can panic a replica at every start, until its data folder is emptied (`known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder`).
+Under the shipped unit, `log prune` and `config check` need `CUSTODY_DATA_DIR` set by hand (`known_bug_42_the_shipped_unit_sets_nothing_that_commands_cannot_read_in_the_configuration`).
