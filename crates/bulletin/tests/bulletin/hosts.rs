@@ -2,7 +2,11 @@
 
 use std::{fs, time::Duration};
 
-use tokio::time::sleep;
+use tokio::{
+    io::AsyncReadExt,
+    net::{TcpSocket, TcpStream},
+    time::{sleep, timeout},
+};
 
 use crate::{
     load::{Load, until, until_voting},
@@ -73,4 +77,24 @@ async fn known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder
     let names_its_folder = || net.log(0).contains(net.data_dir(0).to_str().unwrap());
     until("the replica to speak", || has_panicked() || has_recovered() || names_its_folder()).await;
     assert!(!has_panicked(), "the replica neither recovers nor names its folder");
+}
+
+/// The engine has room for 64 handshakes, and gives each 2 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a stranger has filled the peer port")]
+async fn known_bug_40_idle_connections_from_one_stranger_leave_room_for_the_replicas() {
+    let mut net = Testnet::new(1);
+    drop(start(&mut net).await);
+    let port = net.cluster.replicas[0].peer_address.parse().unwrap();
+    for _ in 0..10 {
+        let mut idle = Vec::new();
+        for _ in 0..64 {
+            let stranger = TcpSocket::new_v4().unwrap();
+            stranger.bind(([127, 9, 9, 9], 0).into()).unwrap();
+            idle.push(stranger.connect(port).await.unwrap());
+        }
+        let mut call = TcpStream::connect(port).await.unwrap();
+        let is_turned_away = timeout(Duration::from_secs(1), call.read_u8()).await.is_ok();
+        assert!(!is_turned_away, "a stranger has filled the peer port");
+    }
 }
