@@ -21,7 +21,7 @@ request must reach every gateway in the end**, and the only question is when.
 | **at once, and each on a schedule of its own** (`e8c5b06`) | chosen. Nothing that one gateway does changes what another is sent, so there is nothing to steer |
 | never, because the answer carries a proof | not built yet. It would spare the second call, and would help a client that knows only liars |
 
-The same rule settles refusals: one counts only if all gateways refuse. `account withdraw` also asks them all for the terms that it signs
+The same rule settles refusals: one counts only if all gateways refuse, and [a 400 is none](bugs/22-one-liar-beats-an-honest-gateway.md). `account withdraw` also asks them all for the terms that it signs
 (`21dc7bb`), since a false quote or federation id would have the request refused everywhere. The probes, the ranking and the budget are gone. Replicas know
 a copy by its bytes before they check its signature, so the log carries a request once.
 

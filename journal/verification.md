@@ -158,7 +158,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Review of ranks, money, the brake and proofs at `a65bff3` | Sixteen accounts and about eight fees a second starved every account that had had one refusal. At a gateway, one account with one refusal starved those with two | [A share of their own, where each waiting request counts](33-free-places.md#the-choice) |
 | | Free refusals could be made to expire together, which swelled one sheet without bound and held up every node for that block | [Sheets list only accepted requests](42-proofs-for-depositors.md#the-choice) |
 | | Colliding marks could spoil waiting requests for no fee | [Marks have 128 bits of hash](33-free-places.md#the-choice). The attack was not built |
-| | A lying gateway's quote lifts the bound that `custody account` signs | **Left,** and in SECURITY.md. The attack was not built |
+| | A lying gateway's quote lifts the bound that `custody account` signs | [The client has a ceiling of its own](bugs/21-a-lying-quote-lifts-the-bound.md) |
 | Review of volumes | An audit that went on from its last run took an export of another branch, if it started at exactly the next block | That block's parent must be the one that was audited |
 | The gateway's tests, at a load average of 90 | Withdrawals were refused as `reserve_low` while that alarm stayed off. It left out the recipient's output and any second coin, so its test **failed** or passed by what the last payout happened to leave | The alarm tries out the least withdrawal |
 | Reading the change of volume at `3b9c949` | One lying replica could hold each change up for 4.5 s, and with a wiped replica beside it could stall one for good | [Both are mended](36-volumes.md#two-wrong-guesses) (`ab119e6`, `d4eac04`) |

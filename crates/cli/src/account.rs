@@ -36,6 +36,7 @@ pub struct Args {
     #[command(flatten)]
     gateways: Gateways,
     /// The federation's genesis file. With it, a deposit address and a request's fate are believed only with a proof.
+    /// Without it, they are believed only if every gateway says the same.
     #[arg(long, value_name = "FILE", global = true)]
     genesis: Option<PathBuf>,
     /// How long to keep trying while a request is undecided, or a proof is missing.
@@ -106,7 +107,8 @@ struct Payment {
 
 #[derive(clap::Args)]
 struct Signing {
-    /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes.
+    /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes, but no more than
+    /// a hundredth of the amount, taken as at least 200,000 and at most 4,000,000.
     #[arg(long, value_name = "SAT")]
     max_fee: Option<u64>,
     /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
@@ -148,13 +150,15 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             Command::Deposit { account, max_age, .. } => {
                 let memo = account.map_or(Memo::Reserve, Memo::Account);
                 let Some(genesis) = &genesis else {
-                    eprintln!("This address is a gateway's word. Check it with `--genesis` before you pay.");
+                    eprintln!(
+                        "This address is the gateways' word. Check it with `--genesis` before you pay."
+                    );
                     return format.print(&Instructions::fetch(&gateway, memo).await?);
                 };
                 format.print(&proven::instructions(&gateway, genesis, memo, max_age, patience).await?)
             }
             Command::Balance { account } => {
-                let answer = gateway.account(&account.0).await?;
+                let answer = depositor::balance(&gateway, &account.0).await?;
                 if answer.available < answer.balance {
                     eprintln!(
                         "{} sat are available now, and the rest once it has seasoned",
@@ -164,8 +168,9 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 format.print_as(&answer, answer.balance.to_sat())
             }
             Command::Quote(Payment { to, amount }) => {
-                // The gateway checks the network.
-                let quote = gateway.quote(to.assume_checked_ref(), Amount::from_sat(amount)).await?;
+                // It is checked against the network that the gateways name.
+                let quote =
+                    depositor::quote(&gateway, to.assume_checked_ref(), Amount::from_sat(amount)).await?;
                 format.print_as(&quote, depositor::describe_price(&quote))
             }
             Command::Withdraw { payment: Payment { to, amount }, signing } => {
@@ -183,7 +188,8 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                     _ => return format.print_as(&receipt, &receipt),
                 };
                 let tell = |step: &_| eprintln!("{}", depositor::describe(step));
-                let withdrawal = depositor::follow(&gateway, &request, goal, tell).await?;
+                let withdrawal =
+                    depositor::follow(&gateway, &request, &receipt, goal, patience, tell).await?;
                 format.print_as(&withdrawal, depositor::describe(&withdrawal))
             }
         }

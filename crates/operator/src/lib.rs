@@ -7,6 +7,7 @@
 //!
 //! Each answer serialises for programs, and displays for people with a tab between columns.
 
+mod canvass;
 pub mod card;
 pub mod checks;
 pub mod config;

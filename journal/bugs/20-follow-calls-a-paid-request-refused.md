@@ -1,0 +1,15 @@
+# 20. One lying gateway makes `account follow` call a paid request refused
+
+**Status:** fixed
+
+**How it showed.** With a liar listed before an honest gateway, `custody account follow --genesis` printed "is refused" and exited with 0, for a request that it had just proven accepted. Its user would sign again and pay twice. A liar's error text also reached the terminal with its escape codes.
+
+**Cause.** `follow` read one gateway, and stopped at any status that sorts after its goal, which `refused` does. Errors printed a gateway's words as they came.
+
+**Fix.** `custody account` now has one rule, in `operator/src/canvass.rs`: it asks every gateway, and shows nothing that one of them contradicts. `follow` drops an answer that denies the receipt, and shows a step only when the others agree on it, with its output. If they disagree for `--patience`, it says that the request is accepted and that it cannot tell the rest. `gateway::Client` quotes, escapes and shortens a gateway's words in every error, so this holds for all commands.
+
+**Tests.** `no_liar_makes_follow_show_a_false_fate` and `no_liar_writes_to_the_terminal`, in `lab/custody/tests/gateway/liars.rs`. Both fail on the old binary. The original case, on real processes, now prints "settled", and the escape codes are shown as text.
+
+**Cost.** Each round waits for the slowest gateway, so a silent one adds up to 5 s to a request's proof, and 10 s to an address's. That is the client's timeout, and was not measured. A liar can make `follow` end without the payout's progress. Nothing proves that progress, so while the honest gateway is down it is the liar's word, and the command says how few gateways gave it.
+
+**What failed.** The trial fix only ignored `refused`, so a liar could still show "settled" with a false output. Removing control characters was not enough either: a liar's plain words could pass for ours.

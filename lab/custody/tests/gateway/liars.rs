@@ -1,0 +1,199 @@
+//! `custody account` with a lying gateway beside an honest one. Both are scripted, so no federation runs.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    http::{Method, StatusCode, Uri},
+};
+use federation::{Key, Params};
+use keys::{AccountKey, KeyFile, Passphrase, WorkFactor};
+use serde_json::{Value, json};
+use threshold::Secret;
+use tokio::{net::TcpListener, process::Command};
+
+const OURS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+const THIEFS: &str = "bcrt1p0xlxvlhemja6c4dqv22uapctqupfhlxm9h8z3k2e72q4k9hcz7vqc8gma6";
+
+/// What an honest gateway says of a federation that has accepted and paid whatever it is asked about.
+fn truth(kind: &str, path: &str, body: Value) -> Value {
+    let path: Vec<_> = path.split('/').collect();
+    match kind {
+        "status" => json!({
+            "federation_id": "11".repeat(32), "rules": 2, "volume": 0, "position": 1, "time": 1, "history_after": 0,
+            "caught_up": true, "network": "regtest", "epoch": 0, "deposit_address": OURS, "settled_height": 1, "tip": 1,
+            "fee_rate": 1, "withdrawal_fee": 1_000, "deposit_fee": 0, "halted": false, "next_sequence": 0, "ceremony": 0,
+            "pause": {"paused": false, "votes": []}, "sweeps": [], "params": Params::default(),
+        }),
+        "quote" => json!({"position": 1, "fee": 1_000, "max_fee": 5_000}),
+        "accounts" => json!({"position": 1, "account": path[3], "balance": 7_000, "available": 7_000}),
+        "send" => json!({
+            "status": "accepted", "sequence": 7, "fee": 1_000, "account": body["account"], "id": body["id"], "position": 1,
+        }),
+        _ => json!({
+            "position": 1, "account": path[3], "id": path[4], "amount": 10_000, "fee": 1_000, "status": "settled",
+            "sequence": 7, "txid": "aa".repeat(32), "vout": 0, "height": 1, "orphaned": false, "evicted": false,
+            "decided_at": 1, "decided_time": 1,
+        }),
+    }
+}
+
+/// A gateway that changes these fields in one kind of answer.
+async fn gateway(changed: &'static str, changes: Value) -> String {
+    let (listener, changes) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(changes));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let reply = async move |method: Method, uri: Uri, body: String| {
+        let kind = if method == Method::POST { "send" } else { uri.path().split('/').nth(2).unwrap() };
+        let mut answer = truth(kind, uri.path(), serde_json::from_str(&body).unwrap_or_default());
+        if kind == changed {
+            answer.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        }
+        (StatusCode::from_u16(answer["status"].as_u64().unwrap_or(200) as u16).unwrap(), Json(answer))
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
+    url
+}
+
+async fn honest() -> String {
+    gateway("", Value::Null).await
+}
+
+fn problem(status: u16, code: &str, detail: &str) -> Value {
+    json!({"type": "", "title": "", "status": status, "code": code, "detail": detail})
+}
+
+struct Depositor {
+    folder: tempfile::TempDir,
+    account: Key,
+}
+
+impl Depositor {
+    fn new() -> Self {
+        use std::os::unix::fs::PermissionsExt;
+        let (folder, secret) = (tempfile::tempdir().unwrap(), Secret::generate(&mut rand::rngs::OsRng));
+        let (passphrase, key) = (folder.path().join("passphrase"), folder.path().join("account.key"));
+        std::fs::write(&passphrase, "a passphrase").unwrap();
+        std::fs::set_permissions(&passphrase, std::fs::Permissions::from_mode(0o600)).unwrap();
+        let (account, passphrase) =
+            (secret.public().into(), Passphrase::find(Some(&passphrase), &key).unwrap());
+        AccountKey(secret).create(key, &passphrase, WorkFactor::DEVNET).unwrap();
+        Self { folder, account }
+    }
+
+    /// Whether the command succeeded, and all that it printed.
+    async fn run(&self, line: &str, gateways: &[&str]) -> (bool, String) {
+        let line = format!(
+            "account {line} --patience 1s --passphrase-file passphrase --gateway {}",
+            gateways.join(",")
+        );
+        let mut command = Command::new(env!("CARGO_BIN_EXE_custody"));
+        let output = command.args(line.split(' ')).current_dir(&self.folder).output().await.unwrap();
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    }
+
+    async fn withdraw(&self, amount: u64, gateways: &[&str]) -> (bool, String) {
+        self.run(&format!("withdraw --to {OURS} --amount {amount} --request {amount}"), gateways).await
+    }
+
+    fn signed_bound(&self, amount: u64) -> Option<i64> {
+        let request = std::fs::read_to_string(self.folder.path().join(amount.to_string())).ok()?;
+        toml::from_str::<toml::Table>(&request).unwrap()["max_fee"].as_integer()
+    }
+}
+
+#[tokio::test]
+async fn no_liar_makes_follow_show_a_false_fate() {
+    let (depositor, honest) = (Depositor::new(), honest().await);
+    assert!(depositor.withdraw(10_000, &[&honest]).await.0);
+    let denier = gateway("withdrawals", json!({"status": "refused", "reason": "dust"})).await;
+    let (succeeded, said) = depositor.run("follow 10000", &[&denier, &honest]).await;
+    assert!(succeeded && said.contains("is settled") && !said.contains("refused"), "{said}");
+
+    let unpaid = gateway("withdrawals", json!({"status": "accepted", "txid": null, "height": null})).await;
+    for (lie, honest) in [
+        (json!({}), &unpaid),
+        (json!({"txid": "bb".repeat(32)}), &honest),
+        (json!({"orphaned": true}), &honest),
+    ] {
+        let (succeeded, said) =
+            depositor.run("follow 10000", &[&gateway("withdrawals", lie).await, honest]).await;
+        assert!(!succeeded && said.contains("will be paid, so sign no other"), "{said}");
+        assert!(!said.contains("Withdrawal"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn no_liar_writes_to_the_terminal() {
+    let (depositor, commands) = (Depositor::new(), "\r\x1b[2K\u{9b}\u{202e}\nerror: nothing was paid");
+    for lie in [problem(422, "dust", commands), problem(503, commands, ""), json!({"status": commands})] {
+        let (_, said) = depositor.withdraw(10_000, &[&gateway("send", lie).await]).await;
+        assert!(said.contains("nothing was paid"), "the liar's words are quoted: {said}");
+        assert!(
+            !said.contains(['\r', '\x1b', '\u{9b}', '\u{202e}']) && !said.contains("\nerror: nothing"),
+            "{said}"
+        );
+    }
+    let liar = gateway("status", json!({"deposit_address": commands})).await;
+    let (succeeded, said) = depositor.run("deposit --reserve", &[&liar]).await;
+    assert!(!succeeded && !said.contains("nothing was paid"), "{said}");
+}
+
+#[tokio::test]
+async fn no_liar_has_an_outsized_bound_signed() {
+    let (depositor, honest) = (Depositor::new(), honest().await);
+    let liar = gateway("quote", json!({"max_fee": 1_000_000_000})).await;
+    for (amount, most) in [(10_000, 200_000), (130_000_000, 1_300_000), (100_000_000_000, 4_000_000)] {
+        assert!(depositor.withdraw(amount, &[&honest, &liar]).await.0);
+        assert_eq!(depositor.signed_bound(amount), Some(most));
+    }
+    assert!(depositor.withdraw(20_000, &[&honest]).await.0);
+    assert_eq!(depositor.signed_bound(20_000), Some(5_000));
+
+    // A price beyond the ceiling is the depositor's own to allow.
+    let dear = gateway("quote", json!({"fee": 45_000_000, "max_fee": 50_000_000})).await;
+    let (succeeded, said) = depositor.withdraw(30_000, &[&dear]).await;
+    assert!(!succeeded && said.contains("--max-fee") && depositor.signed_bound(30_000).is_none(), "{said}");
+    let line = format!("withdraw --to {OURS} --amount 30000 --request 30000 --max-fee 46000000");
+    assert!(depositor.run(&line, &[&dear]).await.0);
+    assert_eq!(depositor.signed_bound(30_000), Some(46_000_000));
+}
+
+#[tokio::test]
+async fn without_the_genesis_file_a_fate_is_believed_only_from_every_gateway_and_never_from_a_400() {
+    let (depositor, accepts) = (Depositor::new(), honest().await);
+    let refuses = gateway("send", problem(422, "insufficient_balance", "")).await;
+    let defers = gateway("send", problem(503, "paused", "")).await;
+    let unknown = gateway("send", problem(400, "unknown_account", "")).await;
+    let cheaper = gateway("send", json!({"fee": 1})).await;
+    for pair in
+        [[&accepts, &refuses], [&accepts, &defers], [&accepts, &cheaper], [&refuses, &defers], [&unknown; 2]]
+    {
+        let (succeeded, said) = depositor.withdraw(10_000, &pair.map(String::as_str)).await;
+        assert!(!succeeded && said.contains("undecided, and it may yet be paid"), "{said}");
+    }
+    let (succeeded, said) = depositor.withdraw(10_000, &[&refuses, &refuses]).await;
+    assert!(!succeeded && said.contains("refused for good, unless every gateway lies"), "{said}");
+    assert!(depositor.withdraw(10_000, &[&accepts, &accepts]).await.0);
+}
+
+#[tokio::test]
+async fn without_the_genesis_file_no_liar_shows_its_own_address_or_a_false_balance() {
+    let (depositor, honest) = (Depositor::new(), honest().await);
+    let thief = gateway("status", json!({"deposit_address": THIEFS})).await;
+    for other in [&honest, &gateway("status", json!({"caught_up": false})).await] {
+        let (succeeded, said) = depositor.run("deposit --reserve", &[&thief, other]).await;
+        assert!(!succeeded && !said.contains(THIEFS), "{said}");
+    }
+    assert!(depositor.run("deposit --reserve", &[&honest, &honest]).await.1.contains(OURS));
+    let halted = gateway("status", json!({"halted": true})).await;
+    assert!(depositor.run("deposit --reserve", &[&halted]).await.1.contains("halted"));
+
+    let (balance, liar) =
+        (format!("balance {}", depositor.account), gateway("accounts", json!({"balance": 9})).await);
+    let (succeeded, said) = depositor.run(&balance, &[&liar, &honest]).await;
+    assert!(!succeeded && said.contains("contradict"), "{said}");
+    let lagging = gateway("accounts", problem(503, "catching_up", "")).await;
+    assert_eq!(depositor.run(&balance, &[&lagging, &honest]).await, (true, "7000\n".into()));
+}
