@@ -11,6 +11,7 @@ Apart from that, three simulator seeds (1003843, 1003908 and 1002576) had an evi
 No caller takes a refusal to mean "had no effect": `pause` now reads the log after one, as `motion submit` and the gateway did already.
 
 **Tests.** `a_carried_amendment_is_not_reported_as_refused` holds the old answer back for 1.5 s, and `a_writer_that_never_hears_from_the_old_volume_says_that_the_entry_may_be_there` for ever.
+Both fail without the fix, with the error that first showed the bug.
 
 **Cost.** A true refusal at a change of volume can come 5 s later.
 

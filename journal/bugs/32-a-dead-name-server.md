@@ -9,7 +9,8 @@
 **Fix.** `service::look_up` gives each name one lookup at a time, on a thread of its own, and all who ask meanwhile share it. Every call to a name that another party has chosen goes through it:
 the log's readers and writers, the links between replicas and between signers, and `motion check`. HTTP clients still use their runtime's pool, but they call only what the operator has configured.
 
-**Tests.** `names_whose_lookups_never_end_hold_up_no_entry` makes lookups hang inside the C library.
+**Tests.** `names_whose_lookups_never_end_hold_up_no_entry` makes lookups hang inside the C library. It fails without the fix.
+In the original case, with real name servers that stay silent, every withdrawal of 200 s was accepted at once.
 
 **Cost.** Each lookup starts a thread. A node holds one thread for each dead name.
 

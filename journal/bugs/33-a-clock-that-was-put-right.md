@@ -10,7 +10,7 @@ Only the voter had a clock of its own.
 **Fix.** Every part of the engine now runs on `replica/runtime.rs`, whose clock never goes back. The system's clock is used only for blocks' timestamps.
 
 **Tests.** `replicas_vote_again_once_their_clocks_are_put_right` steps each replica's clock inside the C library, so that the step reaches every crate. Our older way to set a clock wrong
-reached only our own code, which is why no test saw this.
+reached only our own code, which is why no test saw this. It fails without the fix. In the original case a withdrawal is now accepted within 0.1 s after each step.
 
 **Cost.** Two engines' clocks now have nothing in common, so the handshake between replicas ignores its timestamp, and a replica cannot link to one of an older build. That check allowed a day, and only
 kept out replays, which cannot finish a handshake anyway. It also locked out a replica whose clock was wrong by more than a day.

@@ -9,7 +9,8 @@ processor went on, and found its files gone.
 
 **Fix.** The engine's runtime counts every task that it spawns, and the next volume begins only when the last of them has ended. The peer port is then free too, so the loop that kept trying to bind it is gone.
 
-**Tests.** `a_volumes_votes_are_deleted_only_once_its_engines_last_task_has_ended` holds one task up across the change.
+**Tests.** `a_volumes_votes_are_deleted_only_once_its_engines_last_task_has_ended` holds one task up across the change, and fails without the fix.
+The original case, which plays the preemption in a real process and had it panic within eight amendments, now passes twenty.
 
 **Cost.** The next volume waits for as long as such a task is held up. We did not measure that; it is usually one turn of the scheduler.
 

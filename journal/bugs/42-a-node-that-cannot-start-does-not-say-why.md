@@ -13,7 +13,8 @@ The panic comes from the consensus library, which unwraps the errors of its own 
 **Fix.** A node now waits only for a dying process that has that very lock file or socket open. It says so, names the process, and gives up after two minutes with an error that the runbook lists.
 For the other two, it is left to have a replica name its folder and exit with 1 when the engine fails, and to move `data_dir` into the configuration.
 
-**Tests.** `only_a_dying_process_that_holds_the_folder_or_the_port_is_waited_for` uses real processes that have lost their main thread.
+**Tests.** `only_a_dying_process_that_holds_the_folder_or_the_port_is_waited_for` uses real processes that have lost their main thread, and fails without the fix.
+In both original cases the second node now refuses after 5 s.
 
 **Cost.** A refusal takes 0.2 s longer. A predecessor that needs over two minutes to die now fails the start, which the unit repeats.
 
