@@ -79,6 +79,7 @@ replica cannot tell an old disk from a good one. So every start is treated as su
 Every honest vote for that block came after the start, and a view that becomes final is never skipped, so no later view had begun. The price is that each
 return takes about 2 s, and that it rests on the replica's clock. In case that was rolled back with the disk, the start counts as no earlier than the newest block that the others show.
 
+(The rule in this paragraph forked the log when two disks were old. [Bug 1](bugs/01-old-disks-fork-the-log.md) has the one that replaced it.)
 To wait for that without limit would turn "one wiped, one dead" into a permanent stop, and would also strand a replica that is merely late
 to the first boot. So once the log has stood still for 4.5 s the replica votes anyway, and counts as the one faulty replica. We got this
 wrong four times.

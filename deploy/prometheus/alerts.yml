@@ -215,6 +215,13 @@ groups:
         annotations:
           summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer."
           runbook: docs/runbook.md#a-node-will-not-start
+      - alert: CustodyReplicaWaits
+        expr: bulletin_awaited_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The replica at {{ $labels.instance }} waits for {{ $value }} others, which its /readyz names. An override can fork the log."
+          runbook: docs/runbook.md#the-replicas-wait
       - alert: CustodyReplicaNotVoting
         expr: bulletin_voting == 0
         for: 15m

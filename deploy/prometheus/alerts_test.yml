@@ -292,6 +292,15 @@ tests:
       - { expr: *firing, eval_time: 11m, exp_samples: [] }
       - { expr: *firing, eval_time: 12m, exp_samples: [{ labels: '{alertname="CustodyNodeDown"}', value: 1 }] }
 
+  - name: CustodyReplicaWaits
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'bulletin_awaited_replicas{job="custody-x",instance="a"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyReplicaWaits"}', value: 1 }] }
+
   - name: CustodyReplicaNotVoting
     interval: 1m
     input_series:

@@ -23,7 +23,7 @@ pub(crate) struct ReplicaWatch {
     heard: Mutex<HashMap<[u8; 32], Heard>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Heard {
     /// When it was first asked.
     since: Instant,
@@ -31,11 +31,13 @@ struct Heard {
     answered: Option<Instant>,
     /// When it last said that it votes.
     voted: Option<Instant>,
+    /// The replicas that it last said it waits for.
+    awaited: Vec<String>,
 }
 
 impl Default for Heard {
     fn default() -> Self {
-        Self { since: Instant::now(), answered: None, voted: None }
+        Self { since: Instant::now(), answered: None, voted: None, awaited: Vec::new() }
     }
 }
 
@@ -46,6 +48,7 @@ pub(crate) struct Seen {
     pub voting: bool,
     /// How long it has not been seen voting, or has been watched.
     pub idle: Duration,
+    pub awaited: Vec<String>,
 }
 
 impl ReplicaWatch {
@@ -66,14 +69,19 @@ impl ReplicaWatch {
     }
 
     async fn keep_asking(&self, cluster: &Cluster, replica: &ReplicaInfo) -> Infallible {
-        let mut heard = *self.heard.lock().entry(replica.key).or_default();
+        let mut heard = self.heard.lock().entry(replica.key).or_default().clone();
         loop {
             let (live, now) = (cluster.is_live(replica).await, Instant::now());
             heard.answered = live.map(|_| now);
             if live == Some(true) {
                 heard.voted = Some(now);
             }
-            self.heard.lock().insert(replica.key, heard);
+            heard.awaited.retain(|_| live == Some(false));
+            self.heard.lock().insert(replica.key, heard.clone());
+            if live == Some(false) {
+                heard.awaited = cluster.awaited_by(replica).await;
+                self.heard.lock().insert(replica.key, heard.clone());
+            }
             tokio::time::sleep(ASK_EVERY).await;
         }
     }
@@ -85,11 +93,11 @@ impl ReplicaWatch {
 
     pub fn seen(&self) -> Vec<Seen> {
         let see = |card: &Replica| {
-            let Heard { since, answered, voted } =
-                self.heard.lock().get(&card.key).copied().unwrap_or_default();
+            let Heard { since, answered, voted, awaited } =
+                self.heard.lock().get(&card.key).cloned().unwrap_or_default();
             let reachable = answered.is_some_and(|at| at.elapsed() < ANSWER_HOLDS_FOR);
             let idle = voted.unwrap_or(since).elapsed();
-            Seen { card: card.clone(), reachable, voting: reachable && voted == answered, idle }
+            Seen { card: card.clone(), reachable, voting: reachable && voted == answered, idle, awaited }
         };
         self.federation.volume().replicas.iter().map(see).collect()
     }

@@ -126,6 +126,9 @@ fn outlook(margin: i32, failure: &str) -> String {
 fn write_replica(f: &mut fmt::Formatter<'_>, replica: &Replica) -> fmt::Result {
     let problem = match replica {
         Replica { voting: true, .. } => "-".into(),
+        Replica { reachable: true, idle_ms, waits_for, .. } if !waits_for.is_empty() => {
+            format!("not voting for {}; waits for {}", span(*idle_ms), waits_for.join(", "))
+        }
         Replica { reachable: true, idle_ms, .. } => format!("not voting for {}", span(*idle_ms)),
         Replica { idle_ms, .. } => format!("unreachable; not voting for {}", span(*idle_ms)),
     };

@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::Router;
@@ -61,18 +61,24 @@ fn measure_process() {
 #[derive(Clone, Debug)]
 pub struct Probes {
     ready: Arc<AtomicBool>,
+    why_not: Arc<Mutex<String>>,
 }
 
 impl Probes {
     /// Starts recording metrics, if this process does not yet. The node starts as not ready.
     pub fn install() -> Self {
         LazyLock::force(&RECORDER);
-        Self { ready: Arc::default() }
+        Self { ready: Arc::default(), why_not: Arc::default() }
     }
 
     /// Sets whether `/readyz` answers 200 or 503.
     pub fn set_ready(&self, ready: bool) {
         self.ready.store(ready, Ordering::Relaxed);
+    }
+
+    /// Sets what `/readyz` says after "not ready", in whole lines.
+    pub fn explain(&self, why_not: String) {
+        *self.why_not.lock().unwrap_or_else(PoisonError::into_inner) = why_not;
     }
 
     /// What was last set.
@@ -92,9 +98,10 @@ impl Probes {
     ) -> Router<S> {
         let probes = self.clone();
         let readiness = move || async move {
+            let why_not = probes.why_not.lock().unwrap_or_else(PoisonError::into_inner);
             match probes.is_ready() {
-                true => (StatusCode::OK, "ready\n"),
-                false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+                true => (StatusCode::OK, "ready\n".to_owned()),
+                false => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready\n{why_not}")),
             }
         };
         let metrics = move || async move {

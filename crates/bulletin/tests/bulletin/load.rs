@@ -37,6 +37,15 @@ pub async fn until_voting(net: &Testnet, index: usize, starts: usize) {
     until("a replica to vote", || net.log(index).matches("voting").count() >= starts).await;
 }
 
+/// Has these replicas vote without the others, as their operators would. `starts` counts this start too.
+pub async fn override_until_voting(net: &Testnet, replicas: &[usize], starts: usize) {
+    until("replicas to vote without the others", || {
+        let waiting = replicas.iter().filter(|&&index| net.log(index).matches("voting").count() < starts);
+        waiting.inspect(|&&index| net.override_wait(index)).count() == 0
+    })
+    .await;
+}
+
 /// A testnet under load, once every replica votes. A quorum alone would let the load start earlier.
 pub async fn started(replicas: usize) -> (Testnet, Load) {
     let net = Testnet::started(replicas);

@@ -51,7 +51,7 @@ pub(crate) fn switch_off<'a>(
     }
 }
 
-fn replica(Seen { card, reachable, voting, idle }: &Seen, margin: i32) -> Replica {
+fn replica(Seen { card, reachable, voting, idle, awaited }: &Seen, margin: i32) -> Replica {
     let (switch_off, switch_off_reason) = switch_off([(&*card.name, *voting)].into_iter(), margin);
     Replica {
         name: card.name.clone(),
@@ -59,6 +59,7 @@ fn replica(Seen { card, reachable, voting, idle }: &Seen, margin: i32) -> Replic
         reachable: *reachable,
         voting: *voting,
         idle_ms: if *voting { 0 } else { idle.as_millis() as u64 },
+        waits_for: awaited.clone(),
         switch_off,
         switch_off_reason,
     }

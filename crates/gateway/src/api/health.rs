@@ -214,6 +214,8 @@ pub struct Replica {
     pub voting: bool,
     /// How long this gateway has not seen it voting. It is 0 while it votes.
     pub idle_ms: u64,
+    /// The silent replicas that it says it must hear from before it votes, since it cannot tell whether its disk is old.
+    pub waits_for: Vec<String>,
     /// Whether it may be switched off. It is never `for_good`.
     pub switch_off: SwitchOff,
     /// Why.
@@ -226,7 +228,7 @@ pub struct Alarm {
     /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `dealer_cheated`, `reserve_low`,
     /// `payouts_behind`, `coins_orphaned`, `liquidity_short`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
     /// `transaction_stuck`, `retirement_stalled`, `reserve_draining`,
-    /// `members_absent`, `replicas_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
+    /// `members_absent`, `replicas_waiting`, `replicas_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
     pub code: String,
     /// How urgent it is.
     pub severity: Severity,

@@ -82,6 +82,19 @@ async fn fund_and_votes_need_no_miner_and_bear_dead_nodes() -> Result<()> {
     for node in devnet.nodes().iter().filter(|node| !["g1", "b1", "s5"].contains(&node.name.as_str())) {
         devnet.start(&node.name).await?;
     }
+    // A founding waits for every replica, and says so, until the operators override that.
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    for replica in ["b2", "b3", "b4"] {
+        let url = format!("{}/readyz", devnet.node(replica)?.url());
+        let says_why = async || {
+            let Ok(answer) = http.get(&url).send().await else { return Ok(None) };
+            Ok(answer.text().await?.contains("It waits for b1:").then_some(()))
+        };
+        harness::eventually("a replica to say for whom it waits", says_why).await?;
+    }
+    for replica in ["b2", "b3", "b4"] {
+        fs::write(devnet.data_dir(replica).join("bulletin/vote-without-witnesses"), [])?;
+    }
     run(&mut devnet.custody(&["devnet", "fund", "."]), 0);
     let state = devnet.federation().current_state().await?;
     assert_eq!(state.accounts().balance(&account), Some(Amount::from_sat(70_000)));

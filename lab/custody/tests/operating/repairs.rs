@@ -59,6 +59,28 @@ async fn a_machine_is_rebuilt_from_its_key_files_and_then_brings_a_new_card() {
 }
 
 #[tokio::test]
+async fn replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an_operator_overrides() {
+    let mut founders = Founders::found_without_money().await;
+    founders.alice().await_json("status", "/replicas/margin", 1).await;
+    for operator in [DAVE, CAROL, BOB] {
+        founders.operators[operator].hot.kill("bulletin").await;
+    }
+    [BOB, CAROL].into_iter().for_each(|operator| founders.operators[operator].hot.start("bulletin"));
+    let status = async || Some(founders.alice().run("custody status").await);
+    let says_why = |it: &String| it.contains("bob waits for dave. carol waits for dave.");
+    let status = eventually("the alarm", async || status().await.filter(says_why)).await;
+    assert!(
+        status.contains("CRITICAL (replicas_waiting)") && status.contains("; waits for dave"),
+        "{status}"
+    );
+
+    // Bob's replica is then a second witness, so Carol's needs no override.
+    founders.operators[BOB].hot.step("override-wait").await;
+    founders.alice().await_json("status", "/replicas/voting", 3).await;
+    assert!(!founders.alice().run("custody status").await.contains("waits for"));
+}
+
+#[tokio::test]
 async fn a_replica_that_is_down_is_named_and_keeps_the_other_operators_in_place() {
     let mut founders = Founders::found_without_money().await;
     founders.alice().await_json("status", "/replicas/margin", 1).await;

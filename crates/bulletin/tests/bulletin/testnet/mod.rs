@@ -97,6 +97,23 @@ impl Testnet {
         self.processes.push(None);
     }
 
+    /// Puts all that this replica's engine and the others' say to each other on a route.
+    pub fn route_peers_of(&mut self, index: usize, route: &relay::Route) {
+        self.links_of(index, |replica| route.divert(&mut replica.peer_address));
+    }
+
+    /// The same for their calls to each other's client ports.
+    pub fn route_clients_of(&mut self, index: usize, route: &relay::Route) {
+        self.links_of(index, |replica| route.divert(&mut replica.client_address));
+    }
+
+    fn links_of(&mut self, index: usize, change: impl Fn(&mut ReplicaInfo)) {
+        for other in (0..self.cluster.replicas.len()).filter(|&other| other != index) {
+            change(&mut self.setups[index].cluster.replicas[other]);
+            change(&mut self.setups[other].cluster.replicas[index]);
+        }
+    }
+
     pub fn start_all(&mut self) {
         (0..self.setups.len()).for_each(|index| self.start(index));
     }
@@ -136,6 +153,11 @@ impl Testnet {
 
     fn signal(&self, index: usize, signal: Signal) {
         kill_process(Pid::from_child(self.processes[index].as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// What an operator does to end a replica's wait for the others. It counts only once that replica has begun to wait.
+    pub fn override_wait(&self, index: usize) {
+        let _ = fs::write(self.data_dir(index).join("vote-without-witnesses"), []);
     }
 
     pub fn running(&self) -> Vec<usize> {

@@ -37,6 +37,7 @@ where
 pub struct Route {
     one_way: Duration,
     is_cut: watch::Sender<bool>,
+    hang_ups: watch::Sender<()>,
     /// All connections share the link, in both directions.
     bytes_per_s: u32,
     /// When the link will be free, and how much it has carried.
@@ -47,7 +48,13 @@ impl Route {
     pub fn new(round_trip_ms: u64) -> Self {
         let (one_way, link) =
             (Duration::from_millis(round_trip_ms) / 2, Arc::new(Mutex::new((Instant::now(), 0))));
-        Self { one_way, is_cut: watch::Sender::new(false), bytes_per_s: u32::MAX, link }
+        Self {
+            one_way,
+            is_cut: watch::Sender::new(false),
+            hang_ups: watch::Sender::new(()),
+            bytes_per_s: u32::MAX,
+            link,
+        }
     }
 
     pub fn thin(bytes_per_s: u32) -> Self {
@@ -76,6 +83,11 @@ impl Route {
         self.is_cut.send_replace(is_cut);
     }
 
+    /// Ends the connections that are open now, and drops what they still carry.
+    pub fn hang_up(&self) {
+        self.hang_ups.send_replace(());
+    }
+
     /// Replaces `address` by one that leads there over this route.
     pub fn divert(&self, address: &mut String) {
         let (route, target) = (self.clone(), address.clone());
@@ -84,10 +96,16 @@ impl Route {
 
     /// Carries one connection to `target`, until it ends.
     pub async fn connect(self, near: TcpStream, target: String) -> io::Result<()> {
+        let mut hang_ups = self.hang_ups.subscribe();
         let far = TcpStream::connect(target).await?;
         far.set_nodelay(true)?;
         let (near, far) = (near.into_split(), far.into_split());
-        tokio::try_join!(self.carry(near.0, far.1), self.carry(far.0, near.1)).map(drop)
+        let carry = async { tokio::try_join!(self.carry(near.0, far.1), self.carry(far.0, near.1)) };
+        tokio::select! {
+            biased;
+            _ = hang_ups.changed() => Ok(()),
+            carried = carry => carried.map(drop),
+        }
     }
 
     async fn carry(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> io::Result<()> {

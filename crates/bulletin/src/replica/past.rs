@@ -1,0 +1,216 @@
+//! The views that were over before this replica began to vote, and how it keeps out of them.
+//!
+//! A block is final once a quorum has voted to finalize it, even if all of them crash before they see its certificate. Each
+//! of them has the block and its notarization on disk by then. So a replica's [`Mark`] is the newest notarization that it
+//! may have voted to finalize, or a newer certificate, or a newer mark that it was shown.
+//!
+//! The engine can start only from a certificate. Between that and the mark it would time out, and vote to skip a block that
+//! may be final. So the [`Gate`] lets no vote of those views in or out, and the engine leaves them by the notarization.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    num::NonZeroUsize,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::SystemTime,
+};
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::{
+    Viewable,
+    simplex::{
+        scheme::ed25519::Scheme,
+        types::{Artifact, Vote},
+    },
+};
+use commonware_cryptography::{certificate::Verifier as _, sha256::Digest};
+use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
+use commonware_runtime::{IoBuf, IoBufs, ReadOptions, buffer::paged::CacheRef};
+use commonware_storage::journal::segmented::variable::{Config, Journal};
+use commonware_utils::NZUsize;
+
+use super::{node::Node, partitions::partition, runtime::Runtime};
+use crate::{
+    certificate::{Finalization, Mark},
+    lock,
+};
+
+/// What a replica knows of a volume's views, from its own disk and from others.
+#[derive(Default)]
+pub(super) struct Past {
+    mark: Mutex<Option<Mark>>,
+    /// The newest mark that is a certificate.
+    floor: Mutex<Option<Finalization>>,
+    /// Whether the marks on its own disk are among those.
+    is_recalled: AtomicBool,
+    /// Whether it has rejoined in this run of its process. No disk can say so.
+    is_witness: AtomicBool,
+    /// The newest view that its own engine has left.
+    left: AtomicU64,
+    /// No vote in this view or an earlier one passes the gate.
+    closed: Arc<AtomicU64>,
+}
+
+impl Past {
+    /// Takes in a mark that is known to be valid.
+    pub fn keep(&self, mark: Mark) {
+        if let Mark::Finalization(certificate) = &mark {
+            keep_newer(&self.floor, certificate.clone());
+        }
+        keep_newer(&self.mark, mark);
+    }
+
+    pub fn mark(&self) -> Option<Mark> {
+        lock(&self.mark).clone()
+    }
+
+    /// The mark as it is sent.
+    pub fn mark_bytes(&self) -> Bytes {
+        lock(&self.mark).as_ref().map(Encode::encode).unwrap_or_default()
+    }
+
+    pub fn floor(&self) -> Option<Finalization> {
+        lock(&self.floor).clone()
+    }
+
+    pub fn is_recalled(&self) -> bool {
+        self.is_recalled.load(Ordering::Acquire)
+    }
+
+    pub fn is_witness(&self) -> bool {
+        self.is_witness.load(Ordering::Acquire)
+    }
+
+    /// Ends the rejoining: it will vote only above its mark, which this returns, and it vouches for that.
+    pub fn close(&self) -> Option<Mark> {
+        let mark = self.mark();
+        self.closed.store(mark.as_ref().map_or(0, |mark| mark.view().get()), Ordering::Release);
+        self.is_recalled.store(true, Ordering::Release);
+        self.is_witness.store(true, Ordering::Release);
+        mark
+    }
+
+    /// Lets the engine vote in every view above its floor.
+    pub fn reopen(&self) {
+        self.closed.store(0, Ordering::Release);
+    }
+
+    pub fn leave(&self, view: &impl Viewable) {
+        self.left.fetch_max(view.view().get(), Ordering::Relaxed);
+    }
+
+    /// Whether the engine is still in a view in which it may not vote.
+    pub fn holds_the_engine(&self) -> bool {
+        self.left.load(Ordering::Relaxed) < self.closed.load(Ordering::Acquire)
+    }
+
+    pub fn gate<T>(&self, inner: T) -> Gate<T> {
+        Gate { inner, closed: self.closed.clone() }
+    }
+}
+
+fn keep_newer<T: Viewable>(slot: &Mutex<Option<T>>, new: T) {
+    let mut slot = lock(slot);
+    if slot.as_ref().is_none_or(|old| old.view() < new.view()) {
+        *slot = Some(new);
+    }
+}
+
+/// Reads the marks in the engine's journal. The engine must not be running.
+pub(super) async fn recall(
+    runtime: Runtime,
+    node: &Node,
+    scheme: &Scheme,
+    cache: CacheRef,
+) -> io::Result<()> {
+    let name = partition(node, "votes");
+    let folder = node.config.data_dir.join("engine").join(&name);
+    let unreadable = |error| io::Error::other(format!("{}: {error}", folder.display()));
+    let config = Config {
+        partition: name,
+        compression: None,
+        codec_config: scheme.certificate_codec_config(),
+        page_cache: cache,
+        write_buffer: NZUsize!(1 << 16),
+    };
+    let journal = Journal::<_, Artifact<Scheme, Digest>>::init(runtime, config).await.map_err(unreadable)?;
+    let replay = journal.replay(0, 0, NZUsize!(1 << 20), ReadOptions::DONT_CACHE).await;
+    let (mut replay, mut notarized) = (replay.map_err(unreadable)?, BTreeMap::new());
+    while let Some(item) = replay.next().await {
+        match item.map_err(unreadable)?.3 {
+            Artifact::Notarization(notarization) => _ = notarized.insert(notarization.view(), notarization),
+            // The engine "certifies" a block once that is on its disk, and only then votes to finalize it.
+            Artifact::Certification(round, true) => {
+                notarized
+                    .remove(&round.view())
+                    .into_iter()
+                    .for_each(|it| node.past.keep(Mark::Notarization(it)));
+            }
+            Artifact::Finalization(certificate) => node.past.keep(Mark::Finalization(certificate)),
+            _ => {}
+        }
+    }
+    node.past.is_recalled.store(true, Ordering::Release);
+    Ok(())
+}
+
+/// Either end of the channel for votes. It drops those of closed views both ways, since the engine counts its own vote even
+/// if that was never sent.
+#[derive(Clone, Debug)]
+pub(super) struct Gate<T> {
+    inner: T,
+    closed: Arc<AtomicU64>,
+}
+
+impl<T> Gate<T> {
+    /// What is no vote passes, so that the engine bans its sender.
+    fn stops(&self, message: &IoBuf) -> bool {
+        Vote::<Scheme, Digest>::decode(message.clone())
+            .is_ok_and(|vote| vote.view().get() <= self.closed.load(Ordering::Acquire))
+    }
+}
+
+impl<R: Receiver> Receiver for Gate<R> {
+    type Error = R::Error;
+    type PublicKey = R::PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<R::PublicKey>, R::Error> {
+        loop {
+            let (sender, message) = self.inner.recv().await?;
+            if !self.stops(&message) {
+                return Ok((sender, message));
+            }
+        }
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.inner.capacity()
+    }
+}
+
+impl<S: LimitedSender> LimitedSender for Gate<S> {
+    type PublicKey = S::PublicKey;
+    type Checked<'a> = Gate<S::Checked<'a>>;
+
+    fn check(&mut self, recipients: Recipients<S::PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
+        Ok(Gate { inner: self.inner.check(recipients)?, closed: self.closed.clone() })
+    }
+}
+
+impl<S: CheckedSender> CheckedSender for Gate<S> {
+    type PublicKey = S::PublicKey;
+
+    fn recipients(&self) -> Vec<S::PublicKey> {
+        self.inner.recipients()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
+        let message = message.into().coalesce();
+        if self.stops(&message) { Unreliable::new(Feedback::Ok) } else { self.inner.send(message, priority) }
+    }
+}

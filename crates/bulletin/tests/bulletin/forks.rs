@@ -1,0 +1,102 @@
+//! The forks that no rule of the replicas can prevent. `journal/bugs/01-old-disks-fork-the-log.md` shows why.
+//!
+//! Each test first checks that a reader of the old history halts on the new one, and then fails as expected.
+
+use std::time::Duration;
+
+use bulletin::{Block, Cluster, Reader};
+use tokio::time::sleep;
+
+use crate::{
+    load::{eventually, override_until_voting, until_voting},
+    testnet::{NOWHERE, Testnet, relay::Route},
+    witnesses::{append, found, roll_back},
+};
+
+/// `before` ends with an entry that was confirmed, and `cluster` must still have it.
+async fn assert_kept(before: &[Block], cluster: &Cluster) {
+    let after = append(cluster).await;
+    let is_kept = after.starts_with(before);
+    if !is_kept {
+        let last = before.last().unwrap();
+        let mut reader = Reader::new(cluster.clone(), Some((last.height, last.hash)));
+        let halt = eventually("a reader to halt", reader.next()).await;
+        assert!(halt.is_err() && !reader.is_caught_up(), "a reader went on across the fork");
+    }
+    assert!(is_kept, "a confirmed entry is gone from the log");
+}
+
+/// The cluster as seen by a client that cannot reach this replica.
+fn without(cluster: &Cluster, index: usize) -> Cluster {
+    let mut cluster = cluster.clone();
+    cluster.replicas[index].client_address = NOWHERE.into();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a confirmed entry is gone from the log")]
+async fn known_bug_01_an_entry_outlives_the_disks_of_all_replicas_that_had_it() {
+    let mut net = found(Testnet::new(4)).await;
+    net.kill(3);
+    let before = append(&net.cluster).await;
+    net.kill_all();
+    (0..3).for_each(|index| roll_back(&net, index));
+    net.start_all();
+    assert_kept(&before, &net.cluster).await;
+}
+
+/// Replica 0 lies: it denies its last votes, and calls itself a witness. An old disk and an override make it do just that.
+/// Replica 1 has an old disk, replica 2 was cut off, and replica 3 is now down.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a confirmed entry is gone from the log")]
+async fn known_bug_01_an_entry_outlives_a_liar_and_an_old_disk_while_its_third_voter_is_down() {
+    let (mut net, route) = (Testnet::new(4), Route::new(0));
+    net.route_peers_of(2, &route);
+    net.route_clients_of(2, &route);
+    let mut net = found(net).await;
+    route.cut(true);
+    let before = append(&without(&net.cluster, 2)).await;
+    [0, 1, 3].into_iter().for_each(|index| net.kill(index));
+    // What is still on its way to replica 2 is lost.
+    route.hang_up();
+    route.cut(false);
+    for index in [0, 1] {
+        roll_back(&net, index);
+        net.start(index);
+    }
+    override_until_voting(&net, &[0], 2).await;
+    assert_kept(&before, &net.cluster).await;
+}
+
+/// Replicas 0 and 1 run twice. After a split, the first runs are with replica 2, and the second with replica 3.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a confirmed entry is gone from the log")]
+async fn known_bug_03_two_replicas_that_run_twice_fork_nothing() {
+    let (mut net, mut twins) = (Testnet::new(4), Testnet::new(4));
+    let (before_the_split, after_it) = (Route::new(0), Route::new(0));
+    after_it.cut(true);
+    net.route_peers_of(3, &before_the_split);
+    net.route_clients_of(3, &before_the_split);
+    let net = found(net).await;
+    twins.cluster.replicas[2..].clone_from_slice(&net.cluster.replicas[2..]);
+    let mut seen_by_twins = twins.cluster.clone();
+    seen_by_twins.replicas[2].peer_address = NOWHERE.into();
+    before_the_split.divert(&mut seen_by_twins.replicas[2].client_address);
+    after_it.divert(&mut seen_by_twins.replicas[3].peer_address);
+    for index in [0, 1] {
+        twins.setups[index].cluster = seen_by_twins.clone();
+        twins.start(index);
+    }
+    for index in [0, 1] {
+        until_voting(&twins, index, 1).await;
+    }
+
+    // The log rests for a moment, so that both sides have all of it.
+    [0, 1].into_iter().for_each(|index| net.pause(index));
+    sleep(Duration::from_secs(2)).await;
+    before_the_split.cut(true);
+    after_it.cut(false);
+    [0, 1].into_iter().for_each(|index| net.resume(index));
+    let before = append(&without(&net.cluster, 3)).await;
+    assert_kept(&before, &without(&twins.cluster, 2)).await;
+}
