@@ -56,7 +56,8 @@ class Reader(io.BytesIO):
         self.many(lambda: (self.number(), self.counted(), self.counted(), self.many(lambda: self.read(32))))
         _lost, _rules, _fingerprint = self.many(self.counted), self.number(), self.read(4)
         self.many(lambda: (self.number(), self.number()))
-        return self.many(lambda: self.read(16))
+        sheet, _unable = self.many(lambda: self.read(16)), self.many(self.number)
+        return sheet
 
     def header(self):
         _number, _position, _block, time_ms = self.number(), self.number(), self.read(32), self.number()

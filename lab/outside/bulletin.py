@@ -201,6 +201,7 @@ def report(reader):
     attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(4)}
     _stuck = many(reader, lambda _: (reader.leb128(), reader.leb128()))
     sheet = reader.leb128() and reader.take(16)
+    _unable = many(reader, lambda _: reader.leb128())
     return {"kind": "report", "blocks": blocks, "fee_rate": fee_rate, **attestation, "sheet": sheet}
 
 

@@ -16,7 +16,7 @@ export function drawSigners({ status, members }) {
 
 function keyMargin({ epoch, members, threshold, able, margin }) {
   const figures = { all: members, able, needed: threshold, margin };
-  return drawMargin(`Key of epoch ${epoch}`, "cannot sign", "are present with a proven share", figures);
+  return drawMargin(`Key of epoch ${epoch}`, "cannot sign", "can sign now", figures);
 }
 
 export function drawMargin(title, failure, ability, { all, able, needed, margin }) {
@@ -32,13 +32,14 @@ export function drawMargin(title, failure, ability, { all, able, needed, margin 
 }
 
 function signer(member, medianTip) {
-  const { name, epochs, proven, present, state_differs, tip, last_report_age_ms, switch_off, switch_off_reason } = member;
+  const { name, epochs, proven, able, present, state_differs, tip, last_report_age_ms, switch_off, switch_off_reason } = member;
   const behind = tip === null ? 0 : medianTip - tip;
   const [tone, health] =
     (member.signer_switch_off === "for_good" && ["idle", "retired"]) ||
     (tip === null && ["warn", "no report yet"]) ||
     (state_differs && ["bad", "state differs"]) ||
     (!present && ["bad", "absent"]) ||
+    (able.length < proven.length && ["bad", "cannot sign"]) ||
     (behind > TIP_SLACK_BLOCKS && ["warn", `${number(behind)} behind`]) ||
     (proven.length < epochs.length && ["warn", "unproven"]) || ["good", "healthy"];
   return h(

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Summary;
 use crate::{
-    Committee, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
+    Committee, Epoch, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
     sheets::SheetName, units::median,
 };
 
@@ -62,6 +62,8 @@ pub struct Report {
     pub stuck: Vec<Stuck>,
     /// The sheet that its state wanted named: [`State::wanted_sheet`].
     pub sheet: Option<SheetName>,
+    /// Its unretired epochs for which it cannot sign now, because it lacks its share or the other members do not reach it.
+    pub unable: Vec<Epoch>,
 }
 
 /// A member's latest report.
@@ -85,6 +87,18 @@ impl State {
         self.heard(identity).is_some_and(is_recent) && !self.differs(identity)
     }
 
+    /// The members that can sign for an epoch now: they have proven their shares, are present, and do not say otherwise.
+    pub fn able(&self, epoch: Epoch) -> impl Iterator<Item = &Key> {
+        let ceremony = self.epoch(epoch).and_then(|record| self.ceremony(record.ceremony));
+        let proven = ceremony
+            .into_iter()
+            .flat_map(|it| it.ready.keys().map(|seat| &it.committee.card(*seat).identity));
+        proven.filter(move |identity| {
+            self.is_present(identity)
+                && self.heard(identity).is_some_and(|it| !it.report.unable.contains(&epoch))
+        })
+    }
+
     pub(crate) fn is_stale_report(&self, author: &Key, report: &Report) -> bool {
         self.has_forgotten(report.position)
             || self.heard(author).is_some_and(|last| report.position <= last.report.position)
@@ -93,6 +107,7 @@ impl State {
     pub(crate) fn take_report(&mut self, author: &Key, report: &Report) {
         let plausible = report.position < self.position
             && report.blocks.len() <= MAX_REPORT_BLOCKS
+            && report.unable.len() <= self.epochs().count()
             && is_well_formed(&report.stuck);
         if plausible && self.is_serving(author) && !self.is_stale_report(author, report) {
             self.settlement

@@ -34,6 +34,7 @@ fn statements_are_encoded_as_documented() {
         lost: None,
         attestation: Attestation { rules: Rules(3), fingerprint: [0xbb; 4] },
         sheet: Some([0xee; 16]),
+        unable: vec![federation::Epoch(7)],
         stuck: vec![Stuck { number: PlanNumber(4), missing: true }],
     };
     let proof = Signature::from_slice(&[0xee; 64]).unwrap();
@@ -50,7 +51,7 @@ fn statements_are_encoded_as_documented() {
         (
             Statement::Report(report),
             format!(
-                "06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbb 01 04 01 01{}",
+                "06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbb 01 04 01 01{} 01 07",
                 run("ee", 16)
             ),
         ),

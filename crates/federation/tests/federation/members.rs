@@ -301,6 +301,7 @@ impl World {
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
             attestation: state.attestation(),
             sheet: state.wanted_sheet(),
+            unable: Vec::new(),
         }
     }
 

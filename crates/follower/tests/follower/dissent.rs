@@ -19,6 +19,7 @@ pub fn report(state: &State) -> Report {
         lost: None,
         attestation: state.attestation(),
         sheet: state.wanted_sheet(),
+        unable: Vec::new(),
     }
 }
 

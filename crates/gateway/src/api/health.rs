@@ -127,6 +127,8 @@ pub struct Member {
     pub epochs: Vec<Epoch>,
     /// Those in which it has proven its share.
     pub proven: Vec<Epoch>,
+    /// Those for which it can sign now: it is also present, and says that it holds the share and that its peers reach it.
+    pub able: Vec<Epoch>,
     /// Whether it is in the running ceremony.
     pub in_ceremony: bool,
     /// Whether it has reported within `presence_ms`, and its state does not differ.
@@ -176,7 +178,7 @@ pub struct KeyMargin {
     pub members: u16,
     /// How many it takes to sign.
     pub threshold: u16,
-    /// How many have proven their share and are present.
+    /// How many can sign now.
     pub able: u16,
     /// How many more failures it can stand. Below zero, it cannot sign.
     pub margin: i32,

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::Sighting;
-use federation::Key;
+use federation::{Committee, Key};
 use follower::Federation;
 use futures::future::join_all;
 use keys::{KeyFile, ReplicaKey, SignerKeys};
@@ -15,6 +15,7 @@ use service::config::{load, resolve};
 use super::role::Role;
 use crate::card::replica_public_key;
 use crate::checks::Checks;
+use crate::log::Log;
 use crate::words::names;
 
 /// Fails at once if the file or its genesis file cannot be read, and otherwise lists what it found.
@@ -25,11 +26,14 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
             let config: signer::Config = load(file)?;
             let federation = checker.genesis(&config.follower)?;
             let keys = checker.unlock(&config.key_file, &config.passphrase_file);
-            checker.checks.require("key_file", keys.and_then(|keys| whose_signer_keys(&keys, &federation)));
+            let keys = keys.map_err(|error| checker.checks.require("key_file", Err(error)));
             let ports = [("listen", config.listen), ("metrics", config.metrics)];
             checker.folder_and_ports(&config.data_dir, &federation, &ports);
             checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
-            checker.bulletin(&federation).await;
+            let is_log_up = checker.bulletin(&federation).await;
+            if let Ok(keys) = keys {
+                checker.signer_keys(&keys, &federation, is_log_up).await;
+            }
         }
         Role::Bulletin => {
             let config: follower::replica::Config = load(file)?;
@@ -83,9 +87,8 @@ impl Checker<'_> {
         self.checks
             .require("data_dir", ours.map(|()| format!("{}{found}", folder.display())).map_err(Into::into));
         if DataDir::is_locked(&folder) {
-            let running = anyhow::anyhow!(
-                "a node is running on it, so its ports were not tried; a second one will not start"
-            );
+            let running =
+                anyhow!("a node is running on it, so its ports were not tried; a second one will not start");
             return self.checks.advise("data_dir", Err(running));
         }
         // All are held at once, which also catches one port given twice.
@@ -95,34 +98,69 @@ impl Checker<'_> {
         }
     }
 
-    /// Replicas that are down are no fault of this node, and at founding they all are.
-    async fn bulletin(&mut self, federation: &Federation) {
+    /// Replicas that are down are no fault of this node, and at founding they all are. Says whether the log can be read.
+    async fn bulletin(&mut self, federation: &Federation) -> bool {
         let cluster = federation.cluster();
         let replicas = &cluster.replicas;
         let sightings = join_all(replicas.iter().map(|replica| cluster.sight(replica))).await;
         let missing = replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting != Sighting::Ours);
         let down: Vec<_> = missing.map(|(replica, _)| replica.name.clone()).collect();
         if let Err(foreign) = federation.check_replicas().await {
-            return self.checks.require("follower.genesis", Err(foreign.into()));
+            self.checks.require("follower.genesis", Err(foreign.into()));
+            return false;
         }
         if !down.is_empty() {
-            self.checks.advise("replicas", Err(anyhow::anyhow!("cannot reach {}", names(&down))));
+            self.checks.advise("replicas", Err(anyhow!("cannot reach {}", names(&down))));
         }
-        if down.len() <= cluster.max_faulty() {
-            let position = federation.live_position().await.map(|position| format!("at position {position}"));
-            self.checks.require("bulletin", position.map_err(Into::into));
+        if down.len() > cluster.max_faulty() {
+            return false;
+        }
+        let position = federation.live_position().await.map(|position| format!("at position {position}"));
+        let is_up = position.is_ok();
+        self.checks.require("bulletin", position.map_err(Into::into));
+        is_up
+    }
+
+    /// Only today's state knows which cards have a share. Without it, the answer is no better than a warning.
+    async fn signer_keys(&mut self, keys: &SignerKeys, federation: &Federation, is_log_up: bool) {
+        let log =
+            if is_log_up { Log::open(federation.clone()).await } else { Err(anyhow!("it is not running")) };
+        match log {
+            Ok(log) => {
+                let committees = log.state().serving_committees().map(|it| &**it);
+                self.checks.require("key_file", whose_signer_keys(keys, committees, "today's committees"));
+            }
+            Err(error) => {
+                match whose_signer_keys(keys, [&federation.genesis.charter.committee], "the founders") {
+                    Ok(whose) => {
+                        let unchecked =
+                            anyhow!("{whose}; only the log can tell whether it has today's keys: {error:#}");
+                        self.checks.advise("key_file", Err(unchecked));
+                    }
+                    lacking => self.checks.require("key_file", lacking),
+                }
+            }
         }
     }
 }
 
-fn whose_signer_keys(keys: &SignerKeys, federation: &Federation) -> Result<String> {
-    let (founders, identity) = (&federation.genesis.charter.committee, Key::from(keys.identity.public()));
-    let Some(card) = founders.member(&identity).map(|member| founders.card(member)) else {
-        return Ok(format!("identity {identity}, which is no founder's"));
-    };
-    let has_key = keys.encryption.iter().any(|key| card.encryption == key.public().into());
-    ensure!(has_key, "it lacks the encryption key on the card of {}: restore its newest backup", card.name);
-    Ok(format!("the keys of {}", card.name))
+fn whose_signer_keys<'a>(
+    keys: &SignerKeys,
+    committees: impl IntoIterator<Item = &'a Committee>,
+    among: &str,
+) -> Result<String> {
+    let identity = Key::from(keys.identity.public());
+    let mut whose = format!("identity {identity}, which is not among {among}");
+    for card in committees.into_iter().flat_map(|it| &it.members).filter(|card| card.identity == identity) {
+        let has_key = keys.encryption.iter().any(|key| card.encryption == key.public().into());
+        ensure!(
+            has_key,
+            "it lacks the encryption key on the card of {}: restore its newest backup",
+            card.name
+        );
+        whose = format!("the keys of {}", card.name);
+    }
+    Ok(whose)
 }
 
 fn whose_replica_key(key: &ReplicaKey, federation: &Federation) -> Result<String> {

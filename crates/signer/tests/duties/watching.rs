@@ -60,6 +60,7 @@ fn a_liar_and_a_node_on_one_stale_block_do_not_halt() {
         lost: world.state.agreed_hash(),
         attestation: world.state.attestation(),
         sheet: world.state.wanted_sheet(),
+        unable: Vec::new(),
         ..(**last).clone()
     };
     world.post(2, &Statement::Report(lie));
@@ -131,4 +132,46 @@ fn a_stalled_log_calls_up_no_stand_by() {
     world.run_for(ms(20_000));
     // The lead posts the payout's two change outputs at once, and after 2, 6 and 14 s at the soonest.
     assert!((2..=2 * 4).contains(&world.outputs_posted), "{}", world.outputs_posted);
+}
+
+fn able(world: &World) -> Vec<bool> {
+    let is_able = |identity| world.state.able(federation::Epoch(0)).any(|it| *it == identity);
+    world.net.nodes.iter().map(|node| is_able(node.card.identity)).collect()
+}
+
+/// Lets the members report, and checks that settlement goes on with the votes of those that cannot sign.
+fn assert_settles(world: &mut World) {
+    let height = world.state.settled_height();
+    world.run_for(ms(world.state.params().presence_ms + 1_000));
+    assert!(world.state.settled_height() > height + 5);
+}
+
+#[test]
+fn a_member_without_its_share_counts_toward_no_margin_until_its_key_file_is_mended() {
+    let mut world = World::funded(4, 4, 100);
+    let older = std::sync::Arc::new(threshold::Secret::generate(&mut world.rng));
+    let newest = std::mem::replace(&mut world.net.nodes[1].encryption, older);
+    world.net.restart(1);
+    world.net.kill(3);
+    assert_settles(&mut world);
+    assert_eq!(able(&world), [true, false, true, false]);
+
+    world.net.nodes[1].encryption = newest;
+    world.run_until("its share", |world| able(world) == [true, true, true, false]);
+}
+
+#[test]
+fn a_member_that_its_peers_do_not_reach_counts_toward_no_margin_and_only_it() {
+    let mut world = World::funded(4, 4, 100);
+    world.net.reaches = |a, b| a != 1 && b != 1;
+    world.net.restart(1);
+    assert_settles(&mut world);
+    assert_eq!(able(&world), [true, false, true, true]);
+    world.net.kill(3);
+    assert_settles(&mut world);
+    assert_eq!(able(&world), [true, false, true, false]);
+
+    world.net.reaches = |_, _| true;
+    world.net.connect(1, world.net.nodes[1].peers.clone());
+    world.run_until("its links", |world| able(world) == [true, true, true, false]);
 }

@@ -60,11 +60,16 @@ impl Operator {
     }
 
     pub async fn replica_is_ready(&self) -> bool {
+        Self::is_ready(&self.replica_url()).await
+    }
+
+    pub async fn signer_is_ready(&self) -> bool {
+        Self::is_ready(&format!("http://{}", self.ports[1])).await
+    }
+
+    async fn is_ready(url: &str) -> bool {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        http.get(format!("{}/readyz", self.replica_url()))
-            .send()
-            .await
-            .is_ok_and(|answer| answer.status() == 200)
+        http.get(format!("{url}/readyz")).send().await.is_ok_and(|answer| answer.status() == 200)
     }
 }
 

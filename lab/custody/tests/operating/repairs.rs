@@ -81,6 +81,54 @@ async fn replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an
 }
 
 #[tokio::test]
+async fn a_signer_with_an_old_backup_or_out_of_reach_passes_no_check_and_keeps_the_others_in_place() {
+    let mut founders = Founders::found().await;
+    let bob = &mut founders.operators[BOB];
+    bob.hot.run("cp -p signer.key old.key; cp signer.toml sound.toml").await;
+    bob.hot.step("renew-card").await;
+    bob.hot.kill("signer").await;
+    bob.hot.start("signer");
+    bob.hot.carry("bob-2.draft", &bob.cold);
+    bob.cold.run("custody card sign bob-2.draft --out bob-2.card").await;
+    founders.operators[BOB].cold.carry("bob-2.card", founders.alice());
+    founders.operators[0].hot.set("OLD", "bob").set("NEW", "bob-2").step("propose-rotation").await;
+    founders.alice().retry("review").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.alice().run("custody watch --epoch 1").await;
+    founders.alice().await_json("status", "/keys/0/margin", 1).await;
+
+    let elsewhere = service::free_ports(1).unwrap();
+    for has_old_backup in [true, false] {
+        let bob = &mut founders.operators[BOB].hot;
+        bob.kill("signer").await;
+        if has_old_backup {
+            bob.run("cp -p signer.key newest.key; cp -p old.key signer.key").await;
+            bob.assert_fails("custody config check signer signer.toml", "restore its newest backup").await;
+        } else {
+            bob.readdress("signer.toml", &[("listen", elsewhere.address(0))]);
+        }
+        bob.start("signer");
+        let is_named =
+            async || founders.alice().run("custody status").await.contains("CANNOT SIGN: it").then_some(());
+        eventually("Bob's problem", is_named).await;
+        founders.alice().await_json("status", "/keys/0/missing", ["bob"]).await;
+        founders
+            .alice()
+            .assert_fails("custody may-leave --briefly --signer-only carol", "still needed")
+            .await;
+        assert!(!founders.operators[BOB].signer_is_ready().await);
+
+        let bob = &mut founders.operators[BOB];
+        bob.hot.kill("signer").await;
+        bob.hot.run("cp -p newest.key signer.key; cp sound.toml signer.toml").await;
+        assert!(bob.hot.step("restore").await.contains("the keys of bob\n"));
+        bob.hot.start("signer");
+        eventually("Bob's signer", async || bob.signer_is_ready().await.then_some(())).await;
+        founders.alice().await_json("status", "/keys/0/margin", 1).await;
+    }
+}
+
+#[tokio::test]
 async fn a_replica_that_is_down_is_named_and_keeps_the_other_operators_in_place() {
     let mut founders = Founders::found_without_money().await;
     founders.alice().await_json("status", "/replicas/margin", 1).await;

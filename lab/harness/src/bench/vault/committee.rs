@@ -126,6 +126,7 @@ pub(super) fn report(state: &State, miner: &Miner, relayed: PlanNumber) -> (Repo
         lost: None,
         attestation: state.attestation(),
         sheet: state.wanted_sheet(),
+        unable: Vec::new(),
     };
     (report, chunks.concat())
 }
