@@ -70,8 +70,8 @@ hide the hole for good.
 
 **An account can look unknown when it is not.** `400 unknown_account` is wrong if another gateway has just shown the account's first
 deposit, and "caught up" allows two seconds of lag. Without a wait for a newer block, the test of a paused gateway failed in two runs of
-four. Our first wait went by the gateway's own clock, so a slow clock skipped it and a fast one never ended it. The gateway now waits to
-pass the head that the replicas name after the request came (`62effc7`).
+four. Our first wait went by the gateway's own clock, so a slow clock skipped it and a fast one never ended it. The gateway then waited to
+pass the head that the replicas named after the request came (`62effc7`). Now it [goes by their votes](bugs/18-the-past-as-the-present.md), as every read does.
 
 ## Each withdrawal is kept once
 

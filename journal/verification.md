@@ -348,7 +348,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | Before `803bb18` | 1,600 seeds of the profile `priced`, and `lab/outside/run --profile priced` | The second checker passed. Seed 1320 **failed** to retire, through [a join that could not pay for its child](11-dust.md#crumbs). That is mended, and all 1,600 passed at `7a9767e` |
 | `6dc8cb0` | `custody bench vault --reserve-btc 10`, five seeds of each scenario | None refused or late. `year` ends with 80.6 BTC, `quarter` 77.8, `hostile-clients` 17.8, and `fee-market` pays at most 1.39 times the market. A first run of `hostile-clients` **failed** the benchmark's own books, which had not taken off the fee of a deposit without a memo |
 | `6dc8cb0` | `lab/mutants/run` | The recording caught [1,082 of 1,209](34-pinning-the-rules.md#how-we-know) |
-| `c6d1d40` | `cargo test --workspace`, at a load average of 120 | **One failed,** and the test was wrong. With two gateways, its customer was accepted by one and at once asked the other, which did not list the withdrawal. We take that one to have been behind, as it may be. The test now waits until that gateway has read as far, and then demands the same |
+| `c6d1d40` | `cargo test --workspace`, at a load average of 120 | **One failed.** With two gateways, its customer was accepted by one and at once asked the other, which did not list the withdrawal. We take that one to have been behind, as it may be. The test was made to wait until that gateway had read as far. That was a mistake: it had found [bug 18](bugs/18-the-past-as-the-present.md), and is now as it was before |
 | `d4eac04` to `fdc655a` | The second checker's new profile `amended`, by a reader who listed the promises anew, as it was written, at load averages of 30 to 160 on 32 vCPUs | Seeds 1 to 6 pass its 88 clauses and their tamperings, with 4 or 7 replicas and 7 or 16 signers. Five earlier runs **failed** by the checker's own mistakes: two crashed its recorder, two misjudged released deposits, and one falsified a transfer where it meant a withdrawal. A trial at 43-of-64 **failed** `reads.alive` alone: after a blackout, one signer found its port taken. The recorder had not held the locks that keep other tests on the host off its ports, and now does. We did not see which process took it |
 | Before `defaa07` | 38 amendments on a devnet with the timing `regions`, most with one of four replicas stopped | All took effect. With a replica down the log [paused for up to 3.5 s](37-upgrades-and-the-decade.md#why-the-log-pauses), which **misses** the target of 2 s and is not mended |
 | `6ec4335` | The tests of amendments, archives, proofs and the brake, three times each and all at once, on a busy disk | **Two failed, every time.** A spare replica said that it was ready while its engine was still flushing the disk, and had not opened the peer port. It now waits for that. The other test asked a gateway whether a replica may leave while the gateway was not caught up, and was rightly told so. It now waits until the gateway is ready |

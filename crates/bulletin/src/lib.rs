@@ -18,6 +18,7 @@ pub mod export;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod head;
+mod present;
 mod reader;
 mod replica;
 mod survey;
@@ -28,6 +29,7 @@ pub use admission::{Admission, AdmitAll, Admitted, Class, Refusal};
 pub use block::{Block, Hash, MAX_ENTRY_BYTES};
 pub use chain::Fork;
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};
+pub use present::Voter;
 pub use reader::{Progress, Reader, block_at};
 pub use replica::{Config, Leaders, Limits, Preset, Replica, ReplicaError, Status, Timing, Volume};
 pub use survey::Sighting;

@@ -1,7 +1,7 @@
 //! `custody list`: a gateway's lists, as tables.
 
 use anyhow::Result;
-use gateway::api::{AccountName, DepositStatus, WithdrawalQuery};
+use gateway::api::{AccountName, DepositQuery, DepositStatus, WithdrawalQuery};
 use operator::lists::Table;
 
 use crate::options::Gateways;
@@ -39,19 +39,23 @@ enum List {
 }
 
 pub fn run(Args { list, gateways, format }: Args) -> Result<()> {
-    let gateway = gateways.client();
+    let (gateway, allow_old) = (gateways.client(), Some(true));
     block_on(async {
         match list {
             List::Held => {
-                format.print(&Table { items: gateway.all_deposits(Some(DepositStatus::Held)).await? })
+                let query =
+                    DepositQuery { status: Some(DepositStatus::Held), allow_old, ..Default::default() };
+                let page = gateway.deposits_to_the_end(query).await?;
+                format.print(&Table { caught_up: page.caught_up, items: page.items })
             }
             List::Withdrawals { account, limit } => {
-                let query =
-                    WithdrawalQuery { account, after: None, newest_first: Some(true), limit: Some(limit) };
-                format.print(&Table { items: gateway.withdrawals(&query).await?.items })
+                let (newest_first, limit) = (Some(true), Some(limit));
+                let query = WithdrawalQuery { account, after: None, newest_first, limit, allow_old };
+                let page = gateway.withdrawals(&query).await?;
+                format.print(&Table { caught_up: page.caught_up, items: page.items })
             }
-            List::Transactions => format.print(&Table { items: gateway.transactions().await?.items }),
-            List::Motions => format.print(&Table { items: gateway.motions().await?.items }),
+            List::Transactions => format.print(&Table::from(gateway.transactions().await?)),
+            List::Motions => format.print(&Table::from(gateway.motions().await?)),
         }
     })
 }

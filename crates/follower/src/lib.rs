@@ -29,7 +29,7 @@ mod update;
 mod volumes;
 mod writer;
 
-pub use bulletin::{Cluster, Fork, Hash, LINGER, Refused, ReplicaInfo};
+pub use bulletin::{Cluster, Fork, Hash, LINGER, Refused, ReplicaInfo, Voter};
 
 pub use crate::{
     config::{Config, Recovery},

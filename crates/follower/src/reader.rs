@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bulletin::{Block, Fork, Hash};
 use federation::{Position, State, Volume};
-use tokio::{runtime::Handle, sync::watch, time::Instant};
+use tokio::{runtime::Handle, sync::watch};
 
 use crate::{Error, Federation, archive::Archived};
 
@@ -24,7 +24,6 @@ pub struct Reader {
 /// What a [`Reader`] has seen of the log's head.
 #[derive(Clone, Debug)]
 pub(crate) struct Sight {
-    base: Position,
     current: bulletin::Progress,
     /// It vouches for two more seconds, so a change of volume does not make a node turn requests away.
     previous: Option<bulletin::Progress>,
@@ -37,10 +36,6 @@ impl Sight {
 
     pub fn stalled_for(&self) -> Option<Duration> {
         self.current.stalled_for()
-    }
-
-    pub fn head_after(&self, since: Instant) -> Option<Position> {
-        Some(self.base + self.current.head_after(since)?)
     }
 }
 
@@ -73,8 +68,7 @@ impl Reader {
     ) -> Self {
         let volume = Arc::clone(volume);
         let blocks = open(federation, &volume, after, is_beside_a_replica);
-        let sight =
-            watch::Sender::new(Sight { base: volume.base, current: blocks.progress(), previous: None });
+        let sight = watch::Sender::new(Sight { current: blocks.progress(), previous: None });
         let (federation, runtime) = (federation.clone(), Handle::current());
         let archived = federation.read_archived(&volume, after.0, Some(after.1));
         Self { federation, volume, blocks, archived, sight, is_beside_a_replica, runtime }
@@ -110,7 +104,6 @@ impl Reader {
         self.archived = self.federation.read_archived(volume, volume.base, None);
         self.volume = Arc::clone(volume);
         self.sight.send_modify(|sight| {
-            sight.base = volume.base;
             sight.previous = Some(std::mem::replace(&mut sight.current, self.blocks.progress()));
         });
         true

@@ -1,4 +1,5 @@
-const TIMEOUT_MS = 4000;
+/** A gateway may wait 3 s for the present, and a browser sends only six calls at a time. */
+const TIMEOUT_MS = 8000;
 
 /** Gives the answer, or throws an error that has the problem's `code` if the gateway sent one. */
 export async function get(path) {

@@ -13,14 +13,14 @@ const STALE_AFTER_MS = 3000;
 const READS = {
   status: "status",
   alarms: "alarms",
-  epochs: "epochs",
+  epochs: "epochs?allow_old=true",
   ceremonies: "ceremonies",
   motions: "motions",
   members: "members",
   replicas: "replicas",
   reserves: "reserves",
   waits: "waits",
-  held: "deposits?status=held&limit=20",
+  held: "deposits?status=held&limit=20&allow_old=true",
 };
 
 let latest = null;
@@ -61,7 +61,7 @@ function draw(data) {
 function whyStale() {
   if (failure?.code === "catching_up") return "This gateway is catching up with the log.";
   const silent = Date.now() - movedAt > STALE_AFTER_MS;
-  if (latest && !failure && !latest.status.caught_up) return "This gateway lags, or hears nothing from the log.";
+  if (latest && !failure && Object.values(latest).some((it) => it.caught_up === false)) return "This gateway lags, or hears nothing from the log.";
   return silent && (failure ? "This gateway does not answer." : "No news has come from the log.");
 }
 

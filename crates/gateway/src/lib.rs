@@ -9,6 +9,9 @@
 //! The state machine forgets a request once it has expired, and says nothing about repeats. So the `index`
 //! keeps each request's one decision, and `submit` turns it into the same answer at every gateway that has it.
 //!
+//! **Reads.** Only a final fact is given from whatever view there is. All else waits until the view is shown to be the
+//! `present`, and otherwise is 503, or says that it is old.
+//!
 //! **Restart.** The index is a function of the log, written one whole block at a time. Whatever a crash leaves
 //! of it is a prefix, and the gateway replays the rest before it answers. No answer waits for a disk to sync.
 
@@ -23,6 +26,7 @@ mod index;
 mod indexer;
 mod node;
 mod places;
+mod present;
 mod problem;
 mod replicas;
 mod shared;

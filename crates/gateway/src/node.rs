@@ -9,8 +9,8 @@ use service::{DataDir, Probes, http::Limits};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, replicas::ReplicaWatch,
-    shared::Gateway, view::View, waiters::Waiters,
+    Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, present::Present,
+    replicas::ReplicaWatch, shared::Gateway, view::View, waiters::Waiters,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
@@ -50,7 +50,8 @@ pub async fn run(file: &Path) -> Result<(), Error> {
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
         progress: follower.progress(),
-        replica_watch: ReplicaWatch::new(federation),
+        present: Present::default(),
+        replica_watch: ReplicaWatch::new(federation.clone()),
         waits: Mutex::default(),
     });
 
@@ -64,6 +65,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
         stopped = indexer => stopped.expect("a panic ends the process"),
         Err(error) = service::http::serve_apart(listener, http::router(&gateway, &probes), limits) => Err(error.into()),
         never = gateway.replica_watch.run() => match never {},
+        never = gateway.present.run(&federation, &gateway.views) => match never {},
         never = report_readiness(&gateway, &probes) => never,
     }
 }

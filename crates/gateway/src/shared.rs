@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use federation::RequestId;
 use follower::{Progress, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -11,6 +10,7 @@ use crate::{
     answers,
     api::{Problem, Replicas},
     places::Places,
+    present::Present,
     problem::Fault,
     replicas::ReplicaWatch,
     view::View,
@@ -29,6 +29,7 @@ pub(crate) struct Gateway {
     /// A permit for each open `/v1/events`.
     pub event_streams: Arc<Semaphore>,
     pub progress: Progress,
+    pub present: Present,
     pub replica_watch: ReplicaWatch,
     pub waits: Mutex<WaitHistory>,
 }
@@ -49,12 +50,30 @@ impl Gateway {
         answers::replicas::replicas(&self.view().state, &self.replica_watch)
     }
 
-    /// Why the index has no decision on this id.
-    pub fn missing(&self, view: &View, what: &'static str, id: RequestId) -> Problem {
-        if view.index.start().may_lack(id) {
-            return view.archived();
+    /// A view that has all that any gateway had confirmed when this was called.
+    pub async fn present(&self) -> Result<Arc<View>, Problem> {
+        // A client of a gateway that has lost the log should go elsewhere at once.
+        let may_reach_it = self.view().started && self.progress.stalled_for().is_none();
+        if may_reach_it && self.present.is_reached().await {
+            Ok(self.view())
+        } else {
+            Err(self.problem(Fault::CatchingUp))
         }
-        if self.is_caught_up() { Fault::NotFound(what) } else { Fault::CatchingUp }.at(view.state.position())
+    }
+
+    /// The answer that `read` makes: at once if it is a final fact, and otherwise from the present.
+    pub async fn final_or_present<T: Send + 'static>(
+        &self,
+        view: Arc<View>,
+        read: impl Fn(&View) -> Result<T, Problem> + Copy + Send + 'static,
+        is_final: fn(&T) -> bool,
+    ) -> Result<T, Problem> {
+        match view.read(read).await {
+            Ok(fact) if is_final(&fact) => return Ok(fact),
+            Err(problem) if problem.status != 404 => return Err(problem),
+            _ => drop(view),
+        }
+        self.present().await?.read(read).await
     }
 
     /// The problem to answer with, at the newest position.

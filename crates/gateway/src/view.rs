@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use federation::{Position, Sequence, State};
+use federation::{Position, RequestId, Sequence, State};
 
 use crate::{
     api::{List, Page, Problem},
@@ -48,13 +48,22 @@ impl View {
         Fault::Archived(self.index.start().position).at(self.state.position())
     }
 
-    /// These items of a long list.
+    /// Why the index has no decision on this id.
+    pub fn missing(&self, what: &'static str, id: RequestId) -> Problem {
+        if self.index.start().may_lack(id) {
+            return self.archived();
+        }
+        Fault::NotFound(what).at(self.state.position())
+    }
+
+    /// These items of a long list. It claims to be the present only once its caller says so.
     pub fn page<T>(&self, items: Vec<T>, next: String) -> Page<T> {
-        Page { position: self.state.position(), history_after: self.index.start().position, items, next }
+        let (position, history_after) = (self.state.position(), self.index.start().position);
+        Page { position, caught_up: false, history_after, items, next }
     }
 
     /// These items, with the position that they reflect.
-    pub fn list<T>(&self, items: impl IntoIterator<Item = T>) -> List<T> {
-        List { position: self.state.position(), items: items.into_iter().collect() }
+    pub fn list<T>(&self, caught_up: bool, items: impl IntoIterator<Item = T>) -> List<T> {
+        List { position: self.state.position(), caught_up, items: items.into_iter().collect() }
     }
 }

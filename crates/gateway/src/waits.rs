@@ -57,10 +57,16 @@ impl WaitHistory {
         self.second = Timestamp(now.0 - now.0 % 1_000);
     }
 
-    pub fn show(&self, state: &State) -> Waits {
+    pub fn show(&self, state: &State, caught_up: bool) -> Waits {
         let oldest_waiting_ms =
             self.waiting.values().next().map_or(0, |accepted| state.now().since(*accepted));
         let items = self.past.iter().copied().collect();
-        Waits { position: state.position(), waiting: self.waiting.len() as u64, oldest_waiting_ms, items }
+        Waits {
+            position: state.position(),
+            caught_up,
+            waiting: self.waiting.len() as u64,
+            oldest_waiting_ms,
+            items,
+        }
     }
 }

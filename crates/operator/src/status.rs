@@ -67,7 +67,8 @@ impl fmt::Display for Status {
             "Ledger\ttip {}, settled {}, {} sat/vB",
             status.tip, status.settled_height, status.fee_rate
         )?;
-        let address = status.deposit_address.as_deref().unwrap_or("no address yet");
+        let none = if status.caught_up { "no address yet" } else { "address unknown" };
+        let address = status.deposit_address.as_deref().unwrap_or(none);
         writeln!(f, "Deposits\t{address}; {} held", reserves.held.count)?;
         let accepted =
             format!("{} accepted, {} not yet settled", status.next_sequence, reserves.unsettled.count);

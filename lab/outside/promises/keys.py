@@ -27,7 +27,8 @@ def check(facts):
         yield "audited", audit["code"] == 0 and audit["out"]["ok"] and audit["out"]["epochs"] == facts.epochs, audit
     for status in (row["body"] for row in facts.reads("/v1/status")):
         active = facts.epoch_at(status["position"])
-        yield "address", (status["epoch"], status["deposit_address"]) == (active["epoch"], active["address"]), status
+        due = active["address"] if status["caught_up"] else None
+        yield "address", (status["epoch"], status["deposit_address"]) == (active["epoch"], due), status
 
 
 def check_approvals(facts, ceremony):

@@ -80,7 +80,7 @@ pub(crate) fn deposit(state: &State, DepositRecord { deposit, held, released }: 
     }
 }
 
-pub(crate) fn reserves(state: &State) -> Reserves {
+pub(crate) fn reserves(state: &State, caught_up: bool) -> Reserves {
     let books = state.books();
     let coins = books.coins.iter().map(|(&epoch, &holdings)| EpochCoins {
         epoch,
@@ -89,6 +89,7 @@ pub(crate) fn reserves(state: &State) -> Reserves {
     });
     Reserves {
         position: state.position(),
+        caught_up,
         coins: coins.collect(),
         assets: books.assets(),
         young: books.young(),

@@ -85,6 +85,8 @@ pub struct DepositQuery {
     pub status: Option<DepositStatus>,
     /// The most items to give: 1,000 by default, and never more.
     pub limit: Option<u32>,
+    /// Takes an answer with `caught_up: false` rather than a 503. It is for operators, while the log stands still.
+    pub allow_old: Option<bool>,
 }
 
 /// What the federation has against what it owes: `assets = liabilities + reserve`. It is covered only if
@@ -93,6 +95,8 @@ pub struct DepositQuery {
 pub struct Reserves {
     /// The log position that this answer reflects.
     pub position: Position,
+    /// False if this gateway could not show that the answer is the present.
+    pub caught_up: bool,
     /// The coins, by epoch and state. The fees of transactions in flight are already taken off.
     pub coins: Vec<EpochCoins>,
     /// Their sum.

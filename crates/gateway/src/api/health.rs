@@ -25,7 +25,7 @@ pub struct Status {
     pub time: Timestamp,
     /// This gateway knows what happened after this position: 0, or the bookmark that it started from.
     pub history_after: Position,
-    /// False while this gateway lags or hears nothing from the log. Do not use `deposit_address` then.
+    /// False if this gateway could not show that the answer is the present: it lags, or the log is out of reach.
     pub caught_up: bool,
     /// For how long no replica has shown this gateway a new block. Null unless that is 5 s or more.
     pub log_stalled_ms: Option<u64>,
@@ -34,7 +34,7 @@ pub struct Status {
     pub network: Network,
     /// The active epoch. Null until the founding ceremony has ended.
     pub epoch: Option<Epoch>,
-    /// Its address.
+    /// Its address. Null unless `caught_up`, since an old one may have been replaced.
     pub deposit_address: Option<String>,
     /// The last settled block.
     pub settled_height: Height,
@@ -106,6 +106,8 @@ impl std::fmt::Display for Pause {
 pub struct Members {
     /// The log position that this answer reflects.
     pub position: Position,
+    /// False if this gateway could not show that the answer is the present.
+    pub caught_up: bool,
     /// Every signer that has been in an epoch, or is in the running ceremony.
     pub items: Vec<Member>,
     /// Every key that has not retired, oldest first.

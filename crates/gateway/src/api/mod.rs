@@ -20,7 +20,7 @@ pub use problem::*;
 pub use rotation::*;
 use serde::{Deserialize, Serialize};
 pub use transfers::*;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 pub use withdrawals::*;
 
 /// A whole list.
@@ -28,6 +28,8 @@ pub use withdrawals::*;
 pub struct List<T> {
     /// The log position that this answer reflects.
     pub position: Position,
+    /// False if this gateway could not show that the answer is the present.
+    pub caught_up: bool,
     /// The items.
     pub items: Vec<T>,
 }
@@ -37,12 +39,22 @@ pub struct List<T> {
 pub struct Page<T> {
     /// The log position that this answer reflects.
     pub position: Position,
+    /// False if this gateway could not show that the answer is the present.
+    pub caught_up: bool,
     /// The list lacks what happened up to this position, but for deposits that were held then. 0 if it lacks nothing.
     pub history_after: Position,
     /// Empty only at the end of the list.
     pub items: Vec<T>,
     /// The `after` of the next page. It means the same to every gateway.
     pub next: String,
+}
+
+/// How to list the epochs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EpochQuery {
+    /// Takes an answer with `caught_up: false`, in which each `address` is empty, rather than a 503.
+    pub allow_old: Option<bool>,
 }
 
 /// What a client can check with the genesis file alone.

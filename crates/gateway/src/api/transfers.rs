@@ -45,4 +45,6 @@ pub struct TransferQuery {
     pub after: Option<String>,
     /// The most items to give: 100 by default, and never more than 1,000.
     pub limit: Option<u32>,
+    /// Takes an answer with `caught_up: false` rather than a 503. It is for operators, while the log stands still.
+    pub allow_old: Option<bool>,
 }

@@ -217,6 +217,8 @@ pub struct WithdrawalQuery {
     pub newest_first: Option<bool>,
     /// The most items to give: 100 by default, and never more than 1,000.
     pub limit: Option<u32>,
+    /// Takes an answer with `caught_up: false` rather than a 503. It is for operators, while the log stands still.
+    pub allow_old: Option<bool>,
 }
 
 /// How long recent withdrawals waited, on the log's clock: from the block that accepted one to the block by which
@@ -226,6 +228,8 @@ pub struct WithdrawalQuery {
 pub struct Waits {
     /// The log position that this answer reflects.
     pub position: Position,
+    /// False if this gateway could not show that the answer is the present.
+    pub caught_up: bool,
     /// Accepted withdrawals that are still waiting.
     pub waiting: u64,
     /// How long the oldest of them has waited.

@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 
 use super::{
     Shared,
-    extract::{Current, Query},
+    extract::{Query, Started},
 };
 use crate::{
     api::{Event, Problem},
@@ -49,7 +49,7 @@ pub(super) async fn stream(
     State(gateway): State<Shared>,
     Query(query): Query<EventQuery>,
     headers: HeaderMap,
-    Current(view): Current,
+    Started(view): Started,
 ) -> Result<Sse<impl Stream<Item = Result<sse::Event, Infallible>>>, Problem> {
     let place =
         Arc::clone(&gateway.event_streams).try_acquire_owned().map_err(|_| gateway.problem(Fault::Busy))?;

@@ -28,7 +28,10 @@ pub(super) fn base() -> openapi::OpenApi {
 pub(super) fn complete_responses(schema: &mut openapi::OpenApi) {
     let common = [
         ("400", "The call is malformed, or has an unknown parameter."),
-        ("503", "This gateway is catching up or busy. Try again, here or elsewhere."),
+        (
+            "503",
+            "This gateway cannot show that it has the present, lacks that past, or is busy. Try again, here or elsewhere.",
+        ),
     ];
     for operation in
         schema.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]).flatten()

@@ -9,6 +9,7 @@ mod demo;
 mod devnet;
 mod hardening;
 mod keys;
+mod present;
 mod proxy;
 mod recovery;
 mod scenarios;

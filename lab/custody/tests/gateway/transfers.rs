@@ -42,7 +42,8 @@ async fn whoever_is_paid_by_a_transfer_finds_it_listed_and_can_withdraw_it() -> 
     for account in [None, payer, Some(payee)] {
         let (mut after, mut listed) = (None, Vec::new());
         for _ in 0..3 {
-            let page = gateway.transfers(&TransferQuery { account, after, limit: Some(1) }).await?;
+            let page =
+                gateway.transfers(&TransferQuery { account, after, limit: Some(1), allow_old: None }).await?;
             listed.extend(page.items.iter().map(|transfer| transfer.id));
             after = Some(page.next);
         }

@@ -166,6 +166,10 @@ async fn a_lost_replica_returns_at_another_address() {
     eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
     assert!(!bob.hot.run("custody config check signer signer.toml").await.contains("cannot reach"));
     founders.operators[CAROL].hot.kill("bulletin").await;
+    // Two replicas of four cannot show a gateway the present, so it needs the new address, as the runbook says.
+    founders.operators[0].hot.kill("gateway").await;
+    founders.operators[0].hot.start("gateway");
+    founders.alice().await_json("status", "/caught_up", true).await;
     founders.assert_pays().await;
 }
 

@@ -191,14 +191,9 @@ impl Scenario {
     /// The customer withdraws, and follows the payment until it has this status.
     async fn withdraw(&self, to: &Address, status: WithdrawalStatus) -> Result<Withdrawal> {
         let request = self.request(to);
-        let sequence = match self.recorder.withdraw(&request).await {
-            Answer::Accepted(sequence) => sequence,
+        match self.recorder.withdraw(&request).await {
+            Answer::Accepted(_) => {}
             other => bail!("the customer was answered with {other:?}"),
-        };
-        // Another gateway may have given that answer. Ours need know it only once it has read as far.
-        if self.devnet.names(harness::Role::Gateway).len() > 1 {
-            let state = self.recorder.wait_for("the acceptance", |it| it.next_sequence() > sequence).await?;
-            self.await_status("the gateway to read on", |it| it.position >= state.position()).await?;
         }
         let accepted = self.api.withdrawal(&request.account, request.id).await?;
         self.follow(&accepted.context("it was accepted")?, status).await

@@ -1,0 +1,62 @@
+//! How a reader proves that it has everything that was final at a given moment.
+//!
+//! Heads cannot prove that, since a block is final before most replicas hold its certificate. Votes can. A final block
+//! has the votes of `n − f` replicas, and any `n − f` replicas include an honest one of those. So once `n − f` have
+//! said, after that moment, that they have voted for nothing above the reader's height, the reader lacks nothing. No
+//! clock enters this, and a liar that names a great height only loses its own say.
+
+use std::{io, num::NonZero};
+
+use tokio::io::AsyncWriteExt;
+
+use crate::{
+    Cluster, ReplicaInfo,
+    block::Malformed,
+    head::Signed,
+    wire::{self, Connection, Request, Response},
+};
+
+/// One replica, to be asked again and again for its highest vote.
+pub struct Voter<'a> {
+    cluster: &'a Cluster,
+    replica: &'a ReplicaInfo,
+    connection: Option<Connection>,
+}
+
+impl<'a> Voter<'a> {
+    /// It connects when it is first asked, and after each failure.
+    pub fn new(cluster: &'a Cluster, replica: &'a ReplicaInfo) -> Self {
+        Self { cluster, replica, connection: None }
+    }
+
+    /// The greatest height that the replica had voted for, at some moment after this call began. `None` if it has not
+    /// voted since it started: it cannot then speak for its earlier runs. Cancel-safe.
+    pub async fn highest_vote(&mut self) -> io::Result<Option<NonZero<u64>>> {
+        let mut connection = match self.connection.take() {
+            Some(open) => open,
+            None => wire::connect(&self.replica.client_address, self.cluster.namespace).await?,
+        };
+        let challenge = rand::random();
+        connection.1.write_all(&Request::HighestVote { challenge }.frame()).await?;
+        let (height, signature) = match wire::receive(&mut connection.0).await? {
+            Response::HighestVote { height, signature } => (height, signature),
+            other => return Err(other.unexpected()),
+        };
+        if !HighestVote(height).is_signed(self.cluster, self.replica, &challenge, &signature) {
+            return Err(Malformed("a vote that is not this replica's answer to this question").into());
+        }
+        self.connection = Some(connection);
+        Ok(NonZero::new(height))
+    }
+}
+
+/// A replica's answer: a height, or 0.
+pub(crate) struct HighestVote(pub u64);
+
+impl Signed for HighestVote {
+    const DOMAIN: &[u8] = b"_VOTED";
+
+    fn fields(&self) -> Vec<u8> {
+        self.0.to_be_bytes().into()
+    }
+}

@@ -1,0 +1,22 @@
+# 18. A gateway gave the past as the present
+
+**Status:** fixed
+
+**How it showed.** A gateway that was cut off from the replicas said 404 of a withdrawal that another had confirmed. It gave an old balance and an old list with a 200, and for two seconds a
+replaced deposit address with `caught_up: true`. Our client and the example bridge kept to it, so the bridge failed a funded order. A healthy gateway that was one block behind did the same on a small scale.
+
+**Cause.** A read asked only whether the gateway had ever caught up, and "caught up" itself allows two seconds of lag.
+
+**Fix.** A read waits until `n − f` replicas have said, after it came, that they have voted for no block that the gateway lacks ([the rule](../../docs/bulletin.md#the-present)). Reads share those questions.
+Final facts do not wait. Without the proof a read is 503, but operators' views say `caught_up: false` and name no deposit address ([the table](../../docs/api.md#the-present)).
+The client and the bridge then ask another gateway, and the bridge withdraws its address if none has one.
+
+**Tests.** `a_gateway_that_lacks_blocks_never_gives_the_past_as_the_present` and `reads_share_their_questions_to_the_replicas_and_need_no_answer_from_a_dead_one`, in `lab/custody/tests/cluster/present.rs`.
+The scenarios again demand at once that a second gateway knows what the first has accepted; `6ec4335` had eased that. Both tests fail on the old binary. Both original cases, one with a rotation and one with the bridge, now show no wrong answer.
+
+**Cost.** A new question and answer on the replicas' client port. A read takes a round trip to the third nearest of four replicas, and waits for any block that is being voted on. On a busy host, over loopback and with an idle log, the median of 300 reads went from 1.7 to 3.0 ms and the 99th percentile from 12 to 19 ms (one run each). Across regions it is unmeasured.
+Reads need `n − f` replicas within the gateway's reach, where requests need `f + 1`. For the first five seconds of an outage a read takes 3 s.
+
+**What failed.** The first trial waited to pass the newest head that `f + 1` replicas named. That is no proof: one liar and one replica that lags can name an old head, and even honest replicas learn of a certificate late.
+It also took 100 to 430 ms a read, and left operators without their lists while the log stood still. `a_lost_replica_returns_at_another_address` left its gateway with two replicas of four in reach, which cannot prove the present.
+It now restarts the gateway with the new address, as the runbook says. The outside checker's clause `address` now demands a null address of a status that is not caught up, and the same as before of any other.
