@@ -2,10 +2,10 @@
 //! whatever it likes. `World` checks after every block that the books balance, that no coin is spent twice, and that
 //! payouts are valid and in order. A copy restored from a snapshot must end in the same bytes.
 
-use std::sync::LazyLock;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use arbitrary::{Arbitrary, Unstructured};
-use bitcoin::ScriptBuf;
+use bitcoin::{ScriptBuf, Transaction, Txid};
 use federation::{
     FeeRate, Height, Key, MemberIndex, Request, RequestId, Statement, Timestamp, governance::Action,
     settlement::Memo,
@@ -57,10 +57,11 @@ impl Size {
     }
 }
 
-/// Any bytes are a history.
+/// Any bytes are a history. The last one has failed before.
 pub fn seeds() -> Vec<Vec<u8>> {
     let rng = &mut rng();
-    (0..32).map(|_| (0..600).map(|_| rng.r#gen()).collect()).collect()
+    let random = (0..32).map(|_| (0..600).map(|_| rng.r#gen()).collect());
+    random.chain([include_bytes!("../../inputs/child-of-a-lost-parent").to_vec()]).collect()
 }
 
 pub fn run(input: &[u8]) {
@@ -110,8 +111,13 @@ fn play(world: &mut World, step: Step) -> Option<()> {
                 script,
             });
         }
-        Step::Blocks(count) => world.advance(u64::from(count % 3) + 1),
-        Step::MineUnseen => world.mine(),
+        Step::Blocks(count) => {
+            for _ in 0..=count % 3 {
+                mine(world);
+                world.report();
+            }
+        }
+        Step::MineUnseen => mine(world),
         Step::Reorganise { depth, keep } => {
             let depth = usize::from(depth % 4) + 1;
             // The first blocks hold the vault.
@@ -151,6 +157,24 @@ fn play(world: &mut World, step: Step) -> Option<()> {
         Step::Lie { basis, changes } => lie(world, basis, &changes)?,
     }
     None
+}
+
+/// No ledger mines a transaction before its parents. `World::mine` would, once a reorganisation has lost one for good.
+fn mine(world: &mut World) {
+    let mempool = world.mempool.clone();
+    world.mine();
+    let mut chosen = world.chain.pop().expect("it was just mined").txdata;
+    let ours: BTreeSet<Txid> = world.planned().map(|planned| planned.txid).collect();
+    let mut mined: BTreeSet<Txid> =
+        world.chain.iter().flat_map(|block| &block.txdata).map(Transaction::compute_txid).collect();
+    // Other people's transactions spend coins that the world knows nothing of.
+    chosen.retain(|transaction| {
+        let txid = transaction.compute_txid();
+        let has_parents = transaction.input.iter().all(|input| mined.contains(&input.previous_output.txid));
+        (has_parents || !ours.contains(&txid)) && mined.insert(txid)
+    });
+    world.mempool = mempool.into_iter().filter(|(waiting, ..)| !chosen.contains(waiting)).collect();
+    world.mine_these(chosen);
 }
 
 /// The liar changes some bytes of what it could honestly say, and signs the result.
