@@ -11,6 +11,13 @@ SCREENS = {
     "phone": {"viewport": {"width": 375, "height": 750}, "is_mobile": True, "color_scheme": "dark"},
 }
 PATIENCE_MS = 120_000
+# A whole taproot address, whose letters are random and can spell "null".
+ADDRESS = re.compile(r"bcrt1p[02-9ac-hj-np-z]{58}")
+
+
+def slips(html):
+    """The places where a page shows a value of JavaScript's that was never meant for a reader."""
+    return re.findall(r".{0,60}(?:undefined|NaN|null|>false|\[object)", ADDRESS.sub("ADDRESS", html))
 
 
 class Watcher:
@@ -33,7 +40,7 @@ class Watcher:
             page.screenshot(path=self.folder / f"{moment}-{name}.png", full_page=True)
             width = page.evaluate("document.documentElement.scrollWidth")
             assert width <= SCREENS[name]["viewport"]["width"], f"{moment}: the {name} scrolls sideways"
-            self.faults += re.findall(r".{0,60}(?:undefined|NaN|null|>false|\[object)", page.inner_html("body"))
+            self.faults += slips(page.inner_html("body"))
         assert not self.faults, self.faults
         print(f"dashboard: {moment}")
 
@@ -106,6 +113,8 @@ def staleness(watcher, devnet):
 
 
 def check(devnet, folder):
+    unlucky = "bcrt1p" + "null".center(58, "q")
+    assert not slips(f"<code>{unlucky}</code>") and slips(unlucky + "null") and slips("nullms")
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
         watcher = Watcher(browser, devnet, folder)

@@ -7,6 +7,7 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import tempfile
 import threading
@@ -22,6 +23,7 @@ from coincurve import PrivateKey
 
 RECIPIENT = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 RECIPIENT_SCRIPT = bytes.fromhex("0014751e76e8199196d454941c45d1b3a323f1433bd6")
+PORTS_PER_LOCK = 16
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -49,6 +51,18 @@ class Devnet:
 
     def manifest(self):
         return json.loads((self.folder / "net/devnet.json").read_text())
+
+    def keep_ports(self, stack):
+        """`devnet up` reserves ports only while it runs. Without these locks, another devnet could take a dead node's."""
+        for slot in {port // PORTS_PER_LOCK for node in self.manifest()["nodes"] for port in node["ports"]}:
+            lock = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            for tries_left in reversed(range(1_000)):
+                try:
+                    lock.bind(("127.0.0.1", slot * PORTS_PER_LOCK))
+                    break
+                except OSError:  # Another search for free ports may hold it for a moment.
+                    assert tries_left, "another devnet has reserved our ports"
+                    time.sleep(0.01)
 
     def signal(self, names, number):
         for node in self.manifest()["nodes"]:
@@ -115,12 +129,13 @@ class Devnet:
 
 @contextlib.contextmanager
 def running(binary, *options):
-    with tempfile.TemporaryDirectory(prefix="custody-gateway-") as folder:
+    with tempfile.TemporaryDirectory(prefix="custody-gateway-") as folder, contextlib.ExitStack() as stack:
         devnet = Devnet(binary, Path(folder))
         balances = devnet.folder / "balances.csv"
         balances.write_text("".join(f"{key.public_key_xonly.format().hex()},{5 * 10**9}\n" for key in devnet.accounts))
         try:
             devnet.custody("up", "--balances-file", balances, *options)
+            devnet.keep_ports(stack)
             devnet.gateway = devnet.manifest()["gateways"][0]
             devnet.federation_id = bytes.fromhex(devnet.manifest()["federation_id"])
             yield devnet
