@@ -34,6 +34,8 @@ impl World {
             let (transaction, accepted) = (Arc::new(Transaction::clone(&it.tx)), it.verdict.is_ok());
             if accepted {
                 self.chain.taken_us.entry(it.tx.txid).or_insert(it.unix_us);
+                // It may be dropped again before the next round looks, and that is then a new eviction.
+                self.findings.evicted_since.remove(&it.tx.txid);
             }
             self.chain.submissions.push(Submitted {
                 time_us: it.unix_us,
