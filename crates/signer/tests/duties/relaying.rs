@@ -95,6 +95,44 @@ fn an_evicted_payout_holds_back_no_later_one_even_after_everyone_restarts() {
     world.waits_over(ms(500));
 }
 
+/// A payout is out of the mempool for good, and most members have said so. Then `upset` comes.
+fn an_evicted_payout_stays_shown_as_evicted(upset: impl FnOnce(&mut World)) {
+    let mut world = World::funded(4, 8, 400);
+    world.mining = false;
+    world.withdraw(1_000);
+    world.run_until("a payout", |world| world.planned.iter().any(|(_, planned)| planned.is_payout()));
+    let payout = world.planned.last().unwrap().1.clone();
+    world.run_until("its broadcast", |world| world.state.relayed() > payout.number);
+    world.fee_floor = Some(FeeRate(20));
+    world.ledger.evict(None);
+    let is_shown = |world: &World| world.state.is_evicted(world.state.vault().flight(payout.number).unwrap());
+    world.run_until("the eviction to show", is_shown);
+
+    upset(&mut world);
+    for _ in 0..400 {
+        world.run_for(ms(25));
+        assert!(world.ledger.mempool().get(payout.txid).is_none(), "the payout was not to get back in");
+        assert!(is_shown(&world), "an evicted payout is shown as broadcast");
+    }
+}
+
+#[test]
+fn an_eviction_stays_shown_while_nothing_changes() {
+    an_evicted_payout_stays_shown_as_evicted(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "an evicted payout is shown as broadcast")]
+fn known_bug_29_an_eviction_stays_shown_when_members_restart() {
+    an_evicted_payout_stays_shown_as_evicted(|world| (0..4).for_each(|node| world.net.restart(node)));
+}
+
+#[test]
+#[should_panic(expected = "an evicted payout is shown as broadcast")]
+fn known_bug_29_an_eviction_stays_shown_when_a_new_committee_takes_over() {
+    an_evicted_payout_stays_shown_as_evicted(|world| world.start_rotation(4..8));
+}
+
 fn most_submissions(world: &World) -> usize {
     *world.submissions.values().max().unwrap()
 }
