@@ -78,16 +78,21 @@ impl Bucket {
 mod tests {
     use super::*;
 
-    /// What a voter lets one of two leaders put on a log of 100 kB/s in 100 s, if it tries this block 40 times a second.
-    fn passed_bytes(entries: usize, entry_bytes: usize) -> usize {
+    /// A voter's bucket for one of two leaders, on a log of 100 kB/s.
+    fn bucket() -> Bucket {
         let cluster = Cluster {
             namespace: [0; 32],
             replicas: Vec::new(),
             mirrors: Vec::new(),
             bytes_per_s: 100_000.try_into().unwrap(),
         };
+        Bucket::new(&cluster, 2)
+    }
+
+    /// What a voter lets that leader put on the log in 100 s, if it tries this block 40 times a second.
+    fn passed_bytes(entries: usize, entry_bytes: usize) -> usize {
         let (start, entry) = (Instant::now(), Tagged { tag: 0, entry: vec![0; entry_bytes].into() });
-        let mut bucket = Bucket::new(&cluster, 2);
+        let mut bucket = bucket();
         let passes = |view: &u32| {
             bucket.earn(start + Duration::from_millis(25) * *view);
             bucket.spend(std::iter::repeat_n(entry.clone(), entries))
@@ -102,5 +107,30 @@ mod tests {
             assert!((4_900_000..5_200_000).contains(&passed), "{passed} in {entries} entries");
         }
         assert_eq!(passed_bytes(2, MAX_ENTRY_BYTES), 0);
+    }
+
+    /// Of four replicas, the leader's own vote and two more make a block final. A voter charges only the blocks that it is
+    /// asked to vote for, so the leader leaves out each of the three in turn.
+    #[test]
+    #[should_panic(expected = "a leader has overspent its share")]
+    fn known_bug_46_a_leader_gains_nothing_by_showing_each_block_to_a_bare_quorum() {
+        let (start, entry) = (Instant::now(), Tagged { tag: 0, entry: vec![0; 2_000].into() });
+        let final_bytes = |left_out: fn(usize) -> usize| {
+            let (mut voters, mut blocks) = ([(); 3].map(|()| bucket()), 0);
+            for view in 0..4_000 {
+                let asked = voters.iter_mut().enumerate().filter(|(voter, _)| *voter != left_out(blocks));
+                let mut asked: Vec<&mut Bucket> = asked.map(|(_, bucket)| bucket).collect();
+                asked.iter_mut().for_each(|it| _ = it.earn(start + Duration::from_millis(25) * view));
+                // It can work out what each voter has left, and sends an empty block rather than one that would fail.
+                if asked.iter().all(|it| it.balance_bytes >= cost(&entry) as f64) {
+                    assert!(asked.iter_mut().all(|it| it.spend(std::iter::once(entry.clone()))));
+                    blocks += 1;
+                }
+            }
+            blocks * cost(&entry)
+        };
+        assert!((4_900_000..5_200_000).contains(&final_bytes(|_| 0)));
+        let bytes = final_bytes(|blocks| blocks % 3);
+        assert!(bytes < 5_200_000, "a leader has overspent its share: {bytes} bytes");
     }
 }
