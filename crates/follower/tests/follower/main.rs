@@ -5,6 +5,7 @@
 mod admission;
 mod anchor;
 mod archive;
+mod assumptions;
 mod audit;
 mod dissent;
 mod forger;

@@ -1,0 +1,42 @@
+//! What should still hold when an assumption of SECURITY.md fails, and does not.
+
+use federation::{Event, Height, Params, governance::Action};
+
+use crate::world::World;
+
+/// The ledger replaces this many settled blocks, none of which holds anything of ours, and the federation remembers four.
+fn goes_on_after_losing(settled_blocks: u64) -> bool {
+    let mut world = World::funded(Params { reorg_memory_blocks: 4, ..Params::default() }, &[150_000; 40]);
+    world.advance(30);
+    let fork = Height(world.state.settled_height().0 - settled_blocks);
+    world.reorganise((world.tip().0 - fork.0) as usize);
+    world.advance(20);
+    assert!(world.state.is_halted());
+    world.vote(Action::Resume { height: fork });
+    world.advance(20);
+    matches!(world.withdraw(10_000), Event::Accepted { .. })
+}
+
+#[test]
+#[should_panic(expected = "no vote ends the halt")]
+fn known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth() {
+    assert!(goes_on_after_losing(4));
+    assert!(goes_on_after_losing(5), "no vote ends the halt");
+}
+
+/// A quorum's clocks were ahead for one block, and have been put right. No block may be earlier than its parent, so the
+/// log's time stands at that block's.
+fn accepts_a_request_after_a_jump(jump_ms: u64) -> bool {
+    let mut world = World::small();
+    let request = world.request(10_000);
+    world.step_by(jump_ms);
+    world.post(&request);
+    world.step_by(0).iter().any(|event| matches!(event, Event::Accepted { .. }))
+}
+
+#[test]
+#[should_panic(expected = "a request with the true time is not accepted")]
+fn known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right() {
+    assert!(accepts_a_request_after_a_jump(1_000));
+    assert!(accepts_a_request_after_a_jump(86_400_000), "a request with the true time is not accepted");
+}
