@@ -17,4 +17,10 @@ Both fail without the fix, with the error that first showed the bug.
 
 **What failed.** The trial gave a plain refusal after its wait, which is still a wrong answer.
 
-**Still open.** An evicted payout is sometimes not shown as evicted.
+**The eviction.** Two of the three seeds were the judge's fault ([bug 49](49-tests-that-fail-by-their-own-fault.md)). In 1002576 the eviction was shown, and then taken back for a quarter of a second at an activation.
+A report cannot say "I have not looked yet". A signer that is new or has just started lists nothing as stuck, and `Tracker::sighting` gives `Pooled` for a flight that it has not looked for. Once most of the active committee's
+last reports are of that kind, the tally forgets the eviction. The fix that is left to try: until it has looked for itself, a signer repeats what the state says of a flight, or the tally leaves its report out.
+Repeating is the smaller change, but lets an eviction outlast its truth for as long as most members cannot look.
+
+**Still open.** When most signers restart or a new committee takes over, an evicted payout is shown as merely broadcast until they have looked in their mempools:
+`known_bug_29_an_eviction_stays_shown_when_members_restart`, `known_bug_29_an_eviction_stays_shown_when_a_new_committee_takes_over`. Their control is `an_eviction_stays_shown_while_nothing_changes`.
