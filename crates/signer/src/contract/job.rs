@@ -45,6 +45,8 @@ pub enum Job {
     },
     /// Adds up the nonces of one of our sessions.
     Start { session: SessionId, mandate: Mandate, nonces: Vec<(MemberIndex, Vec<PublicNonce>)> },
+    /// Checks these members' answers, since the session has stalled.
+    Check { session: SessionId, stalled: Box<Session>, members: Vec<MemberIndex> },
     /// Adds up its answers, and verifies the result.
     Finish { session: SessionId, answered: Box<Session> },
     /// Verifies the signatures that a peer has shared.
@@ -64,6 +66,7 @@ pub enum Done {
     Stockpiled { secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
     Signed { link: LinkId, session: SessionId, answer: Result<Answer, Refusal> },
     Started { session: SessionId, started: Result<Box<Session>, signing::Error> },
+    Checked { session: SessionId, members: Vec<MemberIndex>, verdict: Result<(), signing::Error> },
     Finished { session: SessionId, signatures: Result<Vec<Signature>, signing::Error> },
     Verified { link: LinkId, number: PlanNumber, signatures: Option<Vec<Signature>> },
 }
@@ -82,6 +85,7 @@ impl Job {
             Job::Nonces { count, .. } | Job::Stockpile { count, .. } => *count,
             Job::Sign { mandate, .. } | Job::Verify { mandate, .. } => mandate.message_count(),
             Job::Start { mandate, .. } => 2 * mandate.message_count(),
+            Job::Check { stalled, members, .. } => 3 * stalled.request().message_count() + members.len(),
             Job::Finish { answered, .. } => answered.request().message_count(),
         }
     }
@@ -133,6 +137,9 @@ impl Job {
             Job::Start { session, mandate, nonces } => {
                 let started = Session::start(mandate.key(), mandate.messages(), nonces).map(Box::new);
                 Done::Started { session, started }
+            }
+            Job::Check { session, stalled, members } => {
+                Done::Checked { session, verdict: stalled.check(&members), members }
             }
             Job::Finish { session, answered } => Done::Finished { session, signatures: answered.finish() },
             Job::Verify { link, number, mandate, signatures } => {

@@ -79,6 +79,15 @@ impl Equation {
             == ProjectivePoint::mul_by_generator_vartime(&partial)
     }
 
+    /// The same for the sums of several signers' partial signatures, nonces and weighted shares.
+    pub fn accepts_sum(&self, partials: Scalar, nonces: &AggregateNonce, shares: ProjectivePoint) -> bool {
+        let sign = negate_if(self.r.has_odd_y(), Scalar::ONE);
+        let [first, second] =
+            nonces.0.map(|sum| sum.map_or(ProjectivePoint::IDENTITY, |it| it.to_projective()));
+        ProjectivePoint::lincomb_vartime(&[(first, sign), (second, sign * self.b), (shares, self.e)])
+            == ProjectivePoint::mul_by_generator_vartime(&partials)
+    }
+
     /// `PartialSigAgg`.
     pub fn aggregate(&self, key: &TweakedKey, partials: impl Iterator<Item = Scalar>) -> schnorr::Signature {
         let s = partials.sum::<Scalar>() + self.e * key.offset();

@@ -47,6 +47,34 @@ fn a_bad_partial_signature_names_its_signers_and_no_others() {
 }
 
 #[test]
+fn a_bad_partial_signature_is_found_before_all_have_answered() {
+    for seed in 0..8 {
+        let mut signers = signers(seed);
+        let (mut session, mut nonces) = signers.start(&MESSAGES);
+        let mut answer = |index: usize| {
+            signing::sign(
+                &signers.shares[index],
+                &signers.key,
+                session.request(),
+                &MESSAGES,
+                nonces.remove(0),
+            )
+            .unwrap()
+        };
+        let (first, second) = (answer(0), answer(1));
+        session.receive(MemberIndex(0), first).unwrap();
+        let mut spoiled = session.clone();
+        session.receive(MemberIndex(2), second.clone()).unwrap();
+        spoiled.receive(MemberIndex(2), second.corrupted()).unwrap();
+
+        assert_eq!(session.check(&members([0, 2])), Ok(()));
+        assert_eq!(session.check(&members([0, 4])), Err(Error::Unanswered(MemberIndex(4))));
+        assert_eq!(spoiled.check(&members([0])), Ok(()));
+        assert_eq!(spoiled.check(&members([0, 2])), Err(Error::Liars(members([2]))));
+    }
+}
+
+#[test]
 fn a_repeated_unknown_or_missing_signer() {
     let too_few = Error::TooFewSigners { signers: 2, threshold: 3 };
     let cases = [
