@@ -47,6 +47,8 @@ pub enum Deferral {
     Paused,
     #[error("the outflow limit leaves this account too little for now")]
     Limited,
+    #[error("earlier withdrawals have taken as many coins as can be signed for in time")]
+    AwaitingSignatures,
 }
 
 /// Why a deposit was not credited.

@@ -11,6 +11,26 @@ fn warmed_up(members: usize) -> World {
     world
 }
 
+/// Each wave of stand-bys makes the same members sign again, which is the last thing that busy members need.
+#[test]
+fn payouts_that_wait_behind_large_ones_bring_in_no_stand_bys() {
+    let mut world = World::funded(7, 7, 6_000);
+    world.run_for(ms(2_000));
+    world.net.urgent_cost = std::time::Duration::from_micros(50);
+    let (first, asked) = (world.planned.len(), world.net.total(|status| status.asked));
+    (0..12).for_each(|_| world.withdraw(15_000_000));
+    world.run_for(ms(200));
+    world.waits_from(first);
+    let payouts = world.planned[first..].iter().filter(|(_, planned)| planned.is_payout());
+    let inputs: u64 = payouts.map(|(_, planned)| planned.inputs.len() as u64).sum();
+    let asked = world.net.total(|status| status.asked) - asked;
+    let coordinators = world.net.total(|status| (status.asked > 100).into());
+    assert!(
+        inputs > 1_800 && coordinators == 1,
+        "{coordinators} members asked for {asked} signatures of {inputs} inputs"
+    );
+}
+
 #[test]
 fn a_payout_takes_one_round_trip_and_one_session() {
     let mut world = warmed_up(10);

@@ -1,0 +1,32 @@
+# 30. Withdrawals of many coins waited over two minutes
+
+**Status:** fixed
+
+**How it showed.** With 64 signers on ten cores and no fault, 24 withdrawals of 1,500 coins each were accepted at once in a handover. Many were unpaid after 136 s, and so was every small one behind them.
+The signers were asked for 81 to 244 signatures for each input that reached the ledger.
+
+**Cause.** The backlog was bounded in age and in requests, but not in inputs, so the whole vault was accepted before anything looked late. And each payout's stand-bys allowed only for its own inputs.
+Payouts that were waiting their turn looked abandoned, and every member came to coordinate all of them.
+
+**Fix.** There are three rules.
+
+- Payouts that have yet to reach the ledger have at most 4,096 inputs. A request that would add too many is deferred as `awaiting_signatures`. The last 512 are kept for small requests.
+- A request is not refused for lack of coins while a sweep is in flight, or within `liquidity_patience_ms` of such a deferral. Otherwise the sweep would take the coins that it had been told to wait for.
+- A wave of stand-bys allows 1 ms for each input that has waited together with its payout.
+
+The README's P4 has its two minutes again, and SECURITY.md has [their conditions](../../SECURITY.md#the-two-minutes).
+
+**Tests.** The three in `federation/tests/federation/backlog.rs`, and `payouts_that_wait_behind_large_ones_bring_in_no_stand_bys`. Each fails without its rule. We ran the original cases again once each, on ten cores of a busy host:
+
+| Requests | Paid | Longest wait after acceptance | Signatures asked for each input |
+|---|---|---|---|
+| 24 of 1,500 coins | all | 4.2 s | 1.1 |
+| 240 of 150 coins, with prices | all | 21.5 s | 1.8 |
+
+The largest payouts have not been run together with 21 liars at full size. The two minutes rest on arithmetic there.
+
+**Cost.** A burst of large withdrawals gets 503 for a while, and is accepted as it is signed. In a handover, a request that no coins will ever fund may be refused only after the sweep.
+Behind idle liars a wave takes up to 4 s longer, if the backlog is full. The state has two more fields, and the API one more code.
+
+**What failed.** A trial had only a bound. Signers still did the work six or seven times over, and a tenth of the deferred requests were later refused as `insufficient_liquidity`.
+Waves that allowed only for the inputs still ahead of a payout grew shorter as the queue did, and brought in three stand-bys of six.
