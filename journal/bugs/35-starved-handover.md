@@ -12,6 +12,7 @@ on such threads too. Snapshots ran at nice 19, whose weight is 15, and a sweep's
 so background work takes at most three times as long as it would at ordinary priority. The idle class, the three separate nice values and the `thread-priority` crate are gone.
 
 **Tests.** `no_thread_of_any_node_can_be_starved_by_ordinary_work` reads the policy and nice value of every thread of every node in a running federation.
+It fails without the fix. In the original case the epoch now retires 17 s after the activation.
 
 **Cost.** A payout no longer takes the processor from a sweep at once, so on a host that the sweep fills, payouts wait longer. That is not measured on a quiet host.
 [Going from nice 19 to the idle class](../21-nonces-and-priorities.md#nice-19-or-the-idle-class) had cut the worst p99 from about 290 to 200 ms, and this gives back more than that.
