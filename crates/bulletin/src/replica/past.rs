@@ -100,6 +100,10 @@ impl Past {
         self.closed.store(0, Ordering::Release);
     }
 
+    pub fn is_closed(&self, view: &impl Viewable) -> bool {
+        view.view().get() <= self.closed.load(Ordering::Acquire)
+    }
+
     pub fn leave(&self, view: &impl Viewable) {
         self.left.fetch_max(view.view().get(), Ordering::Relaxed);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bulletin::{Preset, Reader, Writer};
 
 use crate::{
-    load::{Load, eventually, started, until, until_voting},
+    load::{Load, eventually, read, started, until, until_voting},
     testnet::{NOWHERE, Testnet, relay::Route},
 };
 
@@ -139,4 +139,38 @@ async fn a_reader_gets_the_same_log_catches_up_and_outlives_its_source() {
     until("the other readers", || load.height() >= blocks.len() as u64).await;
     load.flows(10).await;
     assert!(load.check(&net).await.starts_with(&blocks));
+}
+
+/// Its own reader keeps its log fresh in both cases. Operators would otherwise let another replica go, and stop the log.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_reads_the_log_but_cannot_vote_is_not_live() {
+    let (mut net, route) = (Testnet::new(4), Route::new(0));
+    net.route_peers_of(3, &route);
+    net.start_all();
+    let (load, cluster) = (Load::start(&net.cluster).await, net.cluster.clone());
+    let only_it = net.only(3);
+    let says = async |is_live: bool| {
+        while cluster.is_live(&cluster.replicas[3]).await != Some(is_live) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let reads_on_and_is_not_live = async || {
+        for _ in 0..5 {
+            load.flows(10).await;
+            read(only_it.clone(), load.height()).await;
+            assert_eq!(cluster.is_live(&cluster.replicas[3]).await, Some(false));
+        }
+    };
+    eventually("it to be live", says(true)).await;
+    route.cut(true);
+    eventually("it to notice the cut", says(false)).await;
+    reads_on_and_is_not_live().await;
+    route.cut(false);
+    eventually("it to be live again", says(true)).await;
+
+    net.kill(3);
+    net.setups[3].clock_skew_ms = -60_000;
+    net.start(3);
+    until_voting(&net, 3, 2).await;
+    reads_on_and_is_not_live().await;
 }
