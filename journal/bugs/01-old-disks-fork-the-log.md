@@ -12,7 +12,7 @@ has shown it. A testimony comes from the engine's journal, so it covers a block 
 [The bulletin](../../docs/bulletin.md#old-and-empty-disks) states the promise. `/readyz`, `status`, the alarm `replicas_waiting` and the alert CustodyReplicaWaits show the wait.
 
 **Tests.** All of `bulletin/tests/bulletin/witnesses.rs`, `a_volume_with_a_dead_replica_opens_and_outlives_one_restart_but_waits_after_two`, and
-`replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an_operator_overrides`.
+`replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an_operator_overrides`. In the four original cases the log now waits, and then keeps the withdrawal.
 
 **Cost.** At a founding, and once fewer than `f + 1` replicas have kept running, the log waits for the last one or for an override, so a liar's silence then stops it. After a power cut everywhere, replicas always wait three view timeouts.
 The wire has three new frames. Each vote is decoded twice, which is unmeasured.
