@@ -1,0 +1,31 @@
+# 49. Tests fail now and then, or by their own fault
+
+**Status:** partly fixed
+
+**How it showed.** A campaign of fresh seeds, repeats and fuzzing had failures that were not the system's, and the journal had left some more. A test that fails now and then can keep any change from landing.
+
+**Cause.** See the table. Three more were the system's: bugs 29, 35 and 42.
+
+| Test | Cause | Now |
+|---|---|---|
+| the fuzz target `state_machine` | Its ledger mined a child whose parent a reorganisation had lost, which no ledger can do | It mines nothing before its parents |
+| the dashboard's check | A deposit address can spell "null" | Whole addresses are taken out before the search. `\bnull\b` would also have passed "nullms" |
+| the ports of `devnet init` and `up` | They are reserved only while the command runs, so another devnet could take a dead node's | `lab/outside` already held the locks. The dashboard's and the bridge's checks, which also kill nodes, now hold them too |
+| simulator seeds 1003843 and 1003908 | The payout got back in and was dropped again between two looks of the judge, which went on counting from the first eviction | The count starts again whenever the ledger takes the payout. Seed 1002576 still fails, rightly (bug 29) |
+| history 1007476 | With `max_fee_rate` at 1, its operators did not count a coin of 337 sat as small, although it cannot be swept alone, and so never paid in what the alarm asked for | They count every coin that a lone sweep would turn into dust. That changes nothing above 2 sat/vB |
+| histories 1002591, 1003332, 1005364, 1005732 and 1008864 | `may_overdraw` means to excuse dust that paid nothing, and misses held dust | Left failing. The reserve really is overdrawn, which is bug 16, and mending the test would widen an excuse |
+| thin-links seed 1000744 | Ten members get 2 s for each phase on links of 250 kbit/s, where `genesis assemble` gives at least 10 s | Open. A longer deadline changes the timing of every seed of the profile, so it needs a second reader |
+| the history checker, with profiles laid over one another | After a rewind, it judges a deposit by a grace window that was fixed after the deposit was credited | Open. No profile of the project has shown it |
+| chaos `braked` 9101 and `hostile` 9201; one wait of 12 s in [a control](../30-greedy-parties.md#with-the-smaller-budget) | Not known. The first two ran on a saturated disk, and the third left no logs | Open |
+| two races "in the tests' own timing" | Not known. The journal never named the tests, nor does the commit that noted them (`a5b84ee`) | Open |
+
+**Fix.** See the last column.
+
+**Tests.** The fuzzer's input is now one of its seeds, `lab/fuzz/inputs/child-of-a-lost-parent`. It failed before the fix and passes with it, and so do the history and the five runs of the two simulator seeds. The fuzzer then ran 5,242 more inputs without a failure.
+The dashboard's check first tries its search on an address that spells "null". No test shows the ports.
+
+**Cost.** None to the system.
+
+**What failed.** No limit, seed or workload has changed. The fuzzer can no longer reach states that need an impossible block.
+
+**Still open.** A few fault tests can fail by their own fault or on a very slow disk, and three rare failures are unexplained. `known_bug_49_a_ceremony_on_thin_links_has_as_long_as_founders_would_give_it`.
