@@ -114,15 +114,15 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | Two tests of a wiped replica waited for 400 blocks, and failed on a busy disk | They wait by the clock (`453d569`) |
 | | Eleven of the follower's tests timed a replica's `syncfs`. The first fix raised their limit from 20 to 90 s (`037e4c4`) | The 20 s are back, and they flush the disk first (`0ef3a80`) |
 | | The API's fuzzer met a race in Python's `ast.parse`, and drew new inputs at each run | It runs in processes, with fixed seeds (`f5f948a`, `2933e66`, `83c16c7`) |
-| | It took an owed `503 catching_up` for a fault (1 run of 196). Its first fix could pass on nothing but that answer | It sends again for up to 60 s (`bf6e260`). **Left:** the second answer is judged by its status alone |
+| | It took an owed `503 catching_up` for a fault (1 run of 196). Its first fix could pass on nothing but that answer | It sends again for up to 60 s (`bf6e260`). The second answer is now [held against the schema](bugs/48-checkers-that-excuse-bugs.md) too |
 | | The search for secrets walked a running replica's folder, and failed in 17 of 6,000 walks | The replica is stopped first (`7ef1063`) |
-| | The dashboard's check fails if an address spells "null", and two tests have races | **Left.** We estimate 1 in 10,000 each |
+| | The dashboard's check fails if an address spells "null", and two tests have races | [The check is mended](bugs/49-tests-that-fail-by-their-own-fault.md). The races are **left**, and we estimate 1 in 10,000 each |
 | | The load's client came to obey `Retry-After` and to pause for 8 s, which eased every outage | Fault tests have the old client back (`0f34967`). **Left** for thin links, where seed 3 failed with it |
 | | The hostile ledger's profile had [five faults of its own](28-fault-tests.md#a-hostile-ledger), and one planted bug no longer planted anything | Mended by `6947647` |
 | | The second checker crashed on a founder's early report, took a late dealing as timely, and was wrong about a move's child and about coins that are left | `c57483b`, `663ed2a`, `cd73858`, `8641c47` |
 | | A new siege had liars that its `min_ready` could not bear (1 of 60 seeds), and a test of absentees did not let its slow members catch up | Mended before `6ab0c7e` and `e625762` |
 | | A new test of heirs failed its guessed limit of 25 s, at 25.2 | Its limit is the 30 s that the fix removes, and it fails without the fix (`99a2f19`) |
-| | `devnet init` reserves ports only while it runs, and another test took those of a killed signer | **Left.** CI starts nothing beside that check |
+| | `devnet init` reserves ports only while it runs, and another test took those of a killed signer | [The checks that kill nodes hold the locks](bugs/49-tests-that-fail-by-their-own-fault.md) |
 | | Smaller ones: a test dialled a port too early, the benchmark looked once for the lead, and `deploy/check` took labels for metrics | `a60378a`, `56131d4`, `2317a3a` |
 | Review of the signer's scheduling | Calls that waited took 79% of the thread that pays. An expelled member, a trickle of sweeps or answers one by one could each hold up a sweep. A payout was submitted nine times, and its test did not assert the count | `df91877` ([calls](18-what-a-peer-may-ask.md#one-call-at-a-time), [sweeps](20-scheduling-sweeps.md#when-to-take-over)) |
 | | Behind idle liars in every region, payouts fell ever further behind | [`769220d`](19-coordinating-payouts.md#nonces-ahead-or-on-demand) |
@@ -150,7 +150,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Review of the new log at `7f34706` | A liar that kept certificates to itself, and showed ever higher heads, kept a restarted replica from voting, and so stopped the log | [Only fresh blocks that `f + 1` have are growth](13-log-clients.md#a-replica-that-returns) |
 | | Lying members could save up their turns, and then keep every honest member's entries waiting for up to 128 KiB of each of theirs | [No estimate, and no author is forgotten](14-log-flow-control.md#the-choice-part-by-part) |
 | | Sixteen accounts could keep all others out of the queue of requests, and for nothing with a lying leader's help | Half of it was then kept for accounts with nothing waiting. Now [the account with the fewest refusals goes first](33-free-places.md) (`2872738`) |
-| | A leader that shows each block to a bare quorum can spend one and a half times its share. If requests also fill the other's, the log outgrows its paced feeds, and readers can lag by 2 MiB: 3 s at 100 Mbit/s, and 16 at 20 | **Left.** By arithmetic; no such attack was built |
+| | A leader that shows each block to a bare quorum can spend one and a half times its share. If requests also fill the other's, the log outgrows its paced feeds, and readers can lag by 2 MiB: 3 s at 100 Mbit/s, and 16 at 20 | **Left,** as [bug 46](bugs/46-filling-the-log.md) |
 | Reading the tree at `564bc9a` | Files imported one another in circles in five crates, three dependencies were unused, and "budget" meant both the log's and the reserve's | `e0e5e5a`, `d132200`. The last circle, through `Event`, went when the types that events carry moved below it |
 | Second checker, with prices on | One silent gateway kept `account withdraw` waiting for its quote, so it signed a stale bound and was refused after a rise in fees | The other gateways are asked again meanwhile (`5ccb37e`) |
 | Attack on the splits | An owner of the whole vault that had opened with its balance cost the reserve up to 0.045 BTC by leaving | [A withdrawal pays for its pieces](07-planner.md#splits-in-a-vault-that-shrinks) (`803bb18`) |
@@ -362,3 +362,8 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `d9ec6fa` | 15 runs of `custody bench handover`, in turn with 10 of `7ebe2eb` and 3 of `0d1fd4a`, and seeds 1 to 3 of the greedy profile with their controls, on 32 idle vCPUs without IFMA | All kept every promise, and nothing was refused. Overhead, 128 signers, the log's bytes and the waits among greedy parties [**miss** their targets](../docs/performance.md#on-one-host-without-ifma) |
 | `71b9805`, `bc88275` | Six more handovers with a machine for each node in four regions: at 100 and 20 Mbit/s, and on slow disks | No promise was broken, and nothing was refused. One of three at 20 Mbit/s, and the newer code on slow disks, [**missed** their targets](../docs/performance.md#a-machine-for-each-node) |
 | `737b0e5` | `.ci/run`, whole, with dependencies already built | All passed, in 26 minutes |
+| `d894cfd` | [The check of promises](../lab/promises/check/README.md), `storm`, seed 101, by a reader who had not written the code. This and the next three ran on four vCPUs of a busy host, with their data in memory | **Broke** U1 (40 of 5,579 reads; bug 18) and B14 (3 of 5 activations; bug 9) |
+| `d894cfd` | The same, `market`, seed 102 | **Broke** U1 (bug 18), B14 (bug 9), and M12 and M14: the reserve fell to −0.28 BTC, and requests were refused as `reserve_low` (bug 10). M9 had no evidence |
+| `d894cfd` | The same, `amnesia`, seed 103 | The log **forked** (bug 1), nodes exited, and nothing settled at the end. That **broke** 20 promises: U1, B2 to B4, B6, B11, B13, A11, A13, A16, M4, M8, M17, H1, H5, H6, L5, R1, R2 and R8. Some of those checks only lacked a final history. We did not trace each |
+| `d894cfd` | The same, `calm` for 40 s, seed 104, with `--tamper` | Nothing was broken, and each of the 63 checks noticed its falsification. L3 had no evidence |
+| `18886da`, with [stricter checkers](bugs/48-checkers-that-excuse-bugs.md) | CI's 3,400 simulator seeds but for the sieges of 64, and its chaos seeds but for the four at full size | All passed at the first try, and chaos refused no request |

@@ -3,6 +3,7 @@
 import time
 
 import schemathesis
+from schemathesis.specs.openapi.checks import content_type_conformance, response_schema_conformance, status_code_conformance
 
 PATIENCE_S = 60
 
@@ -18,4 +19,7 @@ def no_fault_of_the_server(ctx, response, case):
     while is_catching_up(response) and time.monotonic() < deadline:
         time.sleep(0.5)
         response = case.call()
+        # The fuzzer's other checks see only the first answer.
+        for check in (status_code_conformance, content_type_conformance, response_schema_conformance):
+            check(ctx, response, case)
     assert response.status_code < 500, f"status {response.status_code}"

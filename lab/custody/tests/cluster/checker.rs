@@ -88,6 +88,17 @@ const LIES: &[Lie] = &[
     })),
     (Promise::P3, "was settled while", |history| history.genesis.charter.params.confirmation_depth += 1),
     (Promise::P3, "is not on the chain", |history| history.chain.swap(1, 2)),
+    (Promise::P3, "is not on the chain", |history| {
+        halt_and_resume_at_the_start(history);
+        history.chain.swap(1, 2);
+    }),
+    (Promise::P3, "in no settled block", |history| {
+        halt_and_resume_at_the_start(history);
+        change(history, |event| match event {
+            Event::DepositCredited { deposit } => Some(deposit.outpoint.vout += 7),
+            _ => None,
+        });
+    }),
     (Promise::P3, "does not list", |history| history.listings[0].deposits.retain(|(_, credited)| *credited)),
 
     (Promise::P4, "the log contradicts", |history| history.exchanges[0].answers.push(Answer::Refused("dust".into()))),
@@ -219,6 +230,12 @@ fn spend_twice(history: &mut History, really_signed: bool) {
             false,
         );
     }
+}
+
+/// A halt that undid nothing must excuse nothing that comes after it.
+fn halt_and_resume_at_the_start(history: &mut History) {
+    let height = history.genesis.charter.params.start_height;
+    history.log[0].events.splice(0..0, [Event::Halted { height }, Event::Resumed { height }]);
 }
 
 fn payouts(history: &History) -> Vec<Planned> {

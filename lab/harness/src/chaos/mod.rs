@@ -238,6 +238,10 @@ impl World {
             report.failures.extend(failures);
         }
         report.judge(&history);
+        // No run at full size has been held to this yet: see journal/bugs/48-checkers-that-excuse-bugs.md.
+        if devnet.names(Role::Signer).len() < 64 {
+            report.failures.extend(report.too_few_accepted());
+        }
         if plan.profile == FaultProfile::Braked {
             report.failures.extend(brake::missed(&history));
         }

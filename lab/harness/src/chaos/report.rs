@@ -83,6 +83,12 @@ impl Report {
         }
     }
 
+    /// The load asks only for what its accounts can pay. A federation that refused it all would keep P1 to P5.
+    pub(super) fn too_few_accepted(&self) -> Option<String> {
+        let Self { accepted, sent, .. } = self;
+        (2 * accepted <= *sent).then(|| format!("only {accepted} of {sent} requests were accepted"))
+    }
+
     fn count(&mut self, history: &History) {
         let count = |test: fn(&Event) -> bool| history.events().filter(|(_, event)| test(event)).count();
         self.handovers = count(|event| matches!(event, Event::Retired { .. }));
@@ -98,5 +104,25 @@ impl Report {
         self.baits = history.baits.len();
         let waits = history.waits().into_iter().filter(|wait| wait.sequence.is_some());
         self.wait_max_ms = waits.map(|wait| wait.wait_ms).fold(0.0, f64::max);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn passes(accepted: usize, sent: usize) -> bool {
+        Report { accepted, sent, ..Report::default() }.too_few_accepted().is_none()
+    }
+
+    #[test]
+    fn a_run_fails_unless_most_of_its_requests_are_accepted() {
+        assert!(passes(100, 100) && !passes(50, 100) && !passes(0, 100) && !passes(0, 0));
+    }
+
+    #[test]
+    #[should_panic(expected = "chaos bears the refusal of an honest request")]
+    fn known_bug_48_a_run_fails_if_one_honest_request_is_refused() {
+        assert!(!passes(99, 100), "chaos bears the refusal of an honest request");
     }
 }

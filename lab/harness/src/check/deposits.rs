@@ -43,8 +43,10 @@ struct Log<'a> {
     released: HashSet<OutPoint>,
     /// The place at which each height that still stands was settled.
     settled: BTreeMap<Height, (usize, bitcoin::BlockHash)>,
-    /// Whether a reorganisation went deeper than the depth. What was decided before it stands, wherever it lies now.
-    halted: bool,
+    /// Whether the log ends in a halt, so that its last settled blocks may be off the chain.
+    is_halted: bool,
+    /// The deposits whose blocks a vote has rewound. What was decided of them stands, wherever they lie now.
+    rewound: HashSet<OutPoint>,
 }
 
 pub(super) fn check(history: &History, terms: &Terms) -> Vec<String> {
@@ -113,8 +115,13 @@ fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) ->
                 }
                 log.settled.insert(*height, (place, *hash));
             }
-            Event::Halted { .. } => log.halted = true,
-            Event::Resumed { height } => drop(log.settled.split_off(&(*height + 1))),
+            Event::Halted { .. } => log.is_halted = true,
+            Event::Resumed { height } => {
+                log.is_halted = false;
+                log.settled.split_off(&(*height + 1));
+                let lost = log.claims.iter().filter(|(_, claim)| claim.deposit.height > *height);
+                log.rewound.extend(lost.map(|(coin, _)| *coin));
+            }
             _ => {}
         }
     }
@@ -142,12 +149,14 @@ fn check_depth(history: &History, found: &mut Vec<String>) {
 }
 
 fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<String>) {
-    let mut on_chain = HashSet::new();
+    let (mut on_chain, mut lost_heights) = (HashSet::new(), HashSet::new());
     for (&height, &(place, hash)) in &log.settled {
         let Some(block) = history.chain.get(height.0 as usize) else { break };
         if block.block_hash() != hash {
-            if !log.halted {
-                found.push(format!("settled block {height} is not on the chain, and nothing has halted"));
+            if log.is_halted {
+                lost_heights.insert(height);
+            } else {
+                found.push(format!("settled block {height} is not on the chain, and nothing is halted"));
             }
             continue;
         }
@@ -167,7 +176,7 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
                     found.push(format!("deposit {coin} in block {height} is neither credited nor held"));
                     continue;
                 };
-                let decided_at = if log.halted { claim.deposit.height } else { height };
+                let decided_at = if log.rewound.contains(&coin) { claim.deposit.height } else { height };
                 let due = fate(
                     transaction,
                     vout,
@@ -189,7 +198,10 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
             }
         }
     }
-    let known = |claim: &&Claim| !log.halted && (claim.deposit.height.0 as usize) < history.chain.len();
+    let known = |Claim { deposit, .. }: &&Claim| {
+        let is_lost = log.rewound.contains(&deposit.outpoint) || lost_heights.contains(&deposit.height);
+        !is_lost && (deposit.height.0 as usize) < history.chain.len()
+    };
     for claim in log.claims.values().filter(known).filter(|claim| !on_chain.contains(&claim.deposit.outpoint))
     {
         found.push(format!("deposit {} is in no settled block", claim.deposit.outpoint));
