@@ -18,6 +18,7 @@ pub mod export;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod head;
+mod health;
 mod present;
 mod reader;
 mod replica;

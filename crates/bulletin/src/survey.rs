@@ -13,7 +13,7 @@ use crate::{
     wire::{self, Connection, Request, Response},
 };
 
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What is at a replica's address. Only `Ours` is proven.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,19 +84,6 @@ impl Cluster {
             Ok(Err(error)) if error.to_string() == wire::OTHER_NAMESPACE => Sighting::Foreign,
             _ => Sighting::Silent,
         }
-    }
-
-    /// What the application at this replica's address [says of itself](crate::Admission::health). It is not signed.
-    pub async fn health_of(&self, replica: &ReplicaInfo) -> io::Result<bytes::Bytes> {
-        let ask = async {
-            let (mut frames, mut write) = wire::connect(&replica.client_address, self.namespace).await?;
-            write.write_all(&Request::Health.frame()).await?;
-            match wire::receive(&mut frames).await? {
-                Response::Health(health) => Ok(health),
-                other => Err(other.unexpected()),
-            }
-        };
-        tokio::time::timeout(PATIENCE, ask).await?
     }
 
     /// Whether this replica says that it votes and has just seen the log grow, if it answers.

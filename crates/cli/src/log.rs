@@ -76,7 +76,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             )
         }
         Command::Prune { config, format } => {
-            let done = follower::replica::prune(&service::config::load(&config)?, &config)?;
+            let done = follower::replica::prune(&service::config::load(&config)?, &config).await?;
             let Pruned { pruned, first_kept, reason } = &done;
             format.print_as(
                 &done,

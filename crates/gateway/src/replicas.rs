@@ -7,7 +7,10 @@ use std::{
 };
 
 use federation::genesis::Replica;
-use follower::{Cluster, Federation, ReplicaInfo};
+use follower::{
+    Cluster, Federation, ReplicaInfo,
+    replica::{Census, Holdings},
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -21,6 +24,8 @@ pub(crate) struct ReplicaWatch {
     federation: Federation,
     /// Of the current volume's replicas, by key.
     heard: Mutex<HashMap<[u8; 32], Heard>>,
+    /// What they last said that they have of the finished volumes, and when.
+    holdings: Mutex<HashMap<[u8; 32], (Instant, Holdings)>>,
 }
 
 #[derive(Clone)]
@@ -53,7 +58,7 @@ pub(crate) struct Seen {
 
 impl ReplicaWatch {
     pub fn new(federation: Federation) -> Self {
-        Self { federation, heard: Mutex::default() }
+        Self { federation, heard: Mutex::default(), holdings: Mutex::default() }
     }
 
     pub async fn run(&self) -> Infallible {
@@ -61,7 +66,10 @@ impl ReplicaWatch {
             let volume = self.federation.volume();
             let cluster = self.federation.cluster_of(&volume);
             self.heard.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
+            self.holdings.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
+            let counting = cluster.replicas.iter().map(|replica| self.keep_counting(&cluster, replica));
             tokio::select! {
+                _ = join_all(counting), if volume.number > 0 => {}
                 _ = join_all(cluster.replicas.iter().map(|replica| self.keep_asking(&cluster, replica))) => {}
                 _ = self.federation.volume_after(&volume) => {}
             }
@@ -84,6 +92,29 @@ impl ReplicaWatch {
             }
             tokio::time::sleep(ASK_EVERY).await;
         }
+    }
+
+    async fn keep_counting(&self, cluster: &Cluster, replica: &ReplicaInfo) -> Infallible {
+        // After an amendment the answers change within moments, and those who leave are waiting for them.
+        let mut pause = ASK_EVERY / 8;
+        loop {
+            match Holdings::of(cluster, replica).await {
+                Some(holdings) => self.holdings.lock().insert(replica.key, (Instant::now(), holdings)),
+                None => self.holdings.lock().remove(&replica.key),
+            };
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(ASK_EVERY);
+        }
+    }
+
+    /// What the current volume's replicas have of the finished ones.
+    pub fn census(&self) -> Census {
+        let (cluster, holdings) = (self.federation.cluster(), self.holdings.lock());
+        let fresh = |replica: &ReplicaInfo| {
+            holdings.get(&replica.key).filter(|(at, _)| at.elapsed() < ANSWER_HOLDS_FOR)
+        };
+        let answers = cluster.replicas.iter().map(|replica| Some(fresh(replica)?.1.clone())).collect();
+        Census { answers, max_faulty: cluster.max_faulty() }
     }
 
     /// How many replicas may be missing while the log still grows.

@@ -168,13 +168,16 @@ impl Leave {
             Some(member) if signer_only => (member.signer_switch_off, member.signer_switch_off_reason),
             Some(member) => (member.switch_off, member.switch_off_reason),
             None => {
-                let Replicas { items, former, .. } = gateway.replicas().await?;
+                let Replicas { items, former, leaving, .. } = gateway.replicas().await?;
                 match items.into_iter().find(|it| it.name == name) {
                     Some(replica) => (replica.switch_off, replica.switch_off_reason),
                     None if former.iter().any(|it| it == name) => {
                         (SwitchOff::ForGood, "An amendment has removed this replica.".into())
                     }
-                    None => bail!("there has never been a member or a replica {name}"),
+                    None => match leaving.into_iter().find(|it| it.name == name) {
+                        Some(replica) => (SwitchOff::Briefly, replica.reason),
+                        None => bail!("there has never been a member or a replica {name}"),
+                    },
                 }
             }
         };

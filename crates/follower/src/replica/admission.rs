@@ -7,19 +7,25 @@ use federation::{Body, Entry, Position, Request, Rules, State, Statement};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-/// What a replica says of itself. It guides custodians before an amendment, and no decision of a node.
+use super::copies::{Holdings, Stock};
+
+/// What a replica says of itself. It guides operators and readiness, and no vote or signature.
 #[derive(Serialize, Deserialize)]
 pub struct Health {
     /// How far its own state has come. Only that tells it of a new volume.
     pub position: Position,
     /// The next version of the rules, if the release for it is installed.
     pub next_release: Option<Rules>,
+    /// What it has of the finished volumes.
+    #[serde(flatten)]
+    pub holdings: Holdings,
 }
 
 /// Judges by the newest state that the replica's own follower has, which may lag the log.
 pub(super) struct Hook {
     pub state: watch::Receiver<Option<Arc<State>>>,
     pub known: watch::Receiver<HashSet<IpAddr>>,
+    pub stock: Arc<Stock>,
 }
 
 impl Admission for Hook {
@@ -48,7 +54,8 @@ impl Admission for Hook {
 
     fn health(&self) -> Vec<u8> {
         let position = self.state.borrow().as_ref().map(|state| state.position()).unwrap_or_default();
-        let health = Health { position, next_release: crate::next_release() };
+        let health =
+            Health { position, next_release: crate::next_release(), holdings: self.stock.holdings() };
         serde_json::to_vec(&health).expect("it is plain data")
     }
 }

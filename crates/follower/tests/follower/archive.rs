@@ -38,7 +38,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     site.federation.export(None, &shorter).await.unwrap();
     end_volume(&site).await;
     let log = site.path("b1/bulletin/log");
-    assert_eq!(site.prune("b1").unwrap().reason, "the archive beside the genesis file lacks it");
+    assert_eq!(site.prune("b1").await.unwrap().reason, "the archive beside the genesis file lacks it");
 
     let [file] = &site.afresh().archive().await.unwrap()[..] else { panic!("one volume has ended") };
     let whole = fs::read(file).unwrap();
@@ -46,7 +46,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     flipped[whole.len() / 2] ^= 1;
     for bad in [flipped, whole[..whole.len() - 1].to_vec(), fs::read(shorter).unwrap()] {
         fs::write(file, bad).unwrap();
-        assert!(matches!(site.prune("b1"), Err(Error::File { file: named, .. }) if named == *file));
+        assert!(matches!(site.prune("b1").await, Err(Error::File { file: named, .. }) if named == *file));
         assert!(log.exists());
         let mut reader = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
         assert!(
@@ -57,7 +57,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     // No client keeps the files open by staying connected.
     let mut idle = bulletin::Reader::new(site.afresh().cluster(), None);
     patiently(idle.next()).await.unwrap();
-    assert_eq!(site.prune("b1").unwrap().pruned, [0]);
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [0]);
     released(&site).await;
     end_volume(&site).await;
     assert!(!log.exists());
@@ -69,7 +69,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     fs::copy(site.path("b1/volumes.json"), site.path("new/volumes.json")).unwrap();
     let at_the_end = Checkpoint { position: site.federation.volume().base, ..site.snapshots("b1")[0] };
     fs::write(site.snapshot_path("new", at_the_end), []).unwrap();
-    let done = site.prune("new").unwrap();
+    let done = site.prune("new").await.unwrap();
     assert_eq!((done.pruned, done.reason), (vec![0], "no snapshot has been taken since it ended"));
 }
 
@@ -91,7 +91,7 @@ async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
     end_volume(&site).await;
     let end = end_volume(&site).await.position();
     site.afresh().archive().await.unwrap();
-    assert_eq!(site.prune("b1").unwrap().pruned, [0, 1]);
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [0, 1]);
     released(&site).await;
 
     let start = async |options| Follower::start(&site.afresh(), options).await;
@@ -132,7 +132,7 @@ async fn an_audit_goes_on_from_its_last_run_across_volumes_and_pruning() {
     end_volume(&site).await;
     let end = end_volume(&site).await.position();
     let files = site.afresh().archive().await.unwrap();
-    assert_eq!(site.prune("b1").unwrap().pruned, [0, 1]);
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [0, 1]);
     released(&site).await;
 
     let exports = |files: &[PathBuf], progress| audit::exports(&site.afresh(), files, progress).unwrap();

@@ -132,8 +132,8 @@ impl Site {
         replica::Config { passphrase_file: Some(passphrase_file), ..config }
     }
 
-    pub fn prune(&self, name: &str) -> Result<replica::Pruned, Error> {
-        replica::prune(&self.replica_config(name, &self.ports), &self.path("config.toml"))
+    pub async fn prune(&self, name: &str) -> Result<replica::Pruned, Error> {
+        replica::prune(&self.replica_config(name, &self.ports), &self.path("config.toml")).await
     }
 
     /// A replica that lets anything in. Under another `name` it starts another history.

@@ -8,9 +8,12 @@ use federation::{
     genesis::Replica,
     governance::{Action, Motion},
 };
-use follower::{Federation, Follower, LINGER, MIRRORS, Options, Reader};
+use follower::{Federation, Follower, LINGER, MIRRORS, Options, Reader, replica::Holdings};
 use keys::{KeyFile, ReplicaKey};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::{
+    task::{AbortHandle, JoinSet},
+    time::sleep,
+};
 
 use crate::site::{Site, eventually, patiently, until};
 
@@ -36,6 +39,33 @@ impl Spare {
 
     async fn stop(&self) {
         stop(&self.running, &self.card).await;
+    }
+
+    async fn is_ready(&self) -> bool {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let answer = http.get(format!("http://{}/readyz", self.ports.address(2))).send().await;
+        answer.is_ok_and(|answer| answer.status() == 200)
+    }
+
+    async fn await_readiness(&self, wanted: bool) {
+        patiently(async {
+            while self.is_ready().await != wanted {
+                sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await;
+    }
+
+    /// Waits until it says that it keeps the volumes from this one on.
+    async fn await_first_kept(&self, site: &Site, first: u64) {
+        let cluster = site.federation.cluster();
+        let info = cluster.replicas.iter().find(|it| it.name == self.card.name).unwrap();
+        patiently(async {
+            while Holdings::of(&cluster, info).await.is_none_or(|it| it.first_kept != first) {
+                sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await;
     }
 
     /// Waits until its disk has every volume before the state's, so that the other copies may go.
@@ -94,7 +124,7 @@ async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
         loop {
             let (writer, entry) = (writer.clone(), site.request(&site.depositor));
             appends.spawn(async move { (entry.clone(), writer.append(entry).await) });
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            sleep(Duration::from_millis(10)).await;
         }
     };
     let amendments = async {
@@ -196,6 +226,45 @@ async fn an_entry_that_becomes_final_after_the_last_block_is_sent_again() {
     };
     let (appended, decided) = tokio::join!(patiently(writer.append(entry.clone())), decided);
     assert_eq!(appended, Ok(decided.0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_is_not_ready_and_prunes_nothing_while_the_only_copy_is_out_of_reach() {
+    let site = Site::new();
+    let founder = site.start_replica();
+    site.make_key(&site.founder).await;
+    let spares = ["b2", "b3", "b4"].map(|name| Spare::start(&site, name));
+    let end = site.amend(|it| it.replicas.extend(spares.iter().map(|spare| spare.card.clone()))).await;
+    site.fill().await;
+    let first_volume = |spare: &Spare| site.path(&spare.card.name).join("first-volume");
+    // The three lose volume 0 as they run, so that the log never has to wait for them.
+    for spare in &spares {
+        spare.await_readiness(true).await;
+        eventually(|| site.snapshots(&spare.card.name).iter().any(|it| it.position > end.position())).await;
+        fs::write(first_volume(spare), "1").unwrap();
+        spare.await_first_kept(&site, 1).await;
+        fs::remove_dir_all(site.path(&spare.card.name).join("bulletin/log")).unwrap();
+    }
+    stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
+    // b2 comes last, so that it hears from no other that it has pruned the volume.
+    let [b2, b3, b4] = &spares;
+    for spare in [b3, b4, b2] {
+        fs::remove_file(first_volume(spare)).unwrap();
+        spare.await_first_kept(&site, 0).await;
+    }
+
+    site.fill().await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(!b2.is_ready().await, "it is ready without volume 0");
+    assert_eq!(
+        site.prune("b2").await.unwrap().first_kept,
+        0,
+        "it has given up a volume that nobody has archived"
+    );
+    site.start_replica();
+    b2.await_readiness(true).await;
+    let index = site.path("b2/bulletin/log/index");
+    assert!(index.metadata().unwrap().len() / 8 >= end.position().0);
 }
 
 /// A federation whose founding replica has left, and been stopped. Gives the one that is left, which is also the mirror.

@@ -1,11 +1,12 @@
 //! The replicas' health, and whose they are.
 
-use std::{collections::BTreeSet, net::IpAddr, sync::Arc};
+use std::{collections::BTreeMap, net::IpAddr};
 
-use federation::{Card, State, Volume};
+use federation::{Card, State};
+use follower::replica::Census;
 
 use crate::{
-    api::{Replica, Replicas, SwitchOff},
+    api::{Leaving, Replica, Replicas, SwitchOff},
     replicas::{ReplicaWatch, Seen},
 };
 
@@ -14,20 +15,42 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     let (voting, needed) = (seen.iter().filter(|seen| seen.voting).count(), seen.len() - watch.max_faulty());
     let margin = voting as i32 - needed as i32;
     let items = seen.iter().map(|seen| replica(seen, margin)).collect();
-    // Until the new volume has a block, its replicas may still need the last one's.
-    let is_proven = |volume: &&Arc<Volume>| volume.base < state.position();
-    let mut volumes =
-        state.volumes().filter(is_proven).map(|volume| volume.replicas.iter().map(|it| &it.name));
-    let current: BTreeSet<_> = volumes.next_back().into_iter().flatten().collect();
-    let former = volumes.flatten().collect::<BTreeSet<_>>().difference(&current).copied().cloned().collect();
+    let (former, leaving) = removed(state, &watch.census());
     Replicas {
         position: state.position(),
         items,
         former,
+        leaving,
         voting: voting as u16,
         needed: needed as u16,
         margin,
     }
+}
+
+/// The replicas that amendments have removed: those that may go, and those that may hold the last copies of a volume.
+fn removed(state: &State, census: &Census) -> (Vec<String>, Vec<Leaving>) {
+    let current = state.volume();
+    let mut last_listed = BTreeMap::new();
+    for volume in state.volumes() {
+        last_listed.extend(volume.replicas.iter().map(|card| (&card.name, (card, volume.number))));
+    }
+    // Until the new volume has a block, its replicas may still need the last one's.
+    let is_needed = |volume: u64| {
+        !census.is_kept(volume) || volume + 1 == current.number && current.base == state.position()
+    };
+    let (mut former, mut leaving) = (Vec::new(), Vec::new());
+    for (card, last) in last_listed.into_values().filter(|(_, last)| *last < current.number) {
+        let Some(volume) = (0..=last).rfind(|volume| is_needed(*volume)) else {
+            former.push(card.name.clone());
+            continue;
+        };
+        let reason = format!(
+            "The replica {} has been removed, but too few of today's replicas say that they have copied or pruned volume {volume}.",
+            card.name
+        );
+        leaving.push(Leaving { name: card.name.clone(), address: card.client_address.clone(), reason });
+    }
+    (former, leaving)
 }
 
 /// The answer for some replicas together, each with whether it votes. None may go for good while the volume
@@ -65,16 +88,13 @@ fn replica(Seen { card, reachable, voting, idle, awaited }: &Seen, margin: i32) 
     }
 }
 
-/// The replicas of this member's operator. The log does not say who runs which, so this goes by any name or host that
-/// the operator has had on a card, which errs on the side of staying.
-pub(crate) fn run_by<'a>(state: &State, member: &Card, replicas: &'a Replicas) -> Vec<&'a Replica> {
+/// Whether the replica with some name and address is this member's operator's. The log does not say who runs which, so this
+/// goes by any name or host that the operator has had on a card, which errs on the side of staying.
+pub(crate) fn is_run_by<'a>(state: &'a State, member: &Card) -> impl Fn(&str, &str) -> bool + use<'a> {
     let cards = state.ceremonies().flat_map(|ceremony| &ceremony.committee.members);
     let own: Vec<_> =
         cards.filter(|card| card.identity == member.identity || card.custodian == member.custodian).collect();
-    let runs = |replica: &&Replica| {
-        own.iter().any(|card| card.name == replica.name || share_a_machine(&card.endpoint, &replica.address))
-    };
-    replicas.items.iter().filter(runs).collect()
+    move |name, address| own.iter().any(|card| card.name == name || share_a_machine(&card.endpoint, address))
 }
 
 /// Loopback addresses say nothing of whose machine it is.

@@ -188,6 +188,17 @@ pub struct KeyMargin {
     pub missing: Vec<String>,
 }
 
+/// A replica that has been removed, and is still needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Leaving {
+    /// Its name.
+    pub name: String,
+    /// Its client address.
+    pub address: String,
+    /// What it waits for.
+    pub reason: String,
+}
+
 /// The log's replicas, by their own signed word to this gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Replicas {
@@ -195,8 +206,10 @@ pub struct Replicas {
     pub position: Position,
     /// Every replica of the current volume, leaders first.
     pub items: Vec<Replica>,
-    /// The names of those that amendments have removed. They may be switched off for good.
+    /// The names of those that amendments have removed, and that may be switched off for good.
     pub former: Vec<String>,
+    /// Those that have been removed, and may go only briefly, since they may hold the last copies of a finished volume.
+    pub leaving: Vec<Leaving>,
     /// How many are voting.
     pub voting: u16,
     /// How many must, for the log to grow.

@@ -123,7 +123,7 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
     let peer_port =
         async { anyhow::Ok(timeout(CONNECT_TIMEOUT, service::connect(&card.peer_address)).await??) };
     peer_port.await.with_context(|| format!("its peer address, {}", card.peer_address))?;
-    let Health { position, next_release } = serde_json::from_slice(&cluster.health_of(&replica).await?)?;
+    let Health { position, next_release, .. } = serde_json::from_slice(&cluster.health_of(&replica).await?)?;
     ensure!(
         state.position() <= position + LAG_BLOCKS,
         "it is still reading the log, at {position} of {}",

@@ -191,6 +191,46 @@ async fn no_node_can_dump_its_core() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_removed_replica_may_not_leave_with_the_last_copy_of_a_volume() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options { spare_replicas: 4, ..Options::quick() }).await?;
+    let (old, new) = (["b1", "b2", "b3", "b4"].map(String::from), ["b5", "b6", "b7", "b8"]);
+    json(&mut devnet.custody(&["devnet", "amend", ".", "--replicas", "b5-b8"]));
+    let await_former = async |count: usize| {
+        let has_them = async || Ok((devnet.gateway(0).replicas().await?.former.len() == count).then_some(()));
+        harness::eventually("the gateway's list of former replicas", has_them).await
+    };
+    await_former(4).await?;
+    devnet.await_ready("g1").await?;
+
+    // The new replicas lose volume 0 as they run, and cannot copy it again while the old ones are down.
+    let first_volume = |name| devnet.data_dir(name).join("first-volume");
+    let cluster = devnet.federation().cluster_of(devnet.federation().current_state().await?.volume());
+    for name in new {
+        fs::write(first_volume(name), "1")?;
+        let info = cluster.replicas.iter().find(|replica| replica.name == name).unwrap();
+        let has_let_go = async || {
+            Ok(follower::replica::Holdings::of(&cluster, info).await.filter(|it| it.first_kept == 1))
+        };
+        harness::eventually("a replica to let go of volume 0", has_let_go).await?;
+        fs::remove_dir_all(devnet.data_dir(name).join("bulletin/log"))?;
+    }
+    devnet.kill_together(&old)?;
+    new.into_iter().try_for_each(|name| fs::remove_file(first_volume(name)))?;
+    await_former(0).await?;
+    let ask = || devnet.custody(&["may-leave", "b1", "--gateway", &devnet.manifest().gateways[0]]);
+    let refusal = async || {
+        let answer = ask().output()?;
+        assert!(!answer.status.success(), "it may leave with volume 0");
+        // A gateway that is not caught up gives no reason.
+        Ok(String::from_utf8(answer.stdout)?.contains("copied or pruned volume 0").then_some(()))
+    };
+    harness::eventually("the reason", refusal).await?;
+
+    devnet.start("b1").await?;
+    await_former(4).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn amend_replaces_every_replica_and_a_later_command_still_finds_the_log() -> Result<()> {
     let devnet = Devnet::temporary(CUSTODY, &Options { spare_replicas: 4, ..Options::quick() }).await?;
     let amend =

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use federation::{Card, Committee, State, governance::Action};
-use tokio::task::block_in_place;
 
 use super::script::{Overhaul, Quarter, Seat};
 use crate::{
@@ -87,7 +86,7 @@ impl Years<'_> {
             let config = service::config::load(&file)?;
             // The volume that has just ended stays until a later snapshot.
             let prune = async || {
-                let first_kept = block_in_place(|| follower::replica::prune(&config, &file))?.first_kept;
+                let first_kept = follower::replica::prune(&config, &file).await?.first_kept;
                 Ok((first_kept + 1 >= state.volume().number).then_some(()))
             };
             eventually("a replica to prune its log", prune).await?;
