@@ -24,15 +24,21 @@ pub enum Command {
     Export {
         #[command(flatten)]
         common: Common,
-        /// Where to save it.
+        /// Where to save it. It replaces no file but an earlier export of this log.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
         /// The last position to save [default: the log's present end]
         #[arg(long, value_name = "POSITION", value_parser = clap::value_parser!(u64).range(1..))]
         until: Option<u64>,
     },
-    /// Save each finished volume that the folder `archive`, beside the genesis file, lacks.
-    Archive(Common),
+    /// Save each finished volume that the folder `archive`, beside the genesis file, lacks, and verify those that it has.
+    Archive {
+        #[command(flatten)]
+        common: Common,
+        /// Leave out the volumes before this one, which others keep.
+        #[arg(long, value_name = "VOLUME", default_value_t = 0)]
+        from: u64,
+    },
     /// Delete a replica's copies of the volumes that are in the archive. The replica may be running.
     Prune {
         /// The replica's configuration.
@@ -67,12 +73,13 @@ pub enum Command {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Export { common, out, until } => export(common, &out, until.map(Position)).await,
-        Command::Archive(Common { genesis, format }) => {
-            let saved = Federation::load(genesis)?.archive().await?;
+        Command::Archive { common: Common { genesis, format }, from } => {
+            let saved = Federation::load(genesis)?.archive(from).await?;
+            let which = if from > 0 { format!(" from volume {from} on") } else { String::new() };
             let lines: String = saved.iter().map(|file| format!("Saved {}.\n", file.display())).collect();
             format.print_as(
                 &json!({ "saved": saved }),
-                format!("{lines}The archive has every finished volume."),
+                format!("{lines}The archive has every finished volume{which}."),
             )
         }
         Command::Prune { config, format } => {

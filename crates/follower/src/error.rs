@@ -25,6 +25,10 @@ pub enum Error {
         "wrong genesis file: its id is {0}, and the replicas that it names serve another federation. Or they have pruned its start, and it needs a bookmark or the archive beside it"
     )]
     Foreign(Digest),
+    #[error(
+        "no replica delivers block {1} of volume {0}. If they have pruned it, copy its file into the archive"
+    )]
+    Withheld(u64, u64),
     #[error("the log ends at position {end}, before {wanted}")]
     NotYetFinal { wanted: Position, end: Position },
     #[error(
@@ -42,6 +46,8 @@ pub enum Error {
          another replica. A key that is only minutes old may have signed none yet"
     )]
     NoBookmark(String),
+    #[error("the archive is not known to be complete, although {saved} more volumes were saved:\n  {}", problems.join("\n  "))]
+    Incomplete { saved: usize, problems: Vec<String> },
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("the follower has stopped")]

@@ -14,6 +14,7 @@ mod archive;
 pub mod audit;
 mod config;
 mod dissent;
+mod drafts;
 mod epoch_view;
 mod error;
 mod export;

@@ -25,7 +25,7 @@ pub use self::{
     auditor::{Auditor, Counts},
     failure::Failure,
 };
-use crate::{EpochView, Error, Federation, Reader, genesis::patiently, open::Run};
+use crate::{EpochView, Error, Federation, Reader, drafts::Drafts, genesis::patiently, open::Run};
 
 const NOT_PROGRESS: &str =
     "it is damaged, or is not the progress of an audit of this federation under this release";
@@ -118,7 +118,7 @@ fn audit(
     if failure.is_none() {
         // Position 0 may be under an earlier release's rules, which could not read our encoding.
         let progress = progress.filter(|_| auditor.state().position() > continued_from);
-        progress.map_or(Ok(()), |path| service::write_atomically(path, auditor.save()))?;
+        progress.map_or(Ok(()), |path| save(&auditor, path))?;
         handed_over?;
     }
     let state = auditor.state();
@@ -135,6 +135,13 @@ fn audit(
         books: state.books(),
         state: state.clone(),
     })
+}
+
+fn save(auditor: &Auditor, path: &Path) -> Result<(), Error> {
+    let drafts = Drafts::beside(path)?;
+    let draft = drafts.file("progress");
+    fs::write(&draft, auditor.save()).map_err(|error| Error::file(path, error))?;
+    drafts.publish(&draft)
 }
 
 fn read_live(federation: &Federation, auditor: &mut Auditor) -> Result<(), Stop> {

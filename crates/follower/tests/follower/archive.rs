@@ -8,7 +8,7 @@ use follower::{
     anchor::{Anchor, AnchorFile},
     audit,
 };
-use tokio::time::timeout;
+use tokio::{task::AbortHandle, time::timeout};
 
 use crate::site::{Site, eventually, patiently, until};
 
@@ -40,7 +40,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     let log = site.path("b1/bulletin/log");
     assert_eq!(site.prune("b1").await.unwrap().reason, "the archive beside the genesis file lacks it");
 
-    let [file] = &site.afresh().archive().await.unwrap()[..] else { panic!("one volume has ended") };
+    let [file] = &site.afresh().archive(0).await.unwrap()[..] else { panic!("one volume has ended") };
     let whole = fs::read(file).unwrap();
     let mut flipped = whole.clone();
     flipped[whole.len() / 2] ^= 1;
@@ -61,7 +61,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     released(&site).await;
     end_volume(&site).await;
     assert!(!log.exists());
-    assert_eq!(site.afresh().archive().await.unwrap(), [site.path("archive/volume-00001.log")]);
+    assert_eq!(site.afresh().archive(0).await.unwrap(), [site.path("archive/volume-00001.log")]);
 
     // A replica that holds no block needs no archive. But one whose last snapshot ends a volume keeps that.
     fs::remove_dir_all(site.path("archive")).unwrap();
@@ -90,7 +90,7 @@ async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
         .unwrap();
     end_volume(&site).await;
     let end = end_volume(&site).await.position();
-    site.afresh().archive().await.unwrap();
+    site.afresh().archive(0).await.unwrap();
     assert_eq!(site.prune("b1").await.unwrap().pruned, [0, 1]);
     released(&site).await;
 
@@ -131,7 +131,7 @@ async fn an_audit_goes_on_from_its_last_run_across_volumes_and_pruning() {
     let saved = fs::read(&progress).unwrap();
     end_volume(&site).await;
     let end = end_volume(&site).await.position();
-    let files = site.afresh().archive().await.unwrap();
+    let files = site.afresh().archive(0).await.unwrap();
     assert_eq!(site.prune("b1").await.unwrap().pruned, [0, 1]);
     released(&site).await;
 
@@ -157,4 +157,82 @@ async fn an_audit_goes_on_from_its_last_run_across_volumes_and_pruning() {
     assert!(live.ok && live.continued_from == end && live.position >= exported);
     fs::write(&progress, &saved[1..]).unwrap();
     assert!(matches!(audit::live(&site.afresh(), Some(&progress)).await, Err(Error::File { .. })));
+}
+
+/// Volume 0 has ended, and there is a bookmark after it, so that no command has to read it to find the log's end.
+async fn with_a_bookmark() -> (Site, AbortHandle) {
+    let site = Site::new();
+    let replica = site.start_replica();
+    site.make_key(&site.founder).await;
+    end_volume(&site).await;
+    let bookmark = *site.snapshots("b1").last().unwrap();
+    fs::create_dir(site.path("bookmarks")).unwrap();
+    fs::copy(site.snapshot_path("b1", bookmark), site.path(&format!("bookmarks/{bookmark}"))).unwrap();
+    (site, replica)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_and_export_fail_on_a_file_that_is_cut_short_and_later_volumes_are_still_saved() {
+    let (site, _replica) = with_a_bookmark().await;
+    let [file] = &site.afresh().archive(0).await.unwrap()[..] else { panic!("one volume has ended") };
+    end_volume(&site).await;
+    let whole = fs::read(file).unwrap();
+    fs::write(file, &whole[..whole.len() / 2]).unwrap();
+    let exported = site.afresh().export(None, &site.path("export")).await;
+    assert!(matches!(exported, Err(Error::File { file: named, .. }) if named == *file));
+    assert!(!site.path("export").exists());
+
+    let error = site.afresh().archive(0).await.unwrap_err();
+    assert!(
+        matches!(error, Error::Incomplete { saved: 1, .. }) && error.to_string().contains("volume-00000.log")
+    );
+    assert!(site.path("archive/volume-00001.log").exists());
+    assert_eq!(site.afresh().archive(1).await.unwrap(), [] as [PathBuf; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_is_pruned_and_missing_keeps_no_later_one_from_the_archive() {
+    let (site, _replica) = with_a_bookmark().await;
+    site.afresh().archive(0).await.unwrap();
+    end_volume(&site).await;
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [0]);
+    released(&site).await;
+    fs::remove_dir_all(site.path("archive")).unwrap();
+    let error = site.afresh().archive(0).await.unwrap_err();
+    assert!(
+        site.path("archive/volume-00001.log").exists() && error.to_string().contains("of volume 0"),
+        "{error}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_and_export_fail_when_no_replica_can_say_where_the_log_ends() {
+    let (site, replica) = with_a_bookmark().await;
+    site.afresh().archive(0).await.unwrap();
+    fs::remove_dir_all(site.path("bookmarks")).unwrap();
+    crate::volumes::stop(&replica, &site.federation.genesis.charter.replicas[0]).await;
+    let ([one, other], file) = ([site.afresh(), site.afresh()], site.path("export"));
+    let (archived, exported) = tokio::join!(one.archive(0), other.export(None, &file));
+    assert!(matches!(archived, Err(Error::Incomplete { saved: 0, .. })), "{archived:?}");
+    assert!(matches!(exported, Err(Error::Unreachable)), "{exported:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_and_an_audit_replace_no_file_but_their_own_kind() {
+    let (site, _replica) = with_a_bookmark().await;
+    let [volume] = &site.afresh().archive(0).await.unwrap()[..] else { panic!("one volume has ended") };
+    for file in [volume, &site.path("b1.key")] {
+        let before = fs::read(file).unwrap();
+        assert!(site.afresh().export(None, file).await.is_err());
+        assert!(audit::live(&site.afresh(), Some(file)).await.is_err());
+        assert!(fs::read(file).unwrap() == before);
+    }
+    let bystanders =
+        ["out.draft", "out.part", "out.part.partial", "progress.tmp"].map(|name| site.path(name));
+    bystanders.iter().for_each(|file| fs::write(file, "mine").unwrap());
+    for _again in 0..2 {
+        site.afresh().export(None, &site.path("out")).await.unwrap();
+        assert!(audit::live(&site.afresh(), Some(&site.path("progress"))).await.unwrap().ok);
+    }
+    assert!(bystanders.iter().all(|file| fs::read(file).is_ok_and(|it| it == b"mine")));
 }

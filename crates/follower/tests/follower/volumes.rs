@@ -79,7 +79,7 @@ impl Spare {
     }
 }
 
-async fn stop(running: &AbortHandle, card: &Replica) {
+pub async fn stop(running: &AbortHandle, card: &Replica) {
     running.abort();
     let is_closed = |address| TcpStream::connect(address).is_err();
     eventually(|| is_closed(&card.client_address) && is_closed(&card.peer_address)).await;

@@ -80,7 +80,7 @@ impl Years<'_> {
             async || Ok(federation.add_bookmark(&source, key).await.ok().filter(|it| it.position >= end));
         eventually("a bookmark", bookmark).await?;
 
-        self.archive.extend(federation.archive().await?);
+        self.archive.extend(federation.archive(0).await?);
         for replica in replicas {
             let file = devnet.dir().join(&replica.name).join(CONFIG);
             let config = service::config::load(&file)?;

@@ -1,0 +1,42 @@
+//! Where a command prepares its output. A draft with a fixed name could be some other file of the operator's, or of another run.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use crate::Error;
+
+/// A new folder beside the output, which goes when this is dropped.
+pub(crate) struct Drafts {
+    folder: PathBuf,
+    output: PathBuf,
+}
+
+impl Drafts {
+    pub fn beside(output: &Path) -> Result<Self, Error> {
+        let folder = service::folder_of(output).join(format!("drafts-{:016x}", rand::random::<u64>()));
+        fs::create_dir(&folder).map_err(|error| Error::file(output, error))?;
+        Ok(Self { folder, output: output.into() })
+    }
+
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.folder.join(name)
+    }
+
+    /// Makes this draft the output, whole and durably.
+    pub fn publish(&self, draft: &Path) -> Result<(), Error> {
+        let publish = || {
+            fs::File::open(draft)?.sync_all()?;
+            fs::rename(draft, &self.output)?;
+            service::sync_folder(service::folder_of(&self.output))
+        };
+        publish().map_err(|error| Error::file(&self.output, error))
+    }
+}
+
+impl Drop for Drafts {
+    fn drop(&mut self) {
+        let _best_effort = fs::remove_dir_all(&self.folder);
+    }
+}

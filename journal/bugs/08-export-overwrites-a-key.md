@@ -1,0 +1,16 @@
+# 08. `log export --out` overwrote a key file
+
+**Status:** fixed
+
+**How it showed.** `log export --out custodian.key` destroyed the key. By reading, it could also replace a file of the archive, and it wrote over `OUT.draft`, `OUT.part` and `OUT.part.partial`, as `audit --progress` did over `FILE.tmp`.
+
+**Cause.** The export was renamed on to its path unseen, and drafts had fixed names beside it.
+
+**Fix.** An export replaces only a plain file that is an export of the same log, and nothing in the archive. Drafts lie in a new folder with a random name (`follower/src/drafts.rs`).
+We read every other write in `crates/`. Keys, cards, motions, approvals, configurations, genesis files and saved requests never replace a file. `--progress` refuses a file that is not an audit's, and a bookmark's name is its checksum.
+
+**Tests.** `an_export_and_an_audit_replace_no_file_but_their_own_kind`.
+
+**Cost.** A command that is killed leaves its folder of drafts behind.
+
+**What failed.** To refuse every existing file would stop an operator from saving the evidence again under the same name, as the runbook does.
