@@ -1,10 +1,10 @@
 //! How a check says that it does not hold.
 
 use federation::Position;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Where a log fails, and why.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("the log fails at position {position}: {reason}")]
 pub struct Failure {
     /// All before it passed.

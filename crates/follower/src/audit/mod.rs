@@ -22,7 +22,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 
 pub use self::{
-    auditor::{Auditor, Counts},
+    auditor::{Auditor, Counts, Mispriced},
     failure::Failure,
 };
 use crate::{EpochView, Error, Federation, Reader, drafts::Drafts, genesis::patiently, open::Run};
@@ -35,8 +35,12 @@ const NOT_PROGRESS: &str =
 pub struct Report {
     /// Whether the whole log passed.
     pub ok: bool,
-    /// The first thing that did not.
+    /// What ended the audit, or else the first wrong charge.
     pub failure: Option<Failure>,
+    /// Whether all but the charges passed, to the end of the input.
+    pub sound: bool,
+    /// The wrong charges, also those that an earlier audit saw.
+    pub mispriced: Mispriced,
     /// The federation's id.
     pub federation_id: Digest,
     /// The version of the rules that the log was replayed under.
@@ -60,7 +64,7 @@ pub struct Report {
 
 /// Audits the live log, as far as it goes now.
 ///
-/// With a `progress` file the audit goes on from the last one that passed, and saves its own end there if it passes too.
+/// With a `progress` file the audit goes on from the last one that was sound, and saves its own end there if it is too.
 /// It also does that before it fails with [`Error::Rules`], so that the next release can take over.
 pub async fn live(federation: &Federation, progress: Option<&Path>) -> Result<Report, Error> {
     let (federation, progress) = (federation.clone(), progress.map(Path::to_owned));
@@ -110,9 +114,9 @@ fn audit(
     };
     let continued_from = auditor.state().position();
     let (failure, handed_over) = match read(&mut auditor) {
-        Ok(()) => (auditor.finish().err(), Ok(())),
+        Ok(()) => (auditor.check_end().err(), Ok(())),
         Err(Stop::Failed(failure)) => (Some(failure), Ok(())),
-        Err(Stop::Unable(error @ Error::Rules(_))) => (auditor.finish().err(), Err(error)),
+        Err(Stop::Unable(error @ Error::Rules(_))) => (auditor.check_end().err(), Err(error)),
         Err(Stop::Unable(error)) => return Err(error),
     };
     if failure.is_none() {
@@ -121,10 +125,13 @@ fn audit(
         progress.map_or(Ok(()), |path| save(&auditor, path))?;
         handed_over?;
     }
-    let state = auditor.state();
+    let (state, sound, mispriced) = (auditor.state(), failure.is_none(), auditor.mispriced().clone());
+    let failure = failure.or_else(|| mispriced.first.first().cloned());
     Ok(Report {
         ok: failure.is_none(),
         failure,
+        sound,
+        mispriced,
         federation_id: *state.id(),
         rules: state.rules(),
         differing: state.dissenters().map(|card| card.name.clone()).collect(),

@@ -7,6 +7,7 @@ mod anchor;
 mod archive;
 mod assumptions;
 mod audit;
+mod charges;
 mod dissent;
 mod forger;
 mod forks;

@@ -2,8 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
 use anyhow::Result;
-use bitcoin::{Amount, Transaction};
+use bitcoin::{Amount, BlockHash, Transaction};
 use federation::{Key, Planned, State, coin::Coin};
 use harness::{Devnet, Options};
 use keys::{KeyFile, SignerKeys};
@@ -13,7 +18,11 @@ use threshold::signing::{self, Session};
 use crate::bank::*;
 
 async fn audit(devnet: &Devnet) -> Result<Value> {
-    let line = ["audit", "--genesis", "genesis.toml", "--json", "--ledger", &devnet.manifest().ledger];
+    audit_at(devnet, &devnet.manifest().ledger, &[]).await
+}
+
+async fn audit_at(devnet: &Devnet, ledger: &str, more: &[&str]) -> Result<Value> {
+    let line = [&["audit", "--genesis", "genesis.toml", "--json", "--ledger", ledger], more].concat();
     let output = tokio::process::Command::from(devnet.custody(&line)).output().await?;
     let report: Value = serde_json::from_slice(&output.stdout)?;
     assert_eq!(report["ok"], output.status.success());
@@ -69,5 +78,79 @@ async fn an_audit_finds_every_coin_on_the_ledger_and_names_one_that_is_stolen() 
     bank.recorder.wait_for("the theft to settle", |state| state.settled_height().0 >= stolen_at).await?;
     let report = audit(devnet).await?;
     assert_eq!((&report["ok"], &report["reserves"]["missing"]), (&json!(false), &json!([coin])));
+    Ok(())
+}
+
+/// Stops the miner, and then mines one payout. Gives the state that has it in flight, the payout, and its block.
+async fn mine_a_payout(bank: &Bank) -> Result<(Arc<State>, Planned, BlockHash)> {
+    let ledger = bank.devnet.ledger();
+    ledger.mining(0).await?;
+    assert_eq!(verdict(&bank.ask(0, &bank.request(0, 10_000)).await), "200");
+    let payout = |state: &State| {
+        state.vault().flights().map(|it| Planned::clone(&it.planned)).find(Planned::is_payout)
+    };
+    let state = bank.recorder.wait_for("a payout", |state| payout(state).is_some()).await?;
+    let payout = payout(&state).unwrap();
+    eventually("its broadcast", async || ledger.client().get_mempool_entry(payout.txid).await.ok()?).await?;
+    Ok((state, payout, ledger.mine(1).await?[0]))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_is_replaced_during_an_audit_is_no_theft() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (_, _, block) = mine_a_payout(&bank).await?;
+    let (url, client) = (bank.devnet.manifest().ledger.clone(), bank.devnet.ledger().client().clone());
+    let [looked_up, replaced] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let (http, was_replaced) = (reqwest::Client::builder().no_proxy().build()?, Arc::clone(&replaced));
+    // It takes the payout off the ledger after the coins have been looked up, and before the blocks are read.
+    let pass_on = move |call: String| async move {
+        if call.contains("gettxout") {
+            looked_up.store(true, Ordering::SeqCst);
+        } else if looked_up.load(Ordering::SeqCst) && !replaced.swap(true, Ordering::SeqCst) {
+            client.invalidate_block(block).await.unwrap();
+            client.generate_block(&somebody(), &[]).await.unwrap();
+        }
+        let answer = http.post(url).header("content-type", "application/json").body(call).send().await;
+        answer.unwrap().text().await.unwrap()
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let proxy = format!("http://user:password@{}", listener.local_addr()?);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future());
+    let report = audit_at(&bank.devnet, &proxy, &[]).await?;
+    assert!(was_replaced.load(Ordering::SeqCst) && report["ok"] == true, "{report}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_of_the_live_log_or_of_an_export_names_change_that_is_stolen_before_it_settles() -> Result<()>
+{
+    let bank = Bank::open(Options::quick().with("confirmation_depth", 4)).await?;
+    let (devnet, ledger) = (&bank.devnet, bank.devnet.ledger());
+    let (state, payout, _) = mine_a_payout(&bank).await?;
+    let before = ledger.client().get_blockchain_info().await?.blocks.to_string();
+    let coin = payout.change_coins().max_by_key(|coin| coin.amount).unwrap();
+    ledger.client().send_raw_transaction(&steal(devnet, &state, &payout, coin)?).await?;
+    ledger.mine(1).await?;
+    assert_eq!(audit(devnet).await?["reserves"]["missing"], json!([coin]));
+
+    devnet.federation().export(None, &devnet.dir().join("export")).await?;
+    let url = &devnet.manifest().ledger;
+    assert_eq!(audit_at(devnet, url, &["--log", "export"]).await?["reserves"]["missing"], json!([coin]));
+    assert_eq!(audit_at(devnet, url, &["--log", "export", "--as-of", &before]).await?["ok"], true);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_fails_if_every_coin_is_there_and_they_do_not_cover_the_balances() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let [coins, balances] = ["coins", "balances"].map(|name| folder.path().join(name));
+    let account = Key::from(threshold::Secret::generate(&mut rand::thread_rng()).public());
+    std::fs::write(&coins, "10000000\n".repeat(40))?;
+    std::fs::write(&balances, format!("{account},500000000\n"))?;
+    let options = Options { coins_file: Some(coins), balances_file: Some(balances), ..Options::quick() };
+    let devnet = Devnet::temporary(env!("CARGO_BIN_EXE_custody"), &options.with("pool_coins", 20)).await?;
+    let report = audit(&devnet).await?;
+    assert_eq!((&report["ok"], &report["reserves"]["missing"]), (&json!(false), &json!([])));
+    assert!(report["failure"]["reason"].as_str().unwrap().contains("short of what it owes"), "{report}");
     Ok(())
 }

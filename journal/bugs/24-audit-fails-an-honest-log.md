@@ -1,0 +1,19 @@
+# 24. The audit failed an honest log
+
+**Status:** fixed
+
+**How it showed.** One transfer whose memo was written with `OP_PUSHDATA4` made every audit end with "wrongly charged", for ever. So did a request in the block of an activation, just after a vote had raised `min_fee_rate`.
+Nothing later was checked, and the ledger was never asked. With `--ledger` it cried theft if one block was replaced during its look-ups, and for ever after a lost deposit had been paid in.
+
+**Cause.** The auditor priced a transfer by its own script, and the rules by the shortest memo. At an activation it raised its lower bound on the fee rate. It compared look-ups and blocks from different branches of the ledger.
+
+**Fix.** It prices the shortest memo. Its bound is the least rate before and after the block, or the old `min_fee_rate` if an activation or an amendment hides one. A wrong charge is now a finding: the audit fails, but checks
+the rest of the log and the ledger, and keeps the finding in its progress. Blocks are read by hash from one tip, and a coin that is gone with no spend is missing only if the tip stood still while it was looked up.
+Deposits that the books know to be lost count as `lost`, and the inputs of a transaction that a deep reorganisation has undone stand for its change.
+
+**Tests.** `a_transfer_passes_however_its_memo_is_pushed`, `a_request_passes_in_the_block_of_an_activation_just_after_the_least_fee_rate_was_raised`, `a_wrong_price_is_a_finding_and_the_balances_still_follow` and
+`a_block_that_is_replaced_during_an_audit_is_no_theft`.
+
+**Cost.** The progress file has one more field, and the report has `sound`, `mispriced` and `reserves.lost`. In a block with an activation or an amendment, a charge is held only to `min_fee_rate`.
+
+**What failed.** A trial looked up all coins a second time if any was missing. A second reorganisation could fool that too, and it took a block that replaced an older one for as old as its height.

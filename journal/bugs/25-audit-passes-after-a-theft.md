@@ -1,0 +1,17 @@
+# 25. The proof of reserves passed after a theft, and with a shortfall
+
+**Status:** fixed
+
+**How it showed.** `audit --ledger` passed 100 blocks after a mined payout's change was stolen, and on an export that was made after the whole vault was. It also passed with 4 BTC of coins for 5 BTC of balances.
+
+**Cause.** Change was looked up only once it had settled, which the thieves can prevent. For an export, every spend counted as newer than the log. The books' `shortfall` was printed, and not judged.
+
+**Fix.** The change of every transaction in flight is watched in the blocks that have not settled. Spends are judged up to the ledger's tip as the audit began, for an export too, unless `--as-of` names the height at which
+that was made. The members' own word on the tip is not used. With `--ledger`, a shortfall fails the audit, and so does a halt, during which the shortfall is unknown.
+
+**Tests.** `an_audit_of_the_live_log_or_of_an_export_names_change_that_is_stolen_before_it_settles` and `an_audit_fails_if_every_coin_is_there_and_they_do_not_cover_the_balances`.
+
+**Cost.** An export of a busy federation needs `--as-of` to pass with `--ledger`, and the failure says so. The unsettled blocks are read whenever anything is in flight. Without `--ledger`, a shortfall is still only printed, since
+that audit judges the log and not the money.
+
+**What failed.** Nothing. No test was replaced.
