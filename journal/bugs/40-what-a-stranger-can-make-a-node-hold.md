@@ -1,6 +1,6 @@
 # 40. What a stranger can make a node hold
 
-**Status:** open
+**Status:** partly fixed
 
 **How it showed.** There are four faults.
 - With 64 idle connections from one address, a stranger has a replica's peer port turn the other replicas away. After two restarts a withdrawal then waited 10 to 25 s.
@@ -12,9 +12,15 @@
 
 **Fix.** For the peer port, it is left to give the engine a listener that keeps room for known addresses, as the client port does. `replica/runtime.rs` is the place.
 
-**Tests.** See below.
+The client now decodes no proof with more votes or reports, or longer ones, than a log can hold (`Proof::from_bytes`). For the long sheet, it is left to forget at most 10,000 accepted marks a block,
+and to close a full sheet early. That changes the sheets' format, so it must come before any release.
+
+**Tests.** `a_proof_with_more_than_a_log_can_hold_is_turned_down_before_it_fills_the_memory`, which we did not run on the old code. In the original case the two false proofs now cost 0.3 s each, where one took 14 s,
+and the command peaked at 275 and 404 MiB, since it still reads an answer of up to 64 MiB in hex. For the open parts, see below.
 
 **Cost.** None so far.
 
 **Still open.** A stranger who can reach the replicas' peer ports can keep them from linking up again after a restart, so keep those ports private
 (`known_bug_40_idle_connections_from_one_stranger_leave_room_for_the_replicas`).
+Someone who pays for 300,000 transfers can make another request's proof too long for a client on a link of 20 Mbit/s, and with 1.53 million for any client
+(`known_bug_40_paid_requests_cannot_be_saved_up_to_swell_one_sheet`).

@@ -26,7 +26,7 @@ const SHEET_MS: u64 = 5_000;
 /// A sheet links to the latest earlier one whose number is a multiple of each of these. Ten years are under 150 links.
 const STRIDES: [u64; 6] = [1, 1 << 4, 1 << 8, 1 << 12, 1 << 16, 1 << 20];
 /// A longer report does not count, or liars could swell every proof.
-const MAX_REPORT_BYTES: usize = 8 << 10;
+pub(crate) const MAX_REPORT_BYTES: usize = 8 << 10;
 
 /// What a report names a sheet by: the start of its hash. The hash covers a block's, so nobody has time to find a collision.
 pub type SheetName = [u8; 16];
