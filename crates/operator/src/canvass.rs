@@ -26,7 +26,8 @@ pub(crate) fn unanimous<T, G: PartialEq>(answers: Vec<Result<T>>, gist: impl Fn(
     Ok(answers)
 }
 
-/// Asks until some gateways have an answer, and those are the same by `gist`. The error is of the last try.
+/// Asks until some gateways have an answer, and those are the same by `gist`. An answer stands until its gateway gives
+/// another, so a liar cannot wait for an honest one to miss a round.
 pub(crate) async fn unopposed<T, G: PartialEq>(
     gateways: &Client,
     patience: Duration,
@@ -34,14 +35,38 @@ pub(crate) async fn unopposed<T, G: PartialEq>(
     gist: impl Fn(&T) -> G,
 ) -> Result<Vec<T>> {
     let deadline = Instant::now() + patience;
+    let mut answers = ask_each(gateways, &ask).await;
     loop {
-        let mut answers = ask_each(gateways, &ask).await;
-        if answers.iter().any(Result::is_ok) {
-            answers.retain(Result::is_ok);
+        let gists: Vec<_> = answers.iter().flatten().map(&gist).collect();
+        let is_agreed = gists.first().is_some_and(|first| gists.iter().all(|other| other == first));
+        if is_agreed || Instant::now() + ASK_EVERY >= deadline {
+            answers.retain(|answer| answer.is_ok() || gists.is_empty());
+            return unanimous(answers, gist);
         }
-        match unanimous(answers, &gist) {
-            Err(_) if Instant::now() + ASK_EVERY < deadline => sleep(ASK_EVERY).await,
-            outcome => return outcome,
+        sleep(ASK_EVERY).await;
+        for (old, new) in answers.iter_mut().zip(ask_each(gateways, &ask).await) {
+            if new.is_ok() || old.is_err() {
+                *old = new;
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_liar_cannot_wait_for_an_honest_gateway_to_miss_a_round() {
+        let calls = Cell::new(0);
+        let ask = async |_: &Client| match calls.replace(calls.get() + 1) {
+            0 => Ok("true"),
+            call if call % 2 == 1 => Ok("false"),
+            _ => anyhow::bail!("no answer"),
+        };
+        let answer = unopposed(&Client::new(["", ""]), Duration::from_secs(5), ask, |it| *it).await;
+        assert!(answer.is_err_and(|error| error.to_string().contains("contradict")));
     }
 }

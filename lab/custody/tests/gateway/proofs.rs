@@ -250,4 +250,8 @@ async fn lies_about_addresses(depositor: &Depositor, liar: &Liar) {
     let one_is_honest = deposit(&format!("lies/OwnAddress,{}", devnet.manifest().gateways[1]));
     let active = state.address(&state.active().unwrap().group_key).to_string();
     assert_eq!(depositor.check(&one_is_honest).await.unwrap()["address"], active);
+
+    // A proof that passes, as a forged one would, is not believed against another gateway's.
+    let two_proofs = deposit(&format!("lies/OldAddress,{}", devnet.manifest().gateways[1]));
+    assert_fails(depositor.check(&format!("{two_proofs} --max-age 1h --patience 5s")).await, "contradict");
 }
