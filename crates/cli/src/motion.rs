@@ -234,12 +234,14 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             save(&log, Proposal::of(log.state(), open.motion.clone()), &out)
         }
         Command::Show { motion } => {
-            let proposal = Proposal::read(&motion, &ours)?;
-            format.print(&Review::of(Log::open(federation).await?.state(), &proposal.motion))
+            let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open(federation).await?);
+            proposal.check_basis(log.state())?;
+            format.print(&Review::of(log.state(), &proposal.motion))
         }
         Command::Check { motion } => {
-            let proposal = Proposal::read(&motion, &ours)?;
-            let checks = motion::preflight(&Log::open(federation).await?, &proposal.motion).await;
+            let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open(federation).await?);
+            proposal.check_basis(log.state())?;
+            let checks = motion::preflight(&log, &proposal.motion).await;
             format.print(&checks)?;
             checks.verdict()
         }
@@ -262,7 +264,9 @@ fn confirm(proposal: &Proposal, reviewed: Option<Digest>) -> Result<()> {
     ensure!(reviewed.is_some() || stdin().is_terminal(), "nobody is here to confirm: give the motion's --id");
     eprintln!("{}", aligned(proposal));
     if reviewed.is_none() {
-        eprint!("Is this the id that `custody motion show` gave you? Type `approve` to sign: ");
+        eprint!(
+            "Are these the basis and the id that `custody motion show` gave you? Type `approve` to sign: "
+        );
         let mut answer = String::new();
         stdin().read_line(&mut answer)?;
         ensure!(answer.trim() == "approve", "nothing was signed");

@@ -120,6 +120,13 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
     let needed = state.position().since(state.volume().base).saturating_sub(LAG_BLOCKS);
     let copied = cluster.height_of(&replica).await.unwrap_or(0);
     ensure!(copied >= needed, "it is still copying the log, at block {copied} of this volume's {needed}");
+    // Anything takes a connection, and most likely the process that this one is to replace.
+    for other in
+        cluster.replicas.iter().filter(|it| it.key != card.key && it.peer_address == card.peer_address)
+    {
+        let is_taken = cluster.sight(other).await == Sighting::Ours;
+        ensure!(!is_taken, "its peer address is that of replica {}, which is running", other.name);
+    }
     let peer_port =
         async { anyhow::Ok(timeout(CONNECT_TIMEOUT, service::connect(&card.peer_address)).await??) };
     peer_port.await.with_context(|| format!("its peer address, {}", card.peer_address))?;
@@ -130,7 +137,7 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
         state.position()
     );
     check_release(state, rules, next_release)?;
-    Ok("reachable at both addresses, caught up, and holds its key".into())
+    Ok("caught up, holds its key, and something listens at its peer address".into())
 }
 
 fn check_release(state: &State, rules: Rules, installed: Option<Rules>) -> Result<()> {

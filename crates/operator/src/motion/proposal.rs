@@ -7,7 +7,7 @@ use std::fmt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use federation::governance::{Action, Motion};
 use federation::{Basis, Committee, Digest, State, Statement};
 use gateway::api::AccountName;
@@ -56,6 +56,16 @@ impl Proposal {
         Ok(proposal)
     }
 
+    /// Fails if it names another log than this state's, on which its approvals would count instead.
+    pub fn check_basis(&self, state: &State) -> Result<()> {
+        let is_ours = Self::of(state, self.motion.clone()).basis == self.basis;
+        ensure!(
+            is_ours,
+            "the file was altered, or made on another log with the same genesis file: make a new one"
+        );
+        Ok(())
+    }
+
     /// Writes a new file.
     pub fn write(&self, path: &Path) -> Result<()> {
         files::write(path, "A motion. Read it with `custody motion show`, not by eye.", self)
@@ -89,6 +99,7 @@ impl fmt::Display for Proposal {
             }
         }
         writeln!(f, "Federation\t{}", self.federation)?;
+        writeln!(f, "Basis\t{}", hex::encode(&self.basis.0))?;
         let Motion { expires, ceremony, .. } = &self.motion;
         writeln!(f, "Valid\tuntil {}, or until ceremony {} starts", date(*expires), *ceremony + 1)?;
         writeln!(f, "Motion id\t{}", self.motion.id())

@@ -4,11 +4,11 @@ use std::fmt;
 
 use bitcoin::OutPoint;
 use federation::governance::{Action, Motion};
-use federation::{Card, Committee, Digest, Key, State, Timestamp};
+use federation::{Basis, Card, Committee, Digest, Key, State, Timestamp};
 use gateway::api::AccountName;
 use serde::Serialize;
 
-use super::proposal::describe;
+use super::proposal::{Proposal, describe};
 use crate::card::Summary;
 use crate::words::{date, names, sat, word};
 
@@ -16,6 +16,7 @@ use crate::words::{date, names, sat, word};
 #[derive(Serialize)]
 pub struct Review {
     id: Digest,
+    basis: Basis,
     description: String,
     expires: Timestamp,
     /// Why it can no longer be carried.
@@ -59,6 +60,7 @@ impl Review {
         };
         Self {
             id,
+            basis: Proposal::of(state, motion.clone()).basis,
             description: describe(motion),
             expires: motion.expires,
             objection: state.check_motion(motion).err().map(|objection| objection.to_string()),
@@ -174,6 +176,7 @@ impl fmt::Display for Review {
                 writeln!(f, "Expires\t{}", date(self.expires))?;
             }
         }
+        writeln!(f, "Basis\t{}", hex::encode(&self.basis.0))?;
         writeln!(f, "Motion id\t{}", self.id)
     }
 }

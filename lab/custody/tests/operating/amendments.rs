@@ -87,6 +87,14 @@ async fn start_erins_replica(founders: &mut Founders) {
     founders.clear_vote();
 
     let card: toml::Table = founders.alice().run("cat erin.replica").await.parse().unwrap();
+    let daves: toml::Table = founders.alice().run("cat dave.replica").await.parse().unwrap();
+    let mut at_daves = card.clone();
+    at_daves["peer_address"] = daves["peer_address"].clone();
+    std::fs::write(founders.alice().file("wrong.replica"), at_daves.to_string()).unwrap();
+    founders.alice().run("custody motion new amend --remove-replica dave --add-replica wrong.replica").await;
+    founders.alice().assert_fails(step("review"), "that of replica dave, which is running").await;
+    founders.clear_vote();
+
     let other_key = bulletin::ReplicaKey::from_bytes([7; 32]).public();
     for (field, value, why) in [
         ("peer_address", "127.0.0.1:1".into(), "its peer address"),
@@ -99,4 +107,31 @@ async fn start_erins_replica(founders: &mut Founders) {
         founders.alice().assert_fails(step("review"), why).await;
         founders.clear_vote();
     }
+}
+
+/// Proposes a card for Dave's replica that has this peer address. Gives what the check says.
+async fn check_daves_card_at(founders: &Founders, peer_address: &str) -> String {
+    let mut card: toml::Table = founders.alice().run("cat dave.replica").await.parse().unwrap();
+    card["peer_address"] = peer_address.into();
+    std::fs::write(founders.alice().file("wrong.replica"), card.to_string()).unwrap();
+    founders.alice().run("custody motion new amend --remove-replica dave --add-replica wrong.replica").await;
+    let review = founders.alice().run("custody motion check new.motion || true").await;
+    review.lines().find(|line| line.contains("replica dave")).unwrap().into()
+}
+
+#[tokio::test]
+#[should_panic(expected = "a stranger's port passes for a replica's")]
+async fn known_bug_27_a_peer_address_at_which_a_stranger_listens_fails_the_check() {
+    let founders = Founders::found_without_money().await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+    let stranger = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = stranger.local_addr().unwrap().to_string();
+    // Until the replica has caught up, the check fails for that.
+    let found = eventually("a verdict on the address", async || {
+        founders.clear_vote();
+        let found = check_daves_card_at(&founders, &address).await;
+        (!found.contains("it is still")).then_some(found)
+    });
+    let found = found.await;
+    assert!(!found.starts_with("ok"), "a stranger's port passes for a replica's: {found}");
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use crate::documents::step;
 use crate::founders::{FIRST_BALANCE, Founders, RECIPIENT};
-use crate::machine::{Machine, eventually};
+use crate::machine::{Machine, eventually, labelled};
 
 const ROLES: [&str; 3] = ["signer", "bulletin", "gateway"];
 const GENESIS: &str = "CUSTODY_FOLLOWER__GENESIS=other.toml";
@@ -124,6 +124,19 @@ async fn a_stale_swapped_or_foreign_motion_is_refused() {
         .await;
     cold.assert_fails(&format!("{approve} --genesis other.toml"), "the genesis file's id is").await;
     cold.assert_fails("custody motion approve new.motion --out alice.approval", "nobody is here").await;
+    // The id does not cover the basis, so the cold machine shows it, and the online commands check it.
+    let swap = |file| format!("sed 's/^basis = .*/basis = \"{}\"/' {file} > swapped", "ab".repeat(32));
+    let shown = cold
+        .run(&format!(
+            "{}; custody motion approve swapped --id $MOTION --out swapped.out 2>&1",
+            swap("new.motion")
+        ))
+        .await;
+    assert_eq!(labelled(&shown, "Basis"), "ab".repeat(32));
+    founders.alice().run(&swap("stale")).await;
+    for verb in ["show", "check"] {
+        founders.alice().assert_fails(&format!("custody motion {verb} swapped"), "made on another log").await;
+    }
     cold.run("sed -i 's/^parent = 0/parent = 1/' new.motion").await;
     cold.assert_fails(approve, "not the motion that you reviewed").await;
     assert!(!cold.file("alice.approval").exists());
