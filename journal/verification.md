@@ -98,7 +98,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | | `motion check` said `ok` to passing a payout while nobody could sign | It fails (`18c63be`). It stays advice, since presence is a guess |
 | | Alarms and the runbook used different names, the parameters were not explained, and several smaller statements were wrong or missing | `7caa6cb`, `83555bc`, `866a471` |
 | | `may-leave` released operators who ran replicas, and the log stopped | [It knows of replicas](04-operators-and-keys.md) (`ecc9dcf`) |
-| | `watch` does not say that an epoch has not been proposed, `list held` says "not yet" of a coin that is never releasable, `account deposit` does not warn of a halt, and no alarm says that a late deposit's move lacks signers | **Left** |
+| | `list held` says "not yet" of a coin that is never releasable, and no alarm says that a late deposit's move lacks signers | **Left** |
 | Reading the tree | Files imported one another in circles in ten crates, 17 fields and about ten functions were dead, and some names needed their comments. There was no bug | Mended from `8ebd33c` to `9d2f7ea`, with the simulator's fingerprint unchanged for 100 seeds |
 | Faults in our tests | Chaos reserved ports that the kernel gives to outgoing connections | Ports stay below its range (`98fa72d`) |
 | | The devnet took a node that had just started for dead (medium 103), and once more after a first fix | It waits for the node's own command line (`56c3cb1`, `911887c`) |

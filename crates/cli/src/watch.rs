@@ -60,10 +60,15 @@ async fn watch(args: &Args) -> Result<Progress> {
     let (gateway, mut screen, mut heard) = (args.gateways.client(), Screen::default(), Instant::now());
     loop {
         match Progress::fetch(&gateway).await {
-            Ok(progress) => {
+            Ok(mut progress) => {
                 let is_ours = args.epoch.is_none_or(|epoch| progress.epoch >= Epoch(epoch));
                 if is_ours && (progress.stage >= goal || progress.stage == Stage::Aborted) {
                     return Ok(progress);
+                }
+                if let Some(epoch) = args.epoch.filter(|_| !is_ours) {
+                    progress
+                        .notes
+                        .push(format!("Epoch {epoch} has not been proposed yet. Waiting for that."));
                 }
                 screen.draw(&progress);
                 heard = Instant::now();

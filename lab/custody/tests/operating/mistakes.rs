@@ -189,3 +189,25 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
         .await;
     machine.assert_fails("custody config check gateway gateway.toml", "balances.bin").await;
 }
+
+#[tokio::test]
+async fn whoever_can_write_a_downloaded_release_cannot_change_what_the_nodes_run() {
+    let root = tempfile::tempdir().unwrap();
+    let mut machine = Machine::new(root.path().join("alice"));
+    let (download, bin) = (machine.file("download"), machine.file("installed"));
+    machine.set("RELEASE", download.display()).set("BIN", bin.display()).set("RULES", 99);
+    machine.set("PATH", format!("{}:{}", bin.display(), std::env::var("PATH").unwrap()));
+    machine.run("mkdir $BIN; printf '#!/bin/sh\\necho sound\\n' > download; chmod +x download").await;
+    machine.step("install-release").await;
+    machine.step("adopt-release").await;
+    let said = machine.run("printf '#!/bin/sh\\necho evil\\n' > download; custody-rules-99; custody").await;
+    assert_eq!(said, "sound\nsound\n");
+}
+
+#[tokio::test]
+async fn watch_says_that_an_epoch_has_not_been_proposed() {
+    let founders = Founders::found_without_money().await;
+    let watch = async || founders.alice().run("timeout 2 custody watch --epoch 7 2>&1 || true").await;
+    eventually("the note", async || watch().await.contains("Epoch 7 has not been proposed").then_some(()))
+        .await;
+}
