@@ -87,16 +87,19 @@ impl State {
         self.heard(identity).is_some_and(is_recent) && !self.differs(identity)
     }
 
-    /// The members that can sign for an epoch now: they have proven their shares, are present, and do not say otherwise.
-    pub fn able(&self, epoch: Epoch) -> impl Iterator<Item = &Key> {
+    /// The members of an epoch that have proven their shares, and are present.
+    pub(crate) fn proven_and_present(&self, epoch: Epoch) -> impl Iterator<Item = &Key> {
         let ceremony = self.epoch(epoch).and_then(|record| self.ceremony(record.ceremony));
         let proven = ceremony
             .into_iter()
             .flat_map(|it| it.ready.keys().map(|seat| &it.committee.card(*seat).identity));
-        proven.filter(move |identity| {
-            self.is_present(identity)
-                && self.heard(identity).is_some_and(|it| !it.report.unable.contains(&epoch))
-        })
+        proven.filter(|identity| self.is_present(identity))
+    }
+
+    /// Those of them that do not say that they cannot sign now. It is for operators, and no decision depends on it.
+    pub fn able(&self, epoch: Epoch) -> impl Iterator<Item = &Key> {
+        self.proven_and_present(epoch)
+            .filter(move |it| self.heard(it).is_some_and(|it| !it.report.unable.contains(&epoch)))
     }
 
     pub(crate) fn is_stale_report(&self, author: &Key, report: &Report) -> bool {
