@@ -13,7 +13,7 @@ even take away a deposit that has been credited and withdrawn. We built only the
 | a time | the same block is on time for one member and late for another, and block timestamps can be two hours off |
 | a log position | a deposit's fate would depend on how fast reports came, which a depositor can neither see nor control |
 | the settled height plus `grace_blocks` | at activation the settled height is `confirmation_depth` behind, and further if settlement lags: the window could be over before it is announced |
-| **the median tip in the share proofs, plus `grace_blocks`** | chosen: a depositor can check it against any block explorer |
+| **the median tip in the share proofs, plus `grace_blocks`** | chosen: a depositor can check it against any block explorer. But the proofs can be old, so the members' first tips after the activation [now raise it](bugs/09-grace-window.md) |
 
 If that median is below the last agreed block, that block counts instead. New members' ledger nodes may be far behind, and the window would
 otherwise end below blocks whose deposits are already credited.

@@ -196,13 +196,14 @@ def many(reader, item):
 
 
 def report(reader):
-    attests, _tip, fee_rate, _relayed, _watched_keys = (reader.leb128() for _ in range(5))
+    attests, tip, fee_rate, _relayed, _watched_keys, epochs = (reader.leb128() for _ in range(6))
     blocks, _lost = many(reader, summary), many(reader, counted)
     attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(4)}
     _stuck = many(reader, lambda _: (reader.leb128(), reader.leb128()))
     sheet = reader.leb128() and reader.take(16)
     _unable = many(reader, lambda _: reader.leb128())
-    return {"kind": "report", "blocks": blocks, "fee_rate": fee_rate, **attestation, "sheet": sheet}
+    seen = {"tip": tip, "fee_rate": fee_rate, "epochs": epochs}
+    return {"kind": "report", "blocks": blocks, **seen, **attestation, "sheet": sheet}
 
 
 def summary(reader):

@@ -50,8 +50,10 @@ pub enum Event {
     KeyProven { ceremony: CeremonyId },
     /// The ceremony has ended without a key, and the old committee carries on.
     CeremonyAborted { ceremony: CeremonyId, reason: AbortReason, failed: Vec<String> },
-    /// A key is active. Deposits to the one before are credited up to `last_grace_height`.
+    /// A key is active. Deposits to the one before are credited up to `last_grace_height` at least.
     Activated { epoch: Epoch, group_key: Key, last_grace_height: Option<Height> },
+    /// The ledger was further on at the activation than the log knew, so deposits to this old epoch are credited for longer.
+    GraceExtended { epoch: Epoch, last_grace_height: Height },
     /// Alarm: a member proved, once the key was fixed, that `dealer` gave it a bad share. An honest member has the
     /// right one from the dealer's escrow.
     DealerCheated { ceremony: CeremonyId, member: String, dealer: String },

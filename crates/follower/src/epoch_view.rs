@@ -24,7 +24,8 @@ pub struct EpochView {
     pub address: String,
     /// The position of the log at which it was activated.
     pub activated_at: Position,
-    /// The last ledger block in which deposits to it are credited. Null while it is active.
+    /// The last ledger block in which deposits to it are credited. Null while it is active. It can rise while the state
+    /// is `grace`, and never falls.
     #[schema(required)]
     pub last_grace_height: Option<Height>,
     /// When it was activated, in Unix milliseconds.

@@ -149,7 +149,7 @@ fn milestone(event: &Event, state: &State) -> Option<String> {
         }
         Event::Activated { epoch, group_key, last_grace_height: Some(last) } => {
             format!(
-                "epoch {epoch} is active at {}; the old address counts until block {last}",
+                "epoch {epoch} is active at {}; the old address counts until block {last} at least",
                 state.address(group_key)
             )
         }

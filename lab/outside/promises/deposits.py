@@ -9,7 +9,7 @@ CLAUSES = {
     "balance": "a balance that was read is the opening one, plus credits, less withdrawals, at that position",
     "deep": "a height was shown as settled only after it had its confirmations",
     "agreed": "a settled block is on the final chain, and a threshold of the active committee had reported it",
-    "grace": "a last grace height is `grace_blocks` above a tip of the ceremony's time, and never changes",
+    "grace": "a last grace height is `grace_blocks` above a tip of the activation's time, the same for all, and never falls",
 }
 
 
@@ -20,14 +20,30 @@ def check(facts):
         yield "balance", read["balance"] == expected, (read, expected)
     yield from check_settling(facts)
     for old, new in zip(facts.epochs, facts.epochs[1:]):
-        number = facts.ceremony_of(new["epoch"])["ceremony"]
-        lowest = min(proof.tip for proof in facts.entries["share_proof"] if proof.ceremony == number)
-        highest = facts.highest_tip(facts.log[new["activated_at"] + 1].time)
-        shown = [
-            row["body"]["items"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= new["activated_at"]
-        ]
-        is_fixed = {items[old["epoch"]]["last_grace_height"] for items in shown} == {old["last_grace_height"]}
-        yield "grace", is_fixed and lowest <= old["last_grace_height"] - facts.params.grace_blocks <= highest, old
+        yield from check_grace(facts, old, new)
+
+
+def check_grace(facts, old, new):
+    """The activation announces a height. Only the members' first tips after it raise that, before it has been passed."""
+    ceremony, start, blocks = facts.ceremony_of(new["epoch"]), new["activated_at"], facts.params.grace_blocks
+    steps = [event for event in facts.happened("activated") if event["epoch"] == new["epoch"]]
+    steps += [event for event in facts.happened("grace_extended") if event["epoch"] == old["epoch"]]
+    heights = [step["last_grace_height"] for step in steps]
+    lowest = min(proof.tip for proof in facts.entries["share_proof"] if proof.ceremony == ceremony["ceremony"])
+    yield "grace", lowest <= heights[0] - blocks <= facts.highest_tip(facts.log[start + 1].time), old
+    yield "grace", heights == sorted(set(heights)) and heights[-1] == old["last_grace_height"], (old, heights)
+    first_tips = {}
+    for report in facts.entries["report"]:
+        if report.epochs > new["epoch"]:
+            first_tips.setdefault((report.author, report.epochs), report)
+    yield "grace", min(report.tip for report in first_tips.values()) + blocks <= heights[-1], old
+    for before, step in zip(heights, steps[1:]):
+        tips = [report.tip for report in first_tips.values() if report.position <= step["position"]]
+        settled = [event["height"] for event in facts.happened("block_settled") if event["position"] < step["position"]]
+        yield "grace", step["last_grace_height"] - blocks in tips and max(settled, default=0) <= before, step
+    for read in (row["body"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= start):
+        due = [step["last_grace_height"] for step in steps if step["position"] <= read["position"]][-1]
+        yield "grace", read["items"][old["epoch"]]["last_grace_height"] == due, read
 
 
 def check_lists(facts):

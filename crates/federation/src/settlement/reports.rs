@@ -52,6 +52,9 @@ pub struct Report {
     pub relayed: PlanNumber,
     /// How many watched keys `blocks` were scanned for. Votes count only if that is all of them.
     pub watched_keys: u64,
+    /// How many epochs the member had seen activated when it asked its node for this tip. Votes count only if that is all
+    /// of them, and so does the tip for a grace window.
+    pub epochs: u64,
     /// The blocks after [`State::agreed_height`] that have `confirmation_depth` confirmations, in order.
     pub blocks: Vec<Summary>,
     /// The hash of the last agreed block, if the member's node has another block at that height, as deep.
@@ -125,6 +128,18 @@ impl State {
         committee.members.iter().filter_map(|card| self.heard(&card.identity)).map(|heard| &*heard.report)
     }
 
+    /// The latest reports whose tips were read after the newest activation, each with its author.
+    pub(crate) fn reports_since_activation<'a>(
+        &'a self,
+        committee: &'a Committee,
+    ) -> impl Iterator<Item = (Key, &'a Report)> {
+        let heard = committee
+            .members
+            .iter()
+            .filter_map(|card| Some((card.identity, &*self.heard(&card.identity)?.report)));
+        heard.filter(|(_, report)| report.epochs == self.epoch_count())
+    }
+
     /// Takes the medians of the members that are present, if a threshold of them is.
     pub(super) fn take_medians(&mut self, committee: &Committee) {
         let present = committee.members.iter().filter(|card| self.is_present(&card.identity));
@@ -147,7 +162,9 @@ impl State {
     pub(super) fn agreed_summary_at(&self, committee: &Committee, height: Height) -> Option<Summary> {
         let watched_keys = self.watched_keys().len() as u64;
         let mut votes: BTreeMap<&Summary, usize> = BTreeMap::new();
-        for report in self.reports_of(committee).filter(|report| report.watched_keys == watched_keys) {
+        for (_, report) in
+            self.reports_since_activation(committee).filter(|(_, it)| it.watched_keys == watched_keys)
+        {
             if let Some(summary) = report.blocks.iter().find(|summary| summary.height == height) {
                 *votes.entry(summary).or_default() += 1;
             }

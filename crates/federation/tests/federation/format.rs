@@ -30,6 +30,7 @@ fn statements_are_encoded_as_documented() {
         observation,
         relayed: PlanNumber(6),
         watched_keys: 1,
+        epochs: 7,
         blocks,
         lost: None,
         attestation: Attestation { rules: Rules(3), fingerprint: [0xbb; 4] },
@@ -51,7 +52,7 @@ fn statements_are_encoded_as_documented() {
         (
             Statement::Report(report),
             format!(
-                "06 05 8001 02 06 01 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbb 01 04 01 01{} 01 07",
+                "06 05 8001 02 06 01 07 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbb 01 04 01 01{} 01 07",
                 run("ee", 16)
             ),
         ),

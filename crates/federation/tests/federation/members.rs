@@ -297,6 +297,7 @@ impl World {
             relayed: unsigned.map_or(state.vault().next_number(), |flight| flight.planned.number),
             stuck: state.stuck_flights(&self.observation(), |flight| self.sight(flight)),
             watched_keys: state.watched_keys().len() as u64,
+            epochs: state.epoch_count(),
             blocks: heights.map(|height| self.scan(Height(height), usize::MAX).0).collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
             attestation: state.attestation(),

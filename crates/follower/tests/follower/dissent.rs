@@ -15,6 +15,7 @@ pub fn report(state: &State) -> Report {
         relayed: PlanNumber(0),
         stuck: Vec::new(),
         watched_keys: 1,
+        epochs: state.epoch_count(),
         blocks: Vec::new(),
         lost: None,
         attestation: state.attestation(),

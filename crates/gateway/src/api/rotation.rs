@@ -55,7 +55,7 @@ pub struct Sweep {
     pub epoch: Epoch,
     /// `grace` or `sweeping`.
     pub state: EpochState,
-    /// The last block in which deposits to it are credited.
+    /// The last block in which deposits to it are credited. It can rise while the state is `grace`, and never falls.
     pub last_grace_height: Height,
     /// How many blocks must still settle before then.
     pub grace_blocks_left: u64,

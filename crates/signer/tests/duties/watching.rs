@@ -175,3 +175,18 @@ fn a_member_that_its_peers_do_not_reach_counts_toward_no_margin_and_only_it() {
     world.net.connect(1, world.net.nodes[1].peers.clone());
     world.run_until("its links", |world| able(world) == [true, true, true, false]);
 }
+
+/// The members are paused with an answer about the tip on its way. They find it beside the activation when they wake.
+#[test]
+fn a_tip_that_was_asked_for_before_an_activation_does_not_start_its_grace_window() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    world.rotate(0..4);
+    world.net.nodes.iter_mut().for_each(|node| node.paused = true);
+    world.run_for(ms(500));
+    (0..20).for_each(|_| drop(world.ledger.mine(world.now_us())));
+    world.net.nodes.iter_mut().for_each(|node| node.paused = false);
+    world.run_for(ms(2_000));
+    let last = world.state.epoch(federation::Epoch(0)).unwrap().last_grace_height.unwrap();
+    assert_eq!(last.0, u64::from(world.ledger.chain().height()) + world.state.params().grace_blocks);
+}

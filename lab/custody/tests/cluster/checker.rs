@@ -86,6 +86,11 @@ const LIES: &[Lie] = &[
         Event::Activated { last_grace_height: Some(last), .. } => Some(last.0 -= 4),
         _ => None,
     })),
+    (Promise::P3, "is cut, or changed after its end", |history| {
+        let event = Event::GraceExtended { epoch: federation::Epoch(0), last_grace_height: Height(1 << 40) };
+        history.log.last_mut().unwrap().events.push(event);
+    }),
+    (Promise::P3, "did not start at the activation", |history| silence(history, |said| matches!(said, Statement::Report(_)))),
     (Promise::P3, "was settled while", |history| history.genesis.charter.params.confirmation_depth += 1),
     (Promise::P3, "is not on the chain", |history| history.chain.swap(1, 2)),
     (Promise::P3, "is not on the chain", |history| {

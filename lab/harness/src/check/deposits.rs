@@ -9,7 +9,7 @@ use federation::{
     deposits::{Deposit, HoldReason},
 };
 
-use super::amendments::Terms;
+use super::{amendments::Terms, keys::Activation};
 use crate::History;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,9 +49,10 @@ struct Log<'a> {
     rewound: HashSet<OutPoint>,
 }
 
-pub(super) fn check(history: &History, terms: &Terms) -> Vec<String> {
+pub(super) fn check(history: &History, terms: &Terms, activations: &[Activation]) -> Vec<String> {
     let mut found = Vec::new();
     let log = read_log(history, terms, &mut found);
+    check_grace_tips(history, terms, activations, &mut found);
     check_depth(history, &mut found);
     check_chain(history, terms, &log, &mut found);
     check_listings(history, &log, &mut found);
@@ -60,6 +61,8 @@ pub(super) fn check(history: &History, terms: &Terms) -> Vec<String> {
 
 fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) -> Log<'a> {
     let (mut log, mut scripts) = (Log::default(), Vec::new());
+    // Since the newest activation. A rewind changes no class, so it does not lower this.
+    let mut highest_settled = Height(0);
     for (place, (block, event)) in history.events().enumerate() {
         let params = terms.at(block.position);
         let mut claim = |deposit: &'a Deposit, fate| {
@@ -92,11 +95,23 @@ fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) ->
                         ));
                     }
                 }
+                highest_settled = log.settled.last_key_value().map_or(Height(0), |(last, _)| *last);
                 scripts.push(group_key.script());
                 log.windows.insert(
                     group_key.script(),
                     Window { opened: place, last_height: None, retired: usize::MAX },
                 );
+            }
+            Event::GraceExtended { epoch, last_grace_height } => {
+                let window = scripts.get(epoch.0 as usize).and_then(|script| log.windows.get_mut(script));
+                let highest = Some(highest_settled);
+                match window.filter(|it| it.retired == usize::MAX && highest <= it.last_height) {
+                    Some(window) if window.last_height < Some(*last_grace_height) => {
+                        window.last_height = Some(*last_grace_height)
+                    }
+                    _ => found
+                        .push(format!("the grace window of epoch {epoch} is cut, or changed after its end")),
+                }
             }
             Event::Retired { epoch } => {
                 if let Some(window) =
@@ -114,6 +129,7 @@ fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) ->
                     found.push(format!("block {height} is settled after block {last}"));
                 }
                 log.settled.insert(*height, (place, *hash));
+                highest_settled = highest_settled.max(*height);
             }
             Event::Halted { .. } => log.is_halted = true,
             Event::Resumed { height } => {
@@ -139,6 +155,61 @@ fn lowest_proven_tip(history: &History, activated: Position) -> Height {
         _ => None,
     });
     proofs.min().map_or(Height(0), |(_, tip)| tip)
+}
+
+/// A window is extended only as far as more than n − t members have seen the ledger since the activation. And nothing
+/// settles above it until t members have said where the ledger then was, or with less room than all of them would leave.
+fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation], found: &mut Vec<String>) {
+    // The lowest and the highest tip of each member, and the newest window's length and last height.
+    let mut tips = BTreeMap::<Key, (Height, Height)>::new();
+    let (mut epochs, mut longest, mut window) = (0_usize, 0, None);
+    let committee_of = |epochs: usize| activations.get(epochs.checked_sub(1)?)?.committee;
+    for block in &history.log {
+        for event in &block.events {
+            if let Event::Activated { last_grace_height, .. } = event {
+                let blocks = terms.at(block.position).grace_blocks;
+                (epochs, longest) = (epochs + 1, blocks.max(longest));
+                window = last_grace_height.map(|last| (blocks, last));
+                tips.clear();
+            }
+        }
+        let Some(committee) = committee_of(epochs) else { continue };
+        for entry in block.entries.iter().filter(|entry| committee.member(entry.author()).is_some()) {
+            if let Body::Statement(Statement::Report(report)) = entry.body()
+                && report.epochs >= epochs as u64
+            {
+                let tip = report.observation.tip;
+                let (lowest, highest) = tips.entry(*entry.author()).or_insert((tip, tip));
+                (*lowest, *highest) = (tip.min(*lowest), tip.max(*highest));
+            }
+        }
+        for event in &block.events {
+            match (event, &mut window) {
+                (&Event::GraceExtended { epoch, last_grace_height }, Some((_, last))) => {
+                    let backers =
+                        tips.values().filter(|(_, highest)| *highest + longest >= last_grace_height);
+                    if backers.count() <= committee.max_faulty() {
+                        found.push(format!(
+                            "the grace window of epoch {epoch} is extended on too few members' word"
+                        ));
+                    }
+                    *last = last_grace_height.max(*last);
+                }
+                (Event::BlockSettled { height, .. }, &mut Some((blocks, last))) if *height > last => {
+                    // The state machine may have skipped the reports of all but t members.
+                    let further = tips.values().filter(|(lowest, _)| *lowest + blocks > last).count();
+                    let skipped = tips.len().checked_sub(committee.threshold());
+                    if skipped.is_none_or(|skipped| further > committee.max_faulty() + skipped) {
+                        found.push(format!(
+                            "the grace window that ends at {last} did not start at the activation"
+                        ));
+                    }
+                    window = None;
+                }
+                _ => {}
+            }
+        }
+    }
 }
 
 fn check_depth(history: &History, found: &mut Vec<String>) {

@@ -62,7 +62,10 @@ pub fn check(history: &History) -> Vec<Violation> {
     let parts = [
         (Promise::P1, coins::check(history, &ledger)),
         (Promise::P2, [keys::check(history, &ceremonies), false_amendments].concat()),
-        (Promise::P3, [deposits::check(history, &terms), prices::check_deposits(history, &terms)].concat()),
+        (
+            Promise::P3,
+            [deposits::check(history, &terms, &ceremonies), prices::check_deposits(history, &terms)].concat(),
+        ),
         (
             Promise::P4,
             [

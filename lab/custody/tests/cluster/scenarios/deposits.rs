@@ -19,7 +19,14 @@ async fn a_reorganisation_moves_deposits_into_and_out_of_the_grace_window() -> R
     let ledger = scenario.ledger().client();
     scenario.ledger().mining(0).await?;
     scenario.rotate("s2-s5").await?;
-    let last = scenario.epoch(0).await?.last_grace_height.context("the window is fixed at activation")?;
+    // A block that is mined before the members have given their tips may extend the window.
+    let have_given_tips = |state: &federation::State| {
+        let mut members = state.active().into_iter().flat_map(|active| &active.committee.members);
+        members.all(|card| state.heard(&card.identity).is_some_and(|heard| heard.report.epochs == 2))
+    };
+    scenario.recorder.wait_for("the members' tips", have_given_tips).await?;
+    let last = scenario.epoch(0).await?.last_grace_height.context("the window opens at activation")?;
+    assert_eq!(last, scenario.tip().await? + scenario.recorder.state().params().grace_blocks);
     scenario.mine(last.since(scenario.tip().await?) - 1).await?;
 
     let pay = async |epoch| scenario.payment(epoch, Memo::Account(account)).await;

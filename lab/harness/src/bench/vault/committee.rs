@@ -122,6 +122,7 @@ pub(super) fn report(state: &State, miner: &Miner, relayed: PlanNumber) -> (Repo
         observation,
         relayed,
         watched_keys,
+        epochs: state.epoch_count(),
         blocks,
         lost: None,
         attestation: state.attestation(),

@@ -1,0 +1,168 @@
+//! P3: a grace window starts at the activation, however little the log then knew of the ledger.
+
+use bitcoin::OutPoint;
+use federation::{
+    Epoch, Event, Height, MemberIndex, Params, Statement,
+    epochs::EpochState,
+    settlement::{Memo, Observation, Report},
+};
+
+use crate::world::World;
+
+const GRACE: u64 = 8;
+const OUTAGE: u64 = 20;
+
+/// Members 0 to 3 have proven their shares of the next key. Then the ledger goes on, and the log hears nothing of it.
+fn proven_before_an_outage(mut world: World) -> World {
+    world.vote(world.rotation(0..4));
+    while world.ceremony().is_gathering() {
+        world.play_phase();
+    }
+    (0..4).for_each(|seat| world.prove(MemberIndex(seat), seat.into()));
+    world.step();
+    (0..OUTAGE).for_each(|_| world.mine());
+    world
+}
+
+fn activated_after_an_outage() -> World {
+    let mut world = proven_before_an_outage(World::small());
+    activate(&mut world);
+    world
+}
+
+fn activate(world: &mut World) {
+    world.prove_key();
+    assert!(world.step().iter().any(|event| matches!(event, Event::Activated { .. })));
+}
+
+fn last(world: &World, epoch: u64) -> Height {
+    world.state.epoch(Epoch(epoch)).unwrap().last_grace_height.unwrap()
+}
+
+fn say_tip(world: &mut World, member: usize, tip: Height) {
+    let observation = Observation { tip, ..world.observation() };
+    world.say(member, Statement::Report(Report { observation, blocks: Vec::new(), ..world.honest_report() }));
+    world.step();
+}
+
+fn mine_a_deposit(world: &mut World) -> OutPoint {
+    let paid = world.pay(&world.address(0), &[50_000], Some(Memo::Account(world.account())));
+    world.mine();
+    paid
+}
+
+fn is_credited(world: &World, paid: OutPoint) -> bool {
+    world.count(|event| matches!(event, Event::DepositCredited { deposit } if deposit.outpoint == paid)) == 1
+}
+
+#[test]
+fn an_outage_before_the_activation_uses_up_none_of_the_window() {
+    let mut world = proven_before_an_outage(World::small());
+    let before = mine_a_deposit(&mut world);
+    activate(&mut world);
+    let tip = world.tip();
+    world.report();
+    world.advance(GRACE - 1);
+    let (just_in, just_out) = (mine_a_deposit(&mut world), mine_a_deposit(&mut world));
+    world.settle();
+    assert_eq!([before, just_in, just_out].map(|paid| is_credited(&world, paid)), [true, true, false]);
+    assert_eq!(last(&world, 0), tip + GRACE);
+}
+
+/// The reports were made before the outage ended, and already vote on blocks above the announced height.
+#[test]
+fn reports_from_before_the_activation_settle_nothing_and_fix_no_window() {
+    let mut world = proven_before_an_outage(World::small());
+    let early = world.honest_report();
+    (0..OUTAGE).for_each(|_| world.mine());
+    let paid = mine_a_deposit(&mut world);
+    let settled = world.state.settled_height();
+    activate(&mut world);
+    (0..4).for_each(|member| world.say(member, Statement::Report(early.clone())));
+    world.step();
+    assert_eq!(world.state.settled_height(), settled);
+    world.settle();
+    assert!(is_credited(&world, paid));
+}
+
+#[test]
+fn a_liar_neither_shortens_the_window_nor_lengthens_it() {
+    for lie in [Height(0), Height(u64::MAX)] {
+        let mut world = activated_after_an_outage();
+        let tip = world.tip();
+        say_tip(&mut world, 0, lie);
+        world.members[0].up = false;
+        world.report();
+        for _ in 0..40 {
+            say_tip(&mut world, 0, lie);
+            world.advance(1);
+        }
+        assert!(last(&world, 0) == tip + GRACE && world.is_retired(0));
+    }
+}
+
+#[test]
+fn a_liar_and_a_lagging_node_that_speak_first_do_not_shorten_the_window() {
+    let mut world = activated_after_an_outage();
+    let tip = world.tip();
+    for (member, seen) in [Height(0), Height(tip.0 - OUTAGE), tip, tip].into_iter().enumerate() {
+        say_tip(&mut world, member, seen);
+    }
+    assert_eq!(last(&world, 0), tip + GRACE);
+}
+
+/// Member 3 returns long after the activation, and a liar backs its tip.
+#[test]
+fn a_window_that_has_settled_is_never_extended() {
+    let mut world = activated_after_an_outage();
+    let tip = world.tip();
+    say_tip(&mut world, 0, Height(u64::MAX));
+    world.members[3].up = false;
+    world.report();
+    world.advance(GRACE + 6);
+    world.members[3].up = true;
+    world.advance(1);
+    assert_eq!(last(&world, 0), tip + GRACE);
+}
+
+#[test]
+fn a_window_of_no_blocks_waits_for_the_members_tips_too() {
+    let params = Params { grace_blocks: 0, confirmation_depth: 1, ..Params::default() };
+    let mut world = proven_before_an_outage(World::funded(params, &[150_000; 40]));
+    let paid = mine_a_deposit(&mut world);
+    activate(&mut world);
+    world.wait(5_000);
+    assert_eq!(world.state.epoch_state(world.state.epoch(Epoch(0)).unwrap()), EpochState::Grace);
+    world.report();
+    assert!(is_credited(&world, paid));
+}
+
+#[test]
+fn the_next_activation_extends_a_window_only_if_that_has_not_had_its_tips() {
+    for has_had_its_tips in [false, true] {
+        let mut world = activated_after_an_outage();
+        let first = world.tip();
+        if has_had_its_tips {
+            world.report();
+        }
+        world = proven_before_an_outage(world);
+        activate(&mut world);
+        world.report();
+        let second = world.tip();
+        let expected = [if has_had_its_tips { first } else { second }, second].map(|tip| tip + GRACE);
+        assert_eq!([last(&world, 0), last(&world, 1)], expected);
+    }
+}
+
+/// Three of four nodes answer at once after the activation, but with the tip from before the outage.
+#[test]
+#[should_panic(expected = "it was mined before the activation, and is held as late")]
+fn known_bug_09_the_window_starts_at_the_activation_even_if_nearly_all_nodes_lag() {
+    let mut world = proven_before_an_outage(World::small());
+    let stale = Height(world.tip().0 - OUTAGE);
+    let paid = mine_a_deposit(&mut world);
+    activate(&mut world);
+    (0..3).for_each(|member| say_tip(&mut world, member, stale));
+    world.settle();
+    assert!(is_credited(&world, paid), "it was mined before the activation, and is held as late");
+}
