@@ -38,7 +38,7 @@ SEASONING_HISTORIES=300 cargo test -p federation deepest_rewind -- --nocapture
 The test runs 30 of them, and also fails if 9 blocks strand nothing, so the rule is known to be tight. These are the counts at `6947647`.
 They change when the planner chooses other coins: when the rule was built they were 806, 33 and 0 withdrawals. The zeros must not.
 
-**What it costs.** A retirement waits for the last deposit in the grace window to season: 64 blocks, or about 11 hours on Bitcoin, with the
+**What it costs.** ([Since bug 12](bugs/12-retirement-before-seasoning.md) it then waits as long again for the sweep.) A retirement waits for the last deposit in the grace window to season: 64 blocks, or about 11 hours on Bitcoin, with the
 default. The first funding waits as long, and so does a depositor who wants a new deposit
 back. Our own payments to the reserve are outsiders' transactions too, though they count in the reserve at once.
 

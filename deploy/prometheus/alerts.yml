@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $value }} transactions from lost blocks have not come back."
           runbook: docs/runbook.md#deep-reorganisation
+      - alert: CustodyCoinsFrozen
+        expr: max without (instance) (federation_alarm{code="coins_frozen"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Depositors' money lies under a retired key, whose operators may have left."
+          runbook: docs/runbook.md#coins-under-a-retired-key
 
   # These can wait for working hours.
   - name: custody-warnings

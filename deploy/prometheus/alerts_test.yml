@@ -120,6 +120,15 @@ tests:
       - { expr: *firing, eval_time: 129m, exp_samples: [] }
       - { expr: *firing, eval_time: 130m, exp_samples: [{ labels: '{alertname="CustodyCoinsOrphaned"}', value: 1 }] }
 
+  - name: CustodyCoinsFrozen
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{job="custody-x",instance="a",code="coins_frozen"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyCoinsFrozen"}', value: 1 }] }
+
   - name: CustodyNoMargin
     interval: 1m
     input_series:

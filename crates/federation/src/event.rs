@@ -57,7 +57,7 @@ pub enum Event {
     /// Alarm: a member proved, once the key was fixed, that `dealer` gave it a bad share. An honest member has the
     /// right one from the dealer's escrow.
     DealerCheated { ceremony: CeremonyId, member: String, dealer: String },
-    /// Nothing is left under this epoch's key, and its operators may leave.
+    /// Nothing that was credited is left under this epoch's key. Its operators may leave once no held deposit needs them.
     Retired { epoch: Epoch },
 
     /// A ledger block is settled. The events that it causes follow.

@@ -31,6 +31,12 @@ impl State {
         }
     }
 
+    /// The least that a held coin must be worth to be moved, now or once a spike in fees is over.
+    pub(crate) fn least_worth_moving(&self) -> Amount {
+        let rate = self.sweep_fee_rate().min(self.params.clamp(self.lasting_fee_rate() + 1));
+        rate.of(Size::of(1, 1).vbytes()) * MIN_WORTH + DUST
+    }
+
     /// Takes the held coins that should move now, largest first. P1: a held coin leaves its record here, once.
     fn take_movable(&mut self) -> BTreeMap<Epoch, Vec<Coin>> {
         let fee = self.sweep_fee_rate().of(Size::of(1, 1).vbytes());

@@ -45,7 +45,7 @@ impl State {
             .collect();
         self.pool_lost_young_coins();
         self.vault.orphan(lost.iter().flat_map(|block| &block.transactions));
-        self.settlement.missing = self.missing();
+        self.count_losses();
         self.emit(Event::Resumed { height });
     }
 
@@ -59,10 +59,14 @@ impl State {
         self.planner.request_review();
     }
 
-    /// Whether lost deposits have left more missing than the reserve covers. New requests then wait until it is paid
+    pub(super) fn count_losses(&mut self) {
+        (self.settlement.missing, self.settlement.frozen) = (self.missing(), self.frozen());
+    }
+
+    /// Whether more is missing or frozen than the reserve covers. New requests then wait until it is paid
     /// in, or else the last to ask would bear the whole loss.
     pub(crate) fn is_short(&self) -> bool {
-        self.settlement.missing > self.reserve.to_unsigned().unwrap_or_default()
+        self.settlement.missing + self.settlement.frozen > self.reserve.to_unsigned().unwrap_or_default()
     }
 
     /// The reserve, less what it owes for lost deposits.

@@ -102,6 +102,7 @@ pub(crate) fn reserves(state: &State, caught_up: bool) -> Reserves {
         sweep_cost: state.sweep_cost(),
         balanced: books.is_balanced(),
         missing: books.missing,
+        frozen: books.frozen,
         shortfall: books.shortfall,
     }
 }

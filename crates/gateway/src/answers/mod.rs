@@ -4,6 +4,7 @@ pub(crate) mod alarms;
 pub(crate) mod funds;
 pub(crate) mod members;
 pub(crate) mod replicas;
+mod retired;
 pub(crate) mod rotation;
 mod stalls;
 pub(crate) mod status;

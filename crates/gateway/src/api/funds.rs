@@ -130,7 +130,10 @@ pub struct Reserves {
     /// coins that descend from them, and the withdrawals that were to be paid from those.
     #[schema(value_type = u64)]
     pub missing: Amount,
-    /// What must be paid in to cover all that is owed: `missing` less `reserve`, or 0. Null while the federation is
+    /// What the figures above count on that only a retired key can spend, apart from held deposits.
+    #[schema(value_type = u64)]
+    pub frozen: Amount,
+    /// What must be paid in to cover all that is owed: `missing` and `frozen` less `reserve`, or 0. Null while the federation is
     /// halted, as it does not know yet what is lost.
     #[schema(value_type = Option<u64>)]
     pub shortfall: Option<Amount>,

@@ -243,7 +243,7 @@ pub struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
     /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `dealer_cheated`, `reserve_low`,
-    /// `payouts_behind`, `coins_orphaned`, `liquidity_short`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
+    /// `payouts_behind`, `coins_orphaned`, `coins_frozen`, `liquidity_short`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
     /// `transaction_stuck`, `retirement_stalled`, `reserve_draining`,
     /// `members_absent`, `replicas_waiting`, `replicas_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
     pub code: String,

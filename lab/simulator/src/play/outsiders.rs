@@ -188,7 +188,7 @@ impl World {
     fn top_up(&mut self, state: &State) {
         let is_idle = Phase::of(state) == Phase::Sweeping && state.vault().flights().next().is_none();
         let wanted = match state.deferral() {
-            Some(Deferral::Short) => Some(state.books().missing),
+            Some(Deferral::Short) => Some(state.books().missing).filter(|missing| *missing > Amount::ZERO),
             _ => Some(state.sweep_cost()).filter(|cost| is_idle && !state.can_afford(*cost)),
         };
         let (Some(value), Some(active)) = (wanted, state.active()) else {

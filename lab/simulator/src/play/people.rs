@@ -158,7 +158,11 @@ impl World {
         if self.now < self.people.next_vote {
             return;
         }
-        let action = if state.is_halted() { Some(self.resumption(&state)) } else { self.rotation(&state) };
+        let action = if state.is_halted() {
+            Some(self.resumption(&state))
+        } else {
+            self.abandonment(&state).or_else(|| self.rotation(&state))
+        };
         if state.is_halted() || !self.amend_instead(&state, action.as_ref().and_then(Action::committee)) {
             let Some(action) = action else { return };
             self.vote(&state, action);
@@ -170,6 +174,17 @@ impl World {
         let is_common = |height: &Height| state.settled_hash(*height) == self.chain.hash_at(*height);
         let height = (0..=state.settled_height().0).rev().map(Height).find(is_common);
         Action::Resume { height: height.unwrap_or(state.params().start_height) }
+    }
+
+    /// As the runbook says: a retirement waits for a lost deposit, which the ledger has neither mined again nor pooled.
+    fn abandonment(&self, state: &State) -> Option<Action> {
+        let old = state.unretired_epochs().filter(|record| record.last_grace_height.is_some());
+        let ledger = &self.chain.ledger;
+        let mut awaited = old.flat_map(|record| state.deposits_awaited_by(record.epoch)).copied();
+        let txid = awaited.find(|txid| {
+            ledger.chain().height_of(*txid).is_none() && ledger.mempool().get(*txid).is_none()
+        })?;
+        Some(Action::Abandon { txid })
     }
 
     fn rotation(&mut self, state: &State) -> Option<Action> {

@@ -16,7 +16,7 @@ use super::{BLOCK_INTERVAL_MS, Scenario, eventually, with_spares};
 use crate::CUSTODY;
 
 impl Scenario {
-    async fn member(&self, name: &str) -> Result<Member> {
+    pub(super) async fn member(&self, name: &str) -> Result<Member> {
         self.api.member(name).await?.context("no such member")
     }
 }

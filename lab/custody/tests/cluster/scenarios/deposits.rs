@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Context, Result};
 use bitcoin::{Amount, OutPoint, TxOut};
 use federation::{Epoch, deposits::HoldReason, settlement::Memo};
-use gateway::api::{DepositStatus, WithdrawalStatus};
+use gateway::api::{DepositStatus, SwitchOff, WithdrawalStatus};
 use harness::{Answer, Options};
 use ledger::Wallet;
 use ledger::sim::nobody;
@@ -102,5 +102,25 @@ async fn the_federations_own_outputs_are_never_credited() -> Result<()> {
     let signers = scenario.devnet.names(harness::Role::Signer);
     let ours: HashSet<_> = record.iter().filter(|it| signers.contains(&it.user)).map(|it| it.txid).collect();
     assert!(ours.contains(&coin.txid) && listed.iter().all(|deposit| !ours.contains(&deposit.txid)));
+    scenario.finish().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_of_a_retired_key_are_told_to_stay_until_a_late_deposit_has_moved() -> Result<()> {
+    let scenario = Scenario::start(&with_spares(4).with("grace_blocks", 2)).await?;
+    scenario.hand_over("s5-s8").await?;
+    assert_eq!(scenario.member("s3").await?.switch_off, SwitchOff::ForGood);
+    scenario.kill(&["s1", "s2"]).await?;
+    let coin = scenario.deposit(0, Memo::Account(new_account())).await?;
+    assert_eq!(scenario.listed(coin).await?.reason, Some(HoldReason::Late));
+    let member = scenario.member("s3").await?;
+    assert_eq!(member.switch_off, SwitchOff::Briefly);
+    assert!(member.switch_off_reason.contains("A retired key still needs its operators"), "{member:?}");
+
+    scenario.devnet.start("s2").await?;
+    let may_leave =
+        async || Ok((scenario.member("s3").await?.switch_off == SwitchOff::ForGood).then_some(()));
+    harness::eventually("its operators to be let go", may_leave).await?;
+    assert!(scenario.listed(coin).await?.releasable);
     scenario.finish().await.map(drop)
 }

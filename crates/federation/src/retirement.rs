@@ -1,0 +1,135 @@
+//! When an old key is no longer needed, and what becomes of money that reaches it later.
+//!
+//! An epoch **retires** once no rewind within `seasoning_blocks` can bring back a coin that we owe to an account. It waits
+//! for no held deposit, since anyone can pay an old address for ever. Its operators do: they are told to leave only once
+//! the key has no [`Need`] left. So a stranger can prolong that advice, and nothing else.
+//!
+//! A retired key's members no longer report, and may be gone. So whatever lies under it is **frozen**, and covers no debt.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{Amount, OutPoint, Txid};
+
+use crate::{
+    Epoch, Event, Height, State,
+    coin::Coin,
+    deposits::Place,
+    epochs::{EpochRecord, EpochState},
+    vault::Flight,
+};
+
+/// What a retired key is still needed for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// To move this held deposit.
+    Held(OutPoint),
+    /// To sign or send this transaction, or to hand on what it brings.
+    Flight(Txid),
+    /// To sweep coins that have reached it since it retired.
+    Coins,
+    /// To sweep what this transaction from a lost block brings, if it returns.
+    Orphan(Txid),
+    /// To send its last spend again if a rewind undoes that, until this height has settled.
+    Seasoning(Height),
+    /// A halt may be about to undo its last spend.
+    Halt,
+}
+
+impl State {
+    /// The flights that an epoch cannot retire without, oldest first.
+    pub fn flights_awaited_by(&self, epoch: Epoch) -> impl Iterator<Item = &Flight> {
+        self.vault
+            .awaited_flights()
+            .filter(move |flight| flight.needs(epoch) && !self.awaits_a_retired_key(flight))
+    }
+
+    /// The credited deposits to an epoch that a rewind has taken away, and that nobody has abandoned.
+    pub fn deposits_awaited_by(&self, epoch: Epoch) -> impl Iterator<Item = &Txid> {
+        let is_credited =
+            move |(its, coin): &(Epoch, Coin)| *its == epoch && self.held.get(&coin.outpoint).is_none();
+        self.vault.lost_deposits().filter(move |txid| self.vault.set_aside_for(txid).iter().any(is_credited))
+    }
+
+    /// Retires each epoch whose grace window has settled, and whose every coin has a seasoned spend. Coins still
+    /// on their way *to* it count too.
+    pub(crate) fn retire_emptied_epochs(&mut self) {
+        let emptied = |record: &&EpochRecord| {
+            self.epoch_state(record) == EpochState::Sweeping
+                && self.vault.pool(record.epoch).is_none()
+                && self.seasoned_at(record.epoch).is_none()
+                && !self.planner.is_batching(record.epoch)
+                && self.flights_awaited_by(record.epoch).next().is_none()
+                && self.deposits_awaited_by(record.epoch).next().is_none()
+                && record.last_awaited_spend.and_then(|height| self.seasons_until(height)).is_none()
+        };
+        for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {
+            self.epochs.retire(epoch, self.now);
+            self.emit(Event::Retired { epoch });
+        }
+    }
+
+    /// The settled height at which a spend in this block will have seasoned, unless it has.
+    fn seasons_until(&self, spent: Height) -> Option<Height> {
+        Some(spent + self.params.seasoning_blocks).filter(|until| *until > self.settled_height())
+    }
+
+    /// All that we know retired keys to be needed for. It leaves out abandoned deposits, and coins that are not worth moving.
+    pub fn needs_of_retired_keys(&self) -> Vec<(Epoch, Need)> {
+        let (vault, least) = (&self.vault, self.least_worth_moving());
+        let held = self.held.to_move.iter().rev().take_while(|coin| coin.amount >= least);
+        let held = held.filter(|coin| !vault.is_abandoned(&coin.outpoint.txid)).filter_map(|coin| {
+            Some((self.epoch_of(self.held.get(&coin.outpoint)?.key)?.epoch, Need::Held(coin.outpoint)))
+        });
+        let flights = vault.awaited_flights().flat_map(|Flight { planned, .. }| {
+            [planned.signer, planned.destination].map(|epoch| (epoch, Need::Flight(planned.txid)))
+        });
+        let pools = vault.pools().filter(|(_, pool)| pool.value() >= least).map(|(epoch, _)| epoch);
+        let coins = pools.chain(self.young_tallies().keys().copied()).map(|epoch| (epoch, Need::Coins));
+        let orphans = vault.lost_deposits().flat_map(|txid| {
+            vault.set_aside_for(txid).iter().map(|(epoch, _)| (*epoch, Need::Orphan(*txid)))
+        });
+        let spends =
+            self.epochs().filter(|record| record.last_spend_height > Height(0)).filter_map(|record| {
+                let can_be_undone =
+                    self.settled_height() < record.last_spend_height + self.params.reorg_memory_blocks;
+                let halt = (self.is_halted() && can_be_undone).then_some(Need::Halt);
+                Some((
+                    record.epoch,
+                    halt.or(self.seasons_until(record.last_spend_height).map(Need::Seasoning))?,
+                ))
+            });
+        let all = held.chain(flights).chain(coins).chain(orphans).chain(spends);
+        all.filter(|(epoch, _)| self.is_retired(*epoch)).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The coins on the ledger that only a retired key can spend, apart from held ones that are kept apart. What a lost
+    /// deposit strands is missing instead.
+    pub(crate) fn frozen_coins(&self) -> impl Iterator<Item = Coin> {
+        let pools = self.vault.pools().filter(|(epoch, _)| self.is_retired(*epoch));
+        // Nearly always there is none, which saves a pass over the young coins.
+        let has_young = self.young_tallies().keys().any(|epoch| self.is_retired(*epoch));
+        let young = has_young.then(|| self.young_coins()).into_iter().flatten();
+        let flights = self.vault.unstranded_flights().filter(|flight| self.is_retired(flight.planned.signer));
+        let inputs = flights.flat_map(|flight| flight.planned.inputs.iter().copied());
+        pools
+            .flat_map(|(_, pool)| pool.largest_first())
+            .chain(young.filter(|(epoch, _)| self.is_retired(*epoch)).map(|(_, coin)| coin))
+            .chain(inputs.filter(|coin| self.vault.flight_of(&coin.outpoint.txid).is_none()))
+    }
+
+    /// The value of the frozen coins that the books count on. A held deposit's are left out: it cannot be released while
+    /// they are frozen, and else a stranger could make us short by paying an old address.
+    pub(crate) fn frozen(&self) -> Amount {
+        let mut coins: Vec<Coin> =
+            self.frozen_coins().filter(|coin| self.held.get(&coin.outpoint).is_none()).collect();
+        if !coins.is_empty() {
+            let moves = self.held_deposits().filter_map(|held| match held.place {
+                Place::Vault(txid) if txid != held.deposit.outpoint.txid => Some(txid),
+                _ => None,
+            });
+            let moves: BTreeSet<Txid> = moves.collect();
+            coins.retain(|coin| !moves.contains(&coin.outpoint.txid));
+        }
+        coins.iter().map(|coin| coin.amount).sum()
+    }
+}

@@ -1,0 +1,201 @@
+//! Operators are told to leave only when nothing that we know of can still need their key.
+
+use bitcoin::{Amount, OutPoint, TxIn};
+use federation::{Epoch, Event, Params, retirement::Need, settlement::Memo, withdrawals::Deferral};
+
+use crate::{
+    lost_deposits::abandon,
+    seasoning::rewind,
+    withdrawals::deferral,
+    world::{BTC, World, sats},
+};
+
+const SEASONING: u64 = 10;
+
+fn handing_over() -> World {
+    let params = Params {
+        seasoning_blocks: SEASONING,
+        reorg_memory_blocks: SEASONING,
+        grace_blocks: 20,
+        pool_coins: 20,
+        ..Params::default()
+    };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.advance(2 * SEASONING);
+    world.rotate(4..8);
+    world
+}
+
+fn deposit(world: &mut World, epoch: u64, amount: u64) -> OutPoint {
+    world.pay(&world.address(epoch), &[amount], Some(Memo::Account(world.account())))
+}
+
+fn needs(world: &World, epoch: u64) -> Vec<Need> {
+    let all = world.state.needs_of_retired_keys().into_iter();
+    all.filter(|(its, _)| *its == Epoch(epoch)).map(|(_, need)| need).collect()
+}
+
+/// The operators of epoch 0 leave for good as soon as they are told that they may.
+fn advance_and_leave(world: &mut World, blocks: u64) {
+    for _ in 0..blocks {
+        if world.is_retired(0) && needs(world, 0).is_empty() {
+            world.unsigned.insert(Epoch(0));
+        }
+        world.advance(1);
+    }
+    assert!(world.unsigned.contains(&Epoch(0)), "they are kept for {:?}", needs(world, 0));
+}
+
+fn is_releasable(world: &World, deposit: &OutPoint) -> bool {
+    world.state.is_releasable(world.state.held_deposit(deposit).unwrap())
+}
+
+fn last_spend_of_epoch_0(world: &World) -> u64 {
+    let spends = world.events.iter().filter_map(|event| match event {
+        Event::Settled { transaction, height } if transaction.signer == Epoch(0) => Some(height.0),
+        _ => None,
+    });
+    spends.max().unwrap()
+}
+
+fn advance_to_retirement(world: &mut World, epoch: u64) {
+    for _ in 0..200 {
+        if !world.is_retired(epoch) {
+            world.advance(1);
+        }
+    }
+    assert!(world.is_retired(epoch));
+}
+
+#[test]
+fn an_epoch_retires_in_the_block_in_which_its_last_spend_has_seasoned() {
+    let mut world = handing_over();
+    world.advance(15);
+    deposit(&mut world, 0, BTC);
+    advance_to_retirement(&mut world, 0);
+    assert_eq!(world.state.settled_height().0, last_spend_of_epoch_0(&world) + SEASONING);
+    assert_eq!(needs(&world, 0), []);
+}
+
+#[test]
+fn a_spend_that_a_rewind_has_undone_seasons_afresh() {
+    let mut world = handing_over();
+    world.advance(15);
+    deposit(&mut world, 0, BTC);
+    world.advance(SEASONING + 14);
+    let (spent, tip) = (last_spend_of_epoch_0(&world), world.tip());
+    assert!(spent > world.state.settled_height().0 - 5 && !world.is_retired(0));
+    rewind(&mut world, federation::Height(spent - 1));
+    let mined_again = world.tip();
+    advance_to_retirement(&mut world, 0);
+    assert!(mined_again > tip && world.state.settled_height() == mined_again + SEASONING);
+}
+
+#[test]
+fn an_epoch_does_not_retire_without_a_credited_deposit_that_is_only_late_in_coming_back() {
+    for blocks_away in [0, 15, 60] {
+        let mut world = handing_over();
+        let fork = world.tip();
+        deposit(&mut world, 0, 50 * BTC);
+        world.settle();
+        let deposits = rewind(&mut world, fork);
+        world.advance(blocks_away);
+        assert!(!world.is_retired(0));
+        world.mine_these(deposits);
+        advance_and_leave(&mut world, 100);
+        let books = world.state.books();
+        assert!(books.coins[&Epoch(1)].free.amount >= books.balances, "{blocks_away} blocks away");
+    }
+}
+
+#[test]
+fn an_abandoned_deposit_that_returns_to_a_retired_key_covers_nothing_until_it_is_swept() {
+    let mut world = handing_over();
+    let fork = world.tip();
+    deposit(&mut world, 0, 50 * BTC);
+    world.settle();
+    let deposits = rewind(&mut world, fork);
+    world.vote(abandon(&deposits));
+    advance_and_leave(&mut world, 60);
+    world.mine_these(deposits);
+    world.settle();
+    // It is young, then free, and then in a sweep that nobody signs.
+    for _ in 0..3 * SEASONING {
+        let books = world.state.books();
+        assert_eq!((books.missing, books.frozen), (Amount::ZERO, sats(50 * BTC)));
+        assert!(books.shortfall > Some(sats(47 * BTC)) && !needs(&world, 0).is_empty());
+        world.advance(1);
+    }
+    assert_eq!(deferral(Some(world.withdraw(10_000))), Deferral::Short);
+    world.unsigned.clear();
+    advance_and_leave(&mut world, 40);
+    assert_eq!(world.state.books().shortfall, Some(Amount::ZERO));
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+}
+
+/// Anyone can pay an old address for ever.
+#[test]
+fn late_deposits_put_off_no_retirement_and_never_make_us_short() {
+    let mut world = handing_over();
+    world.advance(21);
+    for _ in 0..20 {
+        deposit(&mut world, 0, 10 * BTC);
+        world.advance(4);
+        assert_eq!(world.state.books().frozen, Amount::ZERO);
+    }
+    assert!(world.is_retired(0) && !needs(&world, 0).is_empty());
+}
+
+#[test]
+fn operators_stay_for_a_held_deposit_that_is_worth_moving_until_its_move_has_seasoned() {
+    let mut world = handing_over();
+    advance_to_retirement(&mut world, 0);
+    deposit(&mut world, 0, 400);
+    world.settle();
+    assert_eq!(needs(&world, 0), [], "dust keeps nobody");
+    let late = deposit(&mut world, 0, 5 * BTC);
+    world.settle();
+    assert_eq!(needs(&world, 0), [Need::Held(late)]);
+    world.advance(SEASONING);
+    assert!(matches!(needs(&world, 0)[..], [Need::Flight(_)]));
+    world.settle();
+    assert_eq!(needs(&world, 0), [Need::Seasoning(world.state.settled_height() + SEASONING)]);
+    advance_and_leave(&mut world, SEASONING + 1);
+    assert!(is_releasable(&world, &late));
+}
+
+/// A miner pays its reward to the active address, with a memo, ten blocks before a rotation.
+#[test]
+fn a_coinbase_that_paid_the_active_address_is_not_left_under_a_retired_key() {
+    let mut world = World::small();
+    deposit(&mut world, 0, 312_500_000);
+    let (mut coinbase, ..) = world.mempool.pop().unwrap();
+    coinbase.input = vec![TxIn::default()];
+    let paid = OutPoint::new(coinbase.compute_txid(), 0);
+    world.broadcast(coinbase, u64::MAX, None);
+    world.advance(10);
+    world.rotate(4..8);
+    advance_and_leave(&mut world, 200);
+    assert!(is_releasable(&world, &paid));
+}
+
+/// Two other deposits have reached key 1, and were swept to key 2. Only a stranger's is moved to key 1 after it has retired.
+#[test]
+fn a_move_that_reaches_a_retired_key_keeps_only_its_own_deposits_from_being_released() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.advance(30);
+    let moved = deposit(&mut world, 0, BTC);
+    world.advance(15);
+    let forgetful = world.pay(&world.address(1), &[BTC], None);
+    let strangers = deposit(&mut world, 0, 2_000);
+    world.settle();
+    world.unsigned.insert(Epoch(0));
+    world.rotate(8..12);
+    advance_to_retirement(&mut world, 1);
+    assert!(matches!(needs(&world, 1)[..], [Need::Flight(_)]));
+    world.unsigned = [Epoch(1)].into();
+    world.advance(30);
+    assert_eq!([moved, forgetful, strangers].map(|it| is_releasable(&world, &it)), [true, true, false]);
+    assert_eq!(world.state.books().frozen, Amount::ZERO);
+}
