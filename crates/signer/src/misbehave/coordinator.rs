@@ -21,6 +21,8 @@ const UNPLANNED: SessionId = SessionId(u64::MAX);
 /// That of a request to prove the active key again. A peer whose log is behind rightly answers it, so only someone
 /// who knows that log can judge the answer.
 const PROVEN: SessionId = SessionId(u64::MAX - 1);
+/// That of a request for a planned transaction under the next number.
+const RENUMBERED: SessionId = SessionId(u64::MAX - 2);
 
 #[derive(Default)]
 pub(super) struct Rogue {
@@ -37,6 +39,8 @@ struct Victim {
     next_nonce: u64,
     /// What the nonces on order are for.
     target: Option<Target>,
+    /// What it was last asked for as [`RENUMBERED`].
+    renumbered: Option<Subject>,
 }
 
 #[derive(Clone)]
@@ -62,7 +66,7 @@ impl Rogue {
         match &input {
             _ if !self.is_active() => {}
             &Input::Dialled { link, peer, lane: Lane::Urgent } => {
-                self.victims.insert(link, Victim { peer, next_nonce: 0, target: None });
+                self.victims.insert(link, Victim { peer, next_nonce: 0, target: None, renumbered: None });
             }
             Input::Closed(link) => drop(self.victims.remove(link)),
             Input::Reply(link, Reply::Nonces(nonces)) => {
@@ -70,8 +74,11 @@ impl Rogue {
                 return None;
             }
             Input::Reply(link, Reply::Answer(session, answer)) => {
-                if let Some(victim) = self.victims.get(link).filter(|_| *session == UNPLANNED) {
-                    deeds.baits.push(Bait { peer: victim.peer, is_signed: answer.is_ok() });
+                if let Some(victim) =
+                    self.victims.get(link).filter(|_| [UNPLANNED, RENUMBERED].contains(session))
+                {
+                    let renumbered = victim.renumbered.filter(|_| *session == RENUMBERED);
+                    deeds.baits.push(Bait { peer: victim.peer, is_signed: answer.is_ok(), renumbered });
                 }
                 return None;
             }
@@ -116,22 +123,30 @@ impl Rogue {
         victim.next_nonce += nonces.len() as u64;
         let Some(target) = victim.target.take() else { return };
         let asks = if self.asks_unplanned && !(self.reuses_nonces && rng.gen_bool(0.5)) {
-            let is_proof = matches!(target.unplanned, Subject::Proof(_));
-            vec![(if is_proof { PROVEN } else { UNPLANNED }, target.unplanned)]
+            let session = match (target.unplanned, target.planned) {
+                (Subject::Proof(_), _) => PROVEN,
+                (Subject::Transaction(_, asked), Subject::Transaction(_, planned)) if asked == planned => {
+                    victim.renumbered = Some(target.unplanned);
+                    RENUMBERED
+                }
+                _ => UNPLANNED,
+            };
+            vec![(session, target.unplanned)]
         } else {
             vec![(SessionId(0), target.planned), (SessionId(1), target.planned)]
         };
         let Some((nonces, spare)) = nonces.split_at_checked(target.mandate.message_count()) else { return };
         for (session, subject) in asks {
             let Some(request) = request(&target.mandate, &victim.peer, nonces, rng) else { return };
-            let overrun = (session == UNPLANNED && !spare.is_empty()).then(|| Call::Sign {
-                session,
-                subject: target.planned,
-                // Past the end by one input, by all of them, or by so many that the sum overflows.
-                first_message: [1, nonces.len(), usize::MAX][rng.gen_range(0..3)],
-                first_nonce: first_nonce + nonces.len() as u64,
-                request: request.clone(),
-            });
+            let overrun =
+                ([UNPLANNED, RENUMBERED].contains(&session) && !spare.is_empty()).then(|| Call::Sign {
+                    session: UNPLANNED,
+                    subject: target.planned,
+                    // Past the end by one input, by all of them, or by so many that the sum overflows.
+                    first_message: [1, nonces.len(), usize::MAX][rng.gen_range(0..3)],
+                    first_nonce: first_nonce + nonces.len() as u64,
+                    request: request.clone(),
+                });
             let call = Call::Sign { session, subject, first_message: 0, first_nonce, request };
             actions.extend([call].into_iter().chain(overrun).map(|call| Action::Call(link, call)));
         }

@@ -146,6 +146,8 @@ pub struct Bait {
     pub peer: Key,
     /// If so, P1 is broken.
     pub is_signed: bool,
+    /// The subject, if it was a planned transaction under another number. A fork's other branch may have planned just that.
+    pub renumbered: Option<crate::Subject>,
 }
 
 /// Changes what one signer says.

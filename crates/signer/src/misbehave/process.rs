@@ -69,7 +69,7 @@ impl Process {
             record(file, uses.map(line));
         }
         if let Some(file) = &mut self.baits {
-            let line = |Bait { peer, is_signed }| {
+            let line = |Bait { peer, is_signed, .. }| {
                 format!("{peer} {}\n", if is_signed { "signed" } else { "refused" })
             };
             record(file, deeds.baits.into_iter().map(line));

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use federation::Key;
+use federation::{Event, Key};
 use follower::anchor::{Guard, Step};
 use harness::history::NonceUse;
 use signer::{
-    Action, Input, Job, Lane, Signer,
+    Action, Input, Job, Lane, Signer, Subject,
     ledger::Question,
     misbehave::{Evidence, Liar},
 };
@@ -113,7 +113,13 @@ impl World {
             None => (process.signer.step(local, inputs), Vec::new()),
             Some(liar) => {
                 let deeds = liar.step(&mut process.signer, local, inputs, &mut self.rng);
-                self.findings.signed_without_mandate |= deeds.baits.iter().any(|bait| bait.is_signed);
+                let is_planned = |subject: Subject| {
+                    let blocks = self.log.branches.iter().flat_map(|branch| &branch.blocks);
+                    let mut events = blocks.flat_map(|block| &block.record.events);
+                    events.any(|it| matches!(it, Event::Planned { transaction } if Subject::Transaction(transaction.number, transaction.txid) == subject))
+                };
+                self.findings.signed_without_mandate |=
+                    deeds.baits.iter().any(|bait| bait.is_signed && !bait.renumbered.is_some_and(is_planned));
                 (deeds.actions, deeds.junk)
             }
         };
