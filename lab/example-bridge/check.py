@@ -186,7 +186,9 @@ class Story:
         eventually("the retirement", lambda: devnet.get("epochs")["items"][0]["state"] == "retired")
         late, timely = self.deposit("bob", 700_000, old), self.deposit("carol", 900_000, new)
         self.await_entry(f"deposit {timely}")
-        eventually("the late deposit", lambda: self.bridge.rows("SELECT 1 FROM held"))
+        eventually("the late deposit", lambda: devnet.get(f"deposits?txid={late}&status=held")["items"])
+        # The bridge has read past it once it has booked a later one.
+        self.await_entry("deposit " + self.deposit("carol", 800_000, new))
         assert not self.bridge.rows(f"SELECT 1 FROM entries WHERE cause LIKE 'deposit {late}%'")
         self.release(late, ["s3", "s4", "s5"])
         self.await_entry(f"deposit {late}")

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use federation::{Position, RequestId, Sequence, State};
+use federation::{Position, RequestId, State};
 
 use crate::{
     api::{List, Page, Problem},
@@ -36,11 +36,6 @@ impl View {
     /// Fails unless the index has every block after this one.
     pub fn check_history_after(&self, position: Position) -> Result<(), Problem> {
         if position < self.index.start().position { Err(self.archived()) } else { Ok(()) }
-    }
-
-    /// Fails if a reader that has seen up to `after` would miss some before the index's `first`.
-    pub fn check_no_gap(&self, after: Option<Sequence>, first: Sequence) -> Result<(), Problem> {
-        if after.is_some_and(|after| first.since(after) > 1) { Err(self.archived()) } else { Ok(()) }
     }
 
     /// The answer to a question about the time before the index begins.

@@ -38,10 +38,22 @@ def is_filtered(facts, row):
             names = {"account": deposit["account"] and bech32("ll", [], bytes.fromhex(deposit["account"]))}
             return all(value in (deposit[name], names.get(name)) for name, value in query.items())
 
-        due, fields = filter(matches, facts.deposits), ("txid", "vout")
+        # A released deposit joins the end of a list that did not have it while it was held.
+        def place(event):
+            return event["position"], event["index"]
+
+        held = {event["deposit"]["outpoint"]: event["deposit"] for event in facts.happened("deposit_held")}
+        first = facts.happened("deposit_credited") + facts.happened("deposit_held")
+        places = {event["deposit"]["outpoint"]: place(event) for event in first}
+        for event in facts.happened("deposit_released"):
+            coin = event["deposit"]["outpoint"]
+            if not matches({"txid": coin[:64], "account": held[coin]["account"], "status": "held"}):
+                places[coin] = place(event)
+        due = sorted(filter(matches, facts.deposits), key=lambda each: places["{txid}:{vout}".format(**each)])
+        fields = "txid", "vout"
     elif "account" in query:
-        logged = [event["request"] for event in facts.happened("accepted") + facts.happened("refused")]
-        due = sorted((each for each in logged if each["account"] == query["account"]), key=lambda each: each["id"])
+        logged = [event["request"] for event in facts.events if event["type"] in ("accepted", "refused")]
+        due = [each for each in logged if each["account"] == query["account"]]
         fields = "id", "amount"
     else:
         due, fields = reversed(facts.accepted), ("id", "sequence")

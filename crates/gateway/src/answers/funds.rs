@@ -64,7 +64,7 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
     }
 }
 
-pub(crate) fn deposit(state: &State, DepositRecord { deposit, held, released }: DepositRecord) -> Deposit {
+pub(crate) fn deposit(state: &State, DepositRecord { deposit, held, release }: DepositRecord) -> Deposit {
     Deposit {
         txid: deposit.outpoint.txid,
         vout: deposit.outpoint.vout,
@@ -76,7 +76,7 @@ pub(crate) fn deposit(state: &State, DepositRecord { deposit, held, released }: 
         status: if held.is_some() { DepositStatus::Held } else { DepositStatus::Credited },
         reason: held,
         releasable: state.held_deposit(&deposit.outpoint).is_some_and(|held| state.is_releasable(held)),
-        released,
+        released: release.is_some(),
     }
 }
 

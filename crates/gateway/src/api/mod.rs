@@ -45,7 +45,7 @@ pub struct Page<T> {
     pub history_after: Position,
     /// Empty only at the end of the list.
     pub items: Vec<T>,
-    /// The `after` of the next page. It means the same to every gateway.
+    /// The `after` of the next page. Every gateway goes on from exactly there, or says 503.
     pub next: String,
 }
 

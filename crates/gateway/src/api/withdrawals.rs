@@ -209,7 +209,7 @@ pub struct Withdrawal {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct WithdrawalQuery {
-    /// Lists this account's, refused ones too, by id. Without it, all accepted ones are listed, by sequence.
+    /// Lists this account's, refused ones too, in the order of their decisions. Without it, all accepted ones are listed, by sequence.
     pub account: Option<AccountName>,
     /// The `next` of the page before.
     pub after: Option<String>,

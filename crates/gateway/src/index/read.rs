@@ -36,22 +36,27 @@ impl Snapshot {
             .map(|number| self.decided_by(&number))
     }
 
-    /// The decisions on an account's withdrawals, in the order of their ids, beyond `after`.
+    /// The decisions on an account's withdrawals, each with its event's number, beyond the number `after`.
     pub fn decisions_of(
         &self,
         account: &Key,
-        after: Option<RequestId>,
+        after: Option<u64>,
         backwards: bool,
-    ) -> impl Iterator<Item = Decision> {
-        let after = after.map(|id| decision_key(Table::Decisions, account, id));
-        self.scan(Table::Decisions.key(&[&account.0]), after, backwards)
-            .map(|(_, number)| self.decided_by(&number))
+    ) -> impl Iterator<Item = (u64, Decision)> {
+        let after = after.map(|number| Table::AccountDecisions.key(&[&account.0, &number.to_be_bytes()]));
+        self.scan(Table::AccountDecisions.key(&[&account.0]), after, backwards)
+            .map(|(key, number)| (number_in(&key), self.decided_by(&number)))
     }
 
-    /// Accepted withdrawals in sequence order, beyond `after`.
-    pub fn accepted(&self, after: Option<Sequence>, backwards: bool) -> impl Iterator<Item = Decision> {
+    /// Accepted withdrawals, each with its sequence, beyond `after`.
+    pub fn accepted(
+        &self,
+        after: Option<Sequence>,
+        backwards: bool,
+    ) -> impl Iterator<Item = (u64, Decision)> {
         let after = after.map(|sequence| Table::Sequences.numbered(sequence.0));
-        self.scan(Table::Sequences.key(&[]), after, backwards).map(|(_, number)| self.decided_by(&number))
+        self.scan(Table::Sequences.key(&[]), after, backwards)
+            .map(|(key, number)| (number_in(&key), self.decided_by(&number)))
     }
 
     /// Accepted transfers in sequence order, beyond `after`: all, or those from or to one account.
@@ -94,7 +99,7 @@ impl Snapshot {
             amount: request.amount,
             script: request.script,
         };
-        outline["payments"] = json!(Vec::from_iter(sequences.zip(accepted).map(payment)));
+        outline["payments"] = json!(Vec::from_iter(accepted.take(sequences.count()).map(payment)));
         outline
     }
 

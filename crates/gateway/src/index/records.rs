@@ -11,7 +11,7 @@ use federation::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::api::WithdrawalStatus;
+use crate::api::{DepositStatus, WithdrawalStatus};
 
 /// The first byte of a key.
 #[derive(Clone, Copy)]
@@ -26,7 +26,7 @@ pub(super) enum Table {
     Payouts,
     /// The sequence of a payout's first payment → the payout as events show it, without its payments
     Outlines,
-    /// A deposit's number, which is that of its event → [`DepositRecord`]
+    /// A deposit's number, which is that of its event → [`DepositRecord`]. A release has a number and a record too
     Deposits,
     /// The number of a deposit that is held now → nothing
     Held,
@@ -54,6 +54,8 @@ pub(super) enum Table {
     SheetsByPosition,
     /// The time before which all has expired by a sheet's end → its number
     SheetsByExpiry,
+    /// account ‖ the number of the event that decided one of its withdrawals → the same number
+    AccountDecisions,
 }
 
 impl Table {
@@ -204,5 +206,26 @@ pub(crate) struct Payout {
 pub(crate) struct DepositRecord {
     pub deposit: Deposit,
     pub held: Option<HoldReason>,
-    pub released: bool,
+    pub release: Option<Release>,
+}
+
+/// A released deposit has two records: one in its old place, and one in the place of its release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Release {
+    /// The account in its memo.
+    pub named: Option<Key>,
+    pub is_old_place: bool,
+}
+
+impl DepositRecord {
+    /// Whether a list with these filters has this record. A released deposit keeps its old place in a list that had it
+    /// while it was held, and has the new one in any other. So no cursor meets it twice, or passes it unseen.
+    pub fn is_listed(&self, status: Option<DepositStatus>, account: Option<Key>) -> bool {
+        let passes = |is_held: bool, owner: Option<Key>| {
+            status.is_none_or(|wanted| is_held == (wanted == DepositStatus::Held))
+                && (account.is_none() || account == owner)
+        };
+        passes(self.held.is_some(), self.deposit.account)
+            && self.release.is_none_or(|release| release.is_old_place == passes(true, release.named))
+    }
 }

@@ -63,8 +63,11 @@ fn assert_holds_exactly(index: &Index, blocks: u64) {
     let expected: Vec<_> = (0..blocks * PER_BLOCK).map(request).collect();
     let account = request(0).account;
     let by_account = snapshot.decisions_of(&account, None, false);
-    assert_eq!(by_account.map(|decision| decision.request).collect::<Vec<_>>(), expected);
-    assert_eq!(snapshot.accepted(None, false).map(|decision| decision.request).collect::<Vec<_>>(), expected);
+    assert_eq!(by_account.map(|(_, decision)| decision.request).collect::<Vec<_>>(), expected);
+    assert_eq!(
+        snapshot.accepted(None, false).map(|(_, decision)| decision.request).collect::<Vec<_>>(),
+        expected
+    );
     assert_eq!(snapshot.events(Place::end_of(Position(0))).count() as u64, blocks * (PER_BLOCK + 1));
     assert!((0..blocks * PER_BLOCK).all(|sequence| snapshot.payout(Sequence(sequence)).is_some()));
 }

@@ -49,7 +49,7 @@ impl<'a> Batch<'a> {
             }
             Event::DepositCredited { deposit } => self.add_deposit(number, deposit, None),
             Event::DepositHeld { deposit, reason } => self.add_deposit(number, deposit, Some(*reason)),
-            Event::DepositReleased { deposit, account } => self.release(deposit, *account)?,
+            Event::DepositReleased { deposit, account } => self.release(number, deposit, *account)?,
             _ => {}
         }
         Ok(())
@@ -60,6 +60,9 @@ impl<'a> Batch<'a> {
         let (payer, payee) = (decision.request.account, decision.request.payee());
         let table = if payee.is_some() { Table::TransferDecisions } else { Table::Decisions };
         self.put(decision_key(table, &payer, decision.request.id), &number);
+        if payee.is_none() {
+            self.put(Table::AccountDecisions.key(&[&payer.0, &number.to_be_bytes()]), &number);
+        }
         if let Outcome::Accepted(sequence, _) = decision.outcome {
             let lists = match payee {
                 Some(_) => [None, Some(payer), payee].map(|list| transfer_key(list, Some(sequence))).into(),
@@ -120,7 +123,10 @@ impl<'a> Batch<'a> {
     }
 
     pub fn add_deposit(&mut self, number: u64, deposit: &Deposit, held: Option<HoldReason>) {
-        let record = DepositRecord { deposit: deposit.clone(), held, released: false };
+        self.put_deposit(number, &DepositRecord { deposit: deposit.clone(), held, release: None });
+    }
+
+    fn put_deposit(&mut self, number: u64, record: &DepositRecord) {
         if record.held.is_some() {
             self.put(DepositList::Held.key(number), &());
             self.put(held_number_key(&record.deposit.outpoint), &number);
@@ -129,18 +135,23 @@ impl<'a> Batch<'a> {
             self.put(DepositList::Of(account).key(number), &());
         }
         self.put(DepositList::In(record.deposit.outpoint.txid).key(number), &());
-        self.put(DepositList::All.key(number), &record);
+        self.put(DepositList::All.key(number), record);
     }
 
-    /// A released deposit keeps its place in the list, so that no deposit is ever listed twice.
-    fn release(&mut self, deposit: &Deposit, account: Key) -> Result<()> {
+    fn release(&mut self, number: u64, deposit: &Deposit, account: Key) -> Result<()> {
         let key = held_number_key(&deposit.outpoint);
-        let number = self.get(&key)?.expect("only held deposits are released");
-        self.changes.extend([(key, None), (DepositList::Held.key(number), None)]);
-        self.changes.extend(deposit.account.map(|named| (DepositList::Of(named).key(number), None)));
-        self.put(DepositList::Of(account).key(number), &());
-        let deposit = Deposit { account: Some(account), ..deposit.clone() };
-        self.put(DepositList::All.key(number), &DepositRecord { deposit, held: None, released: true });
+        let old_number = self.get(&key)?.expect("only held deposits are released");
+        let held: DepositRecord = self.get(&DepositList::All.key(old_number))?.expect("it has a number");
+        let named = held.deposit.account;
+        self.changes.extend([(key, None), (DepositList::Held.key(old_number), None)]);
+        self.changes.extend(named.map(|named| (DepositList::Of(named).key(old_number), None)));
+        for (number, is_old_place) in [(old_number, true), (number, false)] {
+            let deposit = Deposit { account: Some(account), ..deposit.clone() };
+            self.put_deposit(
+                number,
+                &DepositRecord { deposit, held: None, release: Some(Release { named, is_old_place }) },
+            );
+        }
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use crate::bank::*;
 
 const LIFETIME_MS: u64 = 20_000;
 
-async fn custody(bank: &Bank, arguments: &str) -> Result<Value> {
+pub async fn custody(bank: &Bank, arguments: &str) -> Result<Value> {
     let genesis = bank.devnet.dir().join("genesis.toml");
     let line = format!("{arguments} --json --genesis {}", genesis.display());
     let output = bank.devnet.custody(&line.split(' ').collect::<Vec<_>>()).output()?;
@@ -20,7 +20,7 @@ async fn custody(bank: &Bank, arguments: &str) -> Result<Value> {
     Ok(serde_json::from_slice(&output.stdout)?)
 }
 
-async fn get(bank: &Bank, gateway: &str, path: &str) -> Result<Value> {
+pub async fn get(bank: &Bank, gateway: &str, path: &str) -> Result<Value> {
     let url = format!("{}/v1/{path}", bank.devnet.node(gateway)?.url());
     Ok(reqwest::Client::builder().no_proxy().build()?.get(url).send().await?.json().await?)
 }
@@ -65,6 +65,7 @@ async fn a_request_from_before_the_bookmark_is_never_called_expired_or_paid_agai
         }
     };
     assert_archived(&[&paid, &ahead, &refused]).await;
+    assert_eq!(get(&bank, "g2", &format!("proof/{account}/{}", paid.id)).await?["code"], "archived");
     let (fresh, late) = (early(MAX_CLOCK_LEAD_MS + 1), early(MAX_CLOCK_LEAD_MS + 1));
     let fresh_answer = bank.ask(1, &fresh).await?;
     bank.devnet.vote(Action::Release(vec![(held, account)])).await?;

@@ -3,6 +3,7 @@
 mod answers;
 mod bank;
 mod bookmark;
+mod cursors;
 mod liars;
 mod liquidity;
 mod outage;

@@ -19,7 +19,7 @@ async fn reads_follow_deposits_withdrawals_and_a_rotation() -> Result<()> {
     errors_are_problems(&bank).await?;
     every_route_is_described_strict_and_open_to_browsers(&bank).await?;
     withdrawals_lead_to_their_outputs(&bank).await?;
-    a_released_deposit_keeps_its_place(&bank).await?;
+    a_released_deposit_is_in_each_list_once(&bank).await?;
     a_leaving_member_is_told_when(&bank).await?;
 
     let expected = bank.recorder.events_after(Position(0));
@@ -139,7 +139,7 @@ async fn withdrawals_lead_to_their_outputs(bank: &Bank) -> Result<()> {
     Ok(())
 }
 
-async fn a_released_deposit_keeps_its_place(bank: &Bank) -> Result<()> {
+async fn a_released_deposit_is_in_each_list_once(bank: &Bank) -> Result<()> {
     let (gateway, account) = (&bank.gateways[0], bank.devnet.depositors()?.account(1_000_000));
     assert_eq!(gateway.all_deposits(None).await?, [], "the reserve's funding is nobody's deposit");
     let script_pubkey = bank.recorder.state().active().context("no key")?.group_key.script();
@@ -167,9 +167,11 @@ async fn a_released_deposit_keeps_its_place(bank: &Bank) -> Result<()> {
 
     bank.devnet.vote(Action::Release(vec![(held, account)])).await?;
     let gateway = bank.level(1).await?;
-    assert_eq!(one_by_one(gateway, of(account)).await?, [held, credited]);
+    assert_eq!(one_by_one(gateway, of(account)).await?, [credited, held]);
     assert_eq!(one_by_one(gateway, with(DepositStatus::Held)).await?, []);
-    assert_eq!(one_by_one(gateway, with(DepositStatus::Credited)).await?, [held, credited]);
+    assert_eq!(one_by_one(gateway, with(DepositStatus::Credited)).await?, [credited, held]);
+    assert_eq!(one_by_one(gateway, DepositQuery::default()).await?, [held, credited]);
+    assert_eq!(one_by_one(gateway, within(held.txid)).await?, [held]);
     assert!(
         gateway.all_deposits(None).await?.iter().all(|it| it.account == Some(account) && it.reason.is_none())
     );

@@ -1,0 +1,109 @@
+//! Cursors. Each list is in the order in which the log made its items, and each item has a key that is the same at every
+//! gateway: its sequence, or the number of its event. A cursor is a point between two keys.
+//!
+//! One rule keeps a cursor from skipping: a gateway that does not have everything on the far side of that point says so.
+//! And the `next` of a short page is as far as this gateway has looked, so a reader that keeps up is never left behind.
+
+use std::ops::Range;
+
+use federation::{Position, Sequence};
+
+use crate::{
+    api::{Page, Problem},
+    index::Place,
+    problem::Fault,
+    view::View,
+};
+
+/// The point before key 0. An empty `after` would be none, which means "wherever this gateway's history begins".
+const BEFORE_ALL: &str = "-1";
+
+/// One reader's place in one list.
+pub(super) struct Cursor {
+    /// The keys that this view has.
+    known: Range<u64>,
+    lacks_older: bool,
+    /// The key that the reader has passed last.
+    pub after: Option<u64>,
+    backwards: bool,
+}
+
+impl Cursor {
+    /// In a list by sequence, of which the view has these.
+    pub fn by_sequence(
+        view: &View,
+        known: Range<Sequence>,
+        after: Option<&str>,
+        backwards: bool,
+    ) -> Result<Self, Problem> {
+        Self::new(view, known.start.0..known.end.0, known.start.0 > 0, after, backwards)
+    }
+
+    /// In a list by the numbers of events.
+    pub fn by_event(view: &View, after: Option<&str>, backwards: bool) -> Result<Self, Problem> {
+        let (start, beyond) = (view.index.start().position, |block| Place::end_of(block).number() + 1);
+        Self::new(view, beyond(start)..beyond(view.state.position()), start > Position(0), after, backwards)
+    }
+
+    fn new(
+        view: &View,
+        known: Range<u64>,
+        lacks_older: bool,
+        text: Option<&str>,
+        backwards: bool,
+    ) -> Result<Self, Problem> {
+        let after = text
+            .filter(|text| backwards || *text != BEFORE_ALL)
+            .map(|text| number(view, text))
+            .transpose()?;
+        let skips_older = after.map_or(text.is_some(), |after| after.saturating_add(1) < known.start);
+        if lacks_older && skips_older {
+            Err(view.archived())
+        } else if backwards && after > Some(known.end) {
+            Err(Fault::CatchingUp.at(view.state.position()))
+        } else {
+            Ok(Self { known, lacks_older, after, backwards })
+        }
+    }
+
+    /// In a list of deposits. Those that were held at a bookmark come first. Their keys mean something only with that
+    /// bookmark, so a cursor among them is `BOOKMARK.KEY`.
+    pub fn of_deposits(view: &View, after: Option<&str>) -> Result<Self, Problem> {
+        let Some((bookmark, key)) = after.and_then(|text| text.split_once('.')) else {
+            return Self::by_event(view, after, false);
+        };
+        let (bookmark, key) = (Position(number(view, bookmark)?), number(view, key)?);
+        if bookmark != view.index.start().position {
+            return Err(view.archived());
+        }
+        Ok(Self { after: Some(key), ..Self::by_event(view, None, false)? })
+    }
+
+    /// The page with the first `size` of these items, each of which comes with its key.
+    pub fn page<T>(
+        &self,
+        view: &View,
+        size: usize,
+        items: impl Iterator<Item = (u64, T)>,
+    ) -> Result<Page<T>, Problem> {
+        let (keys, items): (Vec<_>, Vec<_>) = items.take(size).unzip();
+        // An empty page would say that the list ends here.
+        if self.backwards && self.lacks_older && self.after.is_some() && items.is_empty() {
+            return Err(view.archived());
+        }
+        let next = match keys.get(size - 1) {
+            Some(key) if *key < self.known.start => format!("{}.{key}", view.index.start().position),
+            Some(key) => key.to_string(),
+            None if self.backwards => self.known.start.to_string(),
+            None => {
+                self.known.end.checked_sub(1).max(self.after).map_or(BEFORE_ALL.into(), |key| key.to_string())
+            }
+        };
+        Ok(view.page(items, next))
+    }
+}
+
+fn number(view: &View, text: &str) -> Result<u64, Problem> {
+    let malformed = || Fault::Malformed("`after` is not the `next` of a page of this list".into());
+    text.parse().map_err(|_| malformed().at(view.state.position()))
+}
