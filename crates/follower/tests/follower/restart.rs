@@ -59,6 +59,20 @@ async fn damaged_snapshots_are_detected_and_taken_again() {
     eventually(|| site.snapshots("again").into_iter().any(as_the_replicas)).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_that_cannot_be_read_is_kept() {
+    let site = Site::new();
+    site.start_replica();
+    let [.., newest] = take_snapshots(&site, 1).await[..] else { panic!("too few snapshots") };
+    // The system refuses to follow a link to itself, even for root.
+    let path = site.snapshot_path("again", newest);
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let started = Follower::start(&site.federation, site.node("again")).await;
+    assert!(started.is_err_and(|error| error.to_string().contains(&newest.to_string())));
+    assert!(path.is_symlink());
+}
+
 /// Whoever can write to the folder can make a file whose name fits. This one even keeps the signature of a true one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_signer_starts_only_from_a_snapshot_that_it_has_signed() {

@@ -118,6 +118,47 @@ fn rot_in_an_older_journal_leaves_no_hole() {
 }
 
 #[test]
+fn an_index_that_cannot_be_opened_just_now_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    assert!(matches!(Index::open(folder.path()), Err(Error::Unopened(..))), "it is locked");
+    drop(index);
+
+    // The system refuses to follow a link to itself, even for root.
+    let (marker, aside) = (folder.path().join(FOLDER).join("version"), folder.path().join("aside"));
+    fs::rename(&marker, &aside).unwrap();
+    std::os::unix::fs::symlink(&marker, &marker).unwrap();
+    assert!(matches!(Index::open(folder.path()), Err(Error::Unopened(..))));
+    fs::rename(&aside, &marker).unwrap();
+    assert_holds_exactly(&Index::open(folder.path()).unwrap(), BLOCKS);
+}
+
+fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// A power cut can do that to any file that was not synced, and the gateway must come back unaided.
+#[test]
+fn an_index_that_has_lost_any_one_file_or_its_contents_is_still_opened() {
+    let harms: [fn(&Path); 2] = [|file| fs::remove_file(file).unwrap(), |file| fs::write(file, []).unwrap()];
+    for harm in harms {
+        for victim in 0.. {
+            let folder = tempfile::tempdir().unwrap();
+            replay(&mut Index::open(folder.path()).unwrap());
+            let mut files = files_under(folder.path());
+            files.sort();
+            let Some(file) = files.get(victim) else { break };
+            harm(file);
+            let mut index = Index::open(folder.path()).unwrap_or_else(|error| panic!("{file:?}: {error}"));
+            replay(&mut index);
+            assert_holds_exactly(&index, BLOCKS);
+        }
+    }
+}
+
+#[test]
 fn any_one_missing_block_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let mut index = Index::open(folder.path()).unwrap();
