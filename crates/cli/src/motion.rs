@@ -64,7 +64,12 @@ enum Command {
     /// Show what a motion would change, and who has approved it.
     Show { motion: PathBuf },
     /// Check that a motion would work: are the new members, replicas and release ready, and does the reserve cover the sweep?
-    Check { motion: PathBuf },
+    Check {
+        motion: PathBuf,
+        /// Your ledger node. To abandon a deposit, it must not have that deposit.
+        #[arg(long, value_name = "URL", env = "CUSTODY_LEDGER", hide_env_values = true)]
+        ledger: Option<String>,
+    },
     /// On the cold machine: show all that a motion says, and sign it. This uses no network.
     Approve {
         motion: PathBuf,
@@ -238,10 +243,13 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             proposal.check_basis(log.state())?;
             format.print(&Review::of(log.state(), &proposal.motion))
         }
-        Command::Check { motion } => {
+        Command::Check { motion, ledger } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open(federation).await?);
             proposal.check_basis(log.state())?;
-            let checks = motion::preflight(&log, &proposal.motion).await;
+            let mut checks = motion::preflight(&log, &proposal.motion).await;
+            if let Action::Abandon { txid } = proposal.motion.action {
+                checks.require("deposit", motion::check_lost(log.state(), txid, ledger.as_deref()).await);
+            }
             format.print(&checks)?;
             checks.verdict()
         }

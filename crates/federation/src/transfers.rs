@@ -20,7 +20,7 @@ impl State {
     /// The price of a transfer that can be accepted.
     pub(crate) fn examine_transfer(&self, request: &Request, to: &Key) -> Result<Amount, Rejection> {
         let opens = self.accounts.balance(to).is_none();
-        if *to == request.account || opens && to.point().is_none() {
+        if *to == request.account || to.point().is_none() {
             return Err(Refusal::BadDestination.into());
         }
         if request.amount < if opens { self.params.min_deposit } else { Amount::ONE_SAT } {

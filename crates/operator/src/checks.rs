@@ -33,7 +33,7 @@ impl Checks {
     }
 
     /// Records a check that must pass.
-    pub(crate) fn require(&mut self, subject: &str, found: Result<String>) {
+    pub fn require(&mut self, subject: &str, found: Result<String>) {
         self.ok &= found.is_ok();
         self.record(subject, found, Outcome::Failed);
     }

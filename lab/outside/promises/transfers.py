@@ -49,7 +49,7 @@ def decide(facts, request, position, rate):
     if not (place := facts.place(request, position)):
         return "not on the log", None
     opens = not any(at < place for at, _ in facts.movements.get(payee, []))
-    if payee == account or opens and not is_key(payee):
+    if payee == account or not is_key(payee):
         return "bad_destination", None
     if request["amount"] < (params.min_deposit if opens else 1):
         return "dust", None

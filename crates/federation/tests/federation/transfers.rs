@@ -57,6 +57,16 @@ fn a_bad_transfer_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn a_deposit_to_bytes_that_are_no_key_does_not_let_transfers_follow_it() {
+    let (mut world, nobody) = (World::small(), Key([0; 32]));
+    world.pay(&world.address(0), &[50_000], Some(Memo::Account(nobody)));
+    world.settle();
+    assert_eq!(world.balance(nobody), 50_000);
+    let transfer = world.transfer(nobody, 50_000);
+    assert_eq!(refusal(world.ask(&transfer)), Refusal::BadDestination);
+}
+
+#[test]
 fn young_credit_cannot_be_passed_on() {
     let mut world = World::funded(Params { seasoning_blocks: 3, ..Params::default() }, &[150_000; 40]);
     let ((secret, young), payee) = (world.stranger(), world.account());

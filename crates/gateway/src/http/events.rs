@@ -1,7 +1,7 @@
 //! `/v1/events`. Past and live events come the same way: each client pulls them from the index, a page at a time,
 //! as fast as it reads. So no event is missed at a seam, and a slow client costs one page and slows nobody.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     extract::State,
@@ -26,6 +26,8 @@ use crate::{
 };
 
 const PAGE_BYTES: usize = 64 * 1024;
+/// Only a write shows that a client has gone, and frees its place.
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -58,7 +60,8 @@ pub(super) async fn stream(
     view.check_history_after(after.position)?;
     let reader = Reader { views: gateway.views.subscribe(), after, _place: place };
     let pages = futures::stream::unfold(reader, async |mut reader| Some((reader.next_page().await?, reader)));
-    Ok(Sse::new(pages.flat_map(futures::stream::iter).map(Ok)).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(pages.flat_map(futures::stream::iter).map(Ok))
+        .keep_alive(KeepAlive::new().interval(KEEP_ALIVE)))
 }
 
 struct Reader {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{OutPoint, Txid};
 use federation::governance::{Action, MAX_RELEASES, Objection};
+use federation::vault::Flight;
 use federation::{Card, Committee, Height, Key, State};
 
 const NOT_FOUNDED: &str = "the founding ceremony has not finished";
@@ -78,6 +79,27 @@ pub fn abandon(state: &State, txid: Option<Txid>) -> Result<Action> {
         (None, []) => Err(Objection::NotLost.into()),
         (None, _) => bail!("name one of the lost deposits: {lost:?}"),
     }
+}
+
+/// Fails if this ledger node has the deposit again, in a block or in its mempool. The log learns that only once it settles.
+pub async fn check_lost(state: &State, txid: Txid, ledger: Option<&str>) -> Result<String> {
+    let Some(ledger) = ledger else { bail!("give `--ledger`, to see that it has not come back") };
+    let (ledger, vault) = (chain::Client::new(ledger)?, state.vault());
+    let free = vault.orphaned_coins().map(|(_, coin)| coin.outpoint);
+    let held = state.held_deposits().map(|held| held.deposit.outpoint);
+    let spent = vault.stranded_by(&txid).flat_map(|flight| &flight.planned.inputs).map(|coin| coin.outpoint);
+    let own = free.chain(held).chain(spent).filter(|coin| coin.txid == txid);
+    // If its coins are spent already, the last output of some transaction that descends from it is not.
+    let descendants = vault.stranded_by(&txid).map(|Flight { planned, .. }| {
+        OutPoint::new(planned.txid, (planned.payments.len() + planned.change.len()).saturating_sub(1) as u32)
+    });
+    for coin in own.chain(descendants) {
+        ensure!(
+            ledger.get_tx_out(coin, true).await?.is_none(),
+            "it is back on your ledger node, which has {coin}"
+        );
+    }
+    Ok("your ledger node does not have it".into())
 }
 
 /// The highest settled block that is still on this ledger node's best chain.

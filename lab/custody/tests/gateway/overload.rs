@@ -129,3 +129,16 @@ async fn a_client_that_sends_all_of_an_oversized_body_first_still_gets_its_answe
     assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("too_large"), "{answer}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_closes_its_half_of_the_connection_still_gets_its_answer() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (node, body) = (bank.devnet.node("g1")?, serde_json::to_string(&bank.request(0, 10_000))?);
+    let (mut stream, mut answer) = (TcpStream::connect(node.address(node.ports[0])).await?, String::new());
+    let call = format!("POST /v1/withdrawals HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(call.as_bytes()).await?;
+    stream.shutdown().await?;
+    patiently("the answer", async { Ok(stream.read_to_string(&mut answer).await?) }).await?;
+    assert!(answer.starts_with("HTTP/1.1 "), "it got no answer");
+    Ok(())
+}

@@ -218,3 +218,22 @@ async fn a_leaving_member_is_told_when(bank: &Bank) -> Result<()> {
     assert_eq!(reserves.assets.to_signed()?, reserves.liabilities.to_signed()? + reserves.reserve);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_are_told_of_a_move_that_lacks_its_signers_and_can_watch_the_shortfall() -> Result<()> {
+    let bank = Bank::open(Options { spares: 4, ..Options::quick().with("grace_blocks", 2) }).await?;
+    let script_pubkey = bank.recorder.state().active().context("no key")?.group_key.script();
+    bank.recorder.await_handover(&bank.devnet.rotate(&Rotation::to("s5-s8")?).await?).await?;
+    bank.devnet.kill_together(&["s1", "s2", "s3", "s4"].map(String::from))?;
+    bank.devnet.ledger().pay(&[TxOut { value: Amount::from_sat(5_000_000), script_pubkey }], true).await?;
+    let is_told = |alarm: &Alarm| {
+        alarm.code == "deposits_held" && alarm.message.contains("needs its operators: epoch 0")
+    };
+    eventually("the alarm", async || bank.gateways[0].alarms().await.ok()?.items.into_iter().find(is_told))
+        .await?;
+
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let metrics = http.get(format!("{}/metrics", bank.devnet.manifest().gateways[0])).send().await?;
+    assert!(metrics.text().await?.contains("\nfederation_shortfall_sats 0"));
+    Ok(())
+}

@@ -242,7 +242,7 @@ impl Founders {
         self.vote_after("custody motion show new.motion", voters).await;
     }
 
-    async fn vote_after(&mut self, review: &str, voters: [usize; 3]) {
+    pub async fn vote_after(&mut self, review: &str, voters: [usize; 3]) {
         self.hand_out("new.motion", 0);
         for voter in voters {
             self.approve_after(review, voter).await;

@@ -246,7 +246,15 @@ async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retire
 
     let motion = founders.alice().step("propose-abandon").await;
     assert!(motion.contains(&deposit.txid.to_string()) && motion.contains("strands 1 of"), "{motion}");
-    founders.vote([BOB, CAROL, DAVE]).await;
+    // For a moment the deposit is back in the mempool.
+    founders.sim.mining(0).await.unwrap();
+    let lost = founders.sim.client().get_block(lost_block).await.unwrap().txdata;
+    let lost = lost.iter().find(|transaction| transaction.compute_txid() == deposit.txid).unwrap();
+    founders.sim.client().send_raw_transaction(lost).await.unwrap();
+    founders.alice().assert_fails(step("review-abandon"), "it is back").await;
+    founders.sim.evict(Some(&[deposit.txid])).await.unwrap();
+    founders.sim.mining(200).await.unwrap();
+    founders.vote_after(step("review-abandon"), [BOB, CAROL, DAVE]).await;
     founders.alice().await_json("status", "/deferral", "short").await;
     founders.pay(&founders.alice().step("top-up").await, 100_000_000).await;
     founders.assert_pays().await;
