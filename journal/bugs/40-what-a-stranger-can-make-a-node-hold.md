@@ -12,13 +12,16 @@
 
 **Fix.** For the peer port, it is left to give the engine a listener that keeps room for known addresses, as the client port does. `replica/runtime.rs` is the place.
 
+A gateway's long answers now share 64 MiB until they are read, and those whose clients have been idle longest give way (`gateway/src/http/unread.rs`, with its test).
+In the original case each further connection then cost 64 KiB, where it had cost 339. Each connection still has its own buffers, up to `max_connections`.
+
 The client now decodes no proof with more votes or reports, or longer ones, than a log can hold (`Proof::from_bytes`). For the long sheet, it is left to forget at most 10,000 accepted marks a block,
 and to close a full sheet early. That changes the sheets' format, so it must come before any release.
 
 **Tests.** `a_proof_with_more_than_a_log_can_hold_is_turned_down_before_it_fills_the_memory`, which we did not run on the old code. In the original case the two false proofs now cost 0.3 s each, where one took 14 s,
 and the command peaked at 275 and 404 MiB, since it still reads an answer of up to 64 MiB in hex. For the open parts, see below.
 
-**Cost.** None so far.
+**Cost.** While others hold that budget, a client that stalls in the middle of a long answer loses it, and must ask again.
 
 **Still open.** A stranger who can reach the replicas' peer ports can keep them from linking up again after a restart, so keep those ports private
 (`known_bug_40_idle_connections_from_one_stranger_leave_room_for_the_replicas`).
