@@ -367,3 +367,8 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `d894cfd` | The same, `amnesia`, seed 103 | The log **forked** (bug 1), nodes exited, and nothing settled at the end. That **broke** 20 promises: U1, B2 to B4, B6, B11, B13, A11, A13, A16, M4, M8, M17, H1, H5, H6, L5, R1, R2 and R8. Some of those checks only lacked a final history. We did not trace each |
 | `d894cfd` | The same, `calm` for 40 s, seed 104, with `--tamper` | Nothing was broken, and each of the 63 checks noticed its falsification. L3 had no evidence |
 | `18886da`, with [stricter checkers](bugs/48-checkers-that-excuse-bugs.md) | CI's 3,400 simulator seeds but for the sieges of 64, and its chaos seeds but for the four at full size | All passed at the first try, and chaos refused no request |
+| `dfcc567` | The check of promises, `storm`, seed 105, on a debug build | U1 held. It **broke** M14: requests were refused as `insufficient_liquidity` while sweeps were in flight (bug 41). It also **broke** R2, by our own mistake: the shell that had started the run ended while a gateway was paused, and that gateway got SIGHUP. A stopped `sleep` dies in the same way |
+| `dfcc567` | `lab/gateway-checks`, with its mended and stricter checks | It passed |
+| `270e45e` | The check of promises, `storm`, seed 106, on a debug build | **Broke** B14 (1 of 5 activations; bug 9) and M9: 18 late deposits could not be released. The two that we traced had moves at 2 sat/vB and no child, with fees at 7 (bug 13) |
+| `270e45e` | The same, `amnesia`, seed 107 | Nothing was broken. The log stood still for at most 20 s |
+| `270e45e` | The fuzz target `state_machine`, for 2,758 inputs | Nothing failed |

@@ -34,7 +34,7 @@ Each of the others has to go with the fix of its bug, whose own file says how fa
 | The simulator lowers fees for an orphan that can get no child | 17 |
 | The history checker holds a balance only against its own position. Only `lab/promises` judges whether it is stale | 18 |
 
-**Tests.** `a_true_history_passes_and_each_lie_about_it_is_caught` has two new lies, each told after a halt that undid nothing. `a_run_fails_unless_most_of_its_requests_are_accepted` is new. Against a stand-in server whose second answer breaks its schema, the old fuzzer passed and the new one fails. [The runs](../verification.md#reviews-and-runs) with the stricter checkers are in the journal.
+**Tests.** `a_true_history_passes_and_each_lie_about_it_is_caught` has two new lies, each told after a halt that undid nothing. We did not run them against the old checker. `a_run_fails_unless_most_of_its_requests_are_accepted` is new. Against a stand-in server whose second answer breaks its schema, the old fuzzer passed and the new one fails. [The runs](../verification.md#reviews-and-runs) with the stricter checkers are in the journal.
 
 **Cost.** None to the system.
 
