@@ -8,7 +8,7 @@
 
 **Fix.** The activation now only announces a height (`federation/src/grace.rs`). Each report says how many epochs its author had seen when it *asked* for its tip, so neither a report nor an answer from before the activation passes for a later one. Each member's first such tip counts, and the window is raised to start at the highest that more than n − t members have reached. Liars alone cannot raise that, and cannot hold it down while that many others see the ledger. Only such reports vote on blocks, so nothing above the window settles before t members have spoken, and the height is final once it has settled. The activation waits for no report, so `Succession` is as it was.
 
-**Tests.** `grace.rs` in the state machine's tests, and the signer's `a_tip_that_was_asked_for_before_an_activation_does_not_start_its_grace_window`. The three original cases were run again on real processes. In each the announced height was still below the tip at the activation (41 at 58, for example), and the deposit was credited.
+**Tests.** `grace.rs` in the state machine's tests, and the signer's `a_tip_that_was_asked_for_before_an_activation_does_not_start_its_grace_window`. With the raise switched off, all seven of the former fail. The three original cases were run again on real processes. In each the announced height was still below the tip at the activation (41 at 58, for example), and the deposit was credited.
 
 **Cost.** A report has one more number, and there is a new event, `grace_extended`. `last_grace_height` can rise while an epoch's state is `grace`. After an activation, settlement waits for each signer's open question about the tip to end, which takes until the next block or 3 s at most. That was not measured. Where blocks come faster than that, most windows are therefore extended by one block. A member that returns during the window gives a late tip, and with n − t others that are late or lie it lengthens the window, once for each such member.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `federation/src/retirement.rs`. An epoch retires only once its last spend has seasoned, and a spend that is undone seasons afresh. It also waits for each credited deposit that is an orphan, until that returns or is abandoned, and `retirement_stalled` names it. Moves and held deposits do not count, so a stranger cannot put a retirement off. Money can still reach a retired key, if an abandoned deposit returns or a reorganisation goes deeper than the seasoning. It is then `frozen` in `/v1/reserves`, raises `coins_frozen`, and counts toward the shortfall, so that new requests are deferred if the reserve does not cover it.
 
-**Tests.** `retirement.rs` in the state machine's tests: `an_epoch_retires_in_the_block_in_which_its_last_spend_has_seasoned`, `a_spend_that_a_rewind_has_undone_seasons_afresh`, `an_epoch_does_not_retire_without_a_credited_deposit_that_is_only_late_in_coming_back` and `an_abandoned_deposit_that_returns_to_a_retired_key_covers_nothing_until_it_is_swept`. Both original cases were run again on real processes. `may-leave` said no while the sweep was seasoning, the epoch waited for the 50 BTC, and each run ended with more free under the active key than was owed.
+**Tests.** `retirement.rs` in the state machine's tests: `an_epoch_retires_in_the_block_in_which_its_last_spend_has_seasoned`, `a_spend_that_a_rewind_has_undone_seasons_afresh`, `an_epoch_does_not_retire_without_a_credited_deposit_that_is_only_late_in_coming_back` and `an_abandoned_deposit_that_returns_to_a_retired_key_covers_nothing_until_it_is_swept`. All four fail with the new waits and needs switched off. Both original cases were run again on real processes. `may-leave` said no while the sweep was seasoning, the epoch waited for the 50 BTC, and each run ended with more free under the active key than was owed.
 
 **Cost.** A handover takes up to `seasoning_blocks` longer, which is about 11 hours on Bitcoin with the recommended 64. A credited deposit that never returns now takes a vote before its epoch can retire. The state and `/v1/reserves` have new fields.
 

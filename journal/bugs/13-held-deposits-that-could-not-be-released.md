@@ -8,7 +8,7 @@
 
 **Fix.** `may-leave` now says "for good" only once a retired key has no need left (`needs_of_retired_keys` in `federation/src/retirement.rs`), and names up to five. The needs are held deposits that are worth moving, transactions from or to the key, coins under it, orphans that may return to it, and a last spend that has not seasoned or that a halt may undo. `deposits_held` names them too. The retirement itself still waits for no held deposit, not even a coinbase, since a move is paid only from what the reserve can spare. So a stranger who keeps paying the old address prolongs only the advice. A release now asks whether a coin of the deposit's own transaction or move is under a retired key. The move's child is a matter of the planner's bids, and is not mended here.
 
-**Tests.** In the state machine, `operators_stay_for_a_held_deposit_that_is_worth_moving_until_its_move_has_seasoned`, `a_coinbase_that_paid_the_active_address_is_not_left_under_a_retired_key` and `a_move_that_reaches_a_retired_key_keeps_only_its_own_deposits_from_being_released`. On real processes, `operators_of_a_retired_key_are_told_to_stay_until_a_late_deposit_has_moved`. The original case of the late 5 BTC was run again, changed only to read the last grace height afresh. The operators were kept, and the deposit was released.
+**Tests.** In the state machine, `operators_stay_for_a_held_deposit_that_is_worth_moving_until_its_move_has_seasoned`, `a_coinbase_that_paid_the_active_address_is_not_left_under_a_retired_key` and `a_move_that_reaches_a_retired_key_keeps_only_its_own_deposits_from_being_released`. All three fail with the needs switched off. On real processes, `operators_of_a_retired_key_are_told_to_stay_until_a_late_deposit_has_moved`. The original case of the late 5 BTC was run again, changed only to read the last grace height afresh. The operators were kept, and the deposit was released.
 
 **Cost.** A late deposit keeps the old operators for up to twice `seasoning_blocks` more, and a coinbase for 100 blocks and `seasoning_blocks`. Anyone can bring that about with a payment of about 1,200 sat while fees are at their lowest.
 
