@@ -10,7 +10,7 @@
 
 The genesis file alone cannot suffice against liars only. Take a moment at which the old committee served, and let its keys continue that history differently: to a client that has seen nothing since genesis, the two histories are alike in every respect. A limit on a committee's age does not help, as its custodians can backdate a chain of invented successors. What is left to try is a recent anchor: the client saves the newest committee that it has seen proven, and accepts only that one and its successors.
 
-**Tests.** `a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_genesis_file` now ends with two proofs that pass and differ. We did not run that step on the old code, where the quicker gateway won. `a_liar_cannot_wait_for_an_honest_gateway_to_miss_a_round` covers a hole in our first fix, which forgot a contradiction at the next round. In the original case, run before reports got their field `unable`, no forgery is believed beside the honest gateway; with no honest gateway the thief's address is still shown.
+**Tests.** `a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_genesis_file` now ends with two proofs that pass and differ. We did not run that step on the old code, where the quicker gateway won. `a_liar_cannot_wait_for_an_honest_gateway_to_miss_a_round` covers a hole in our first fix, which forgot a contradiction at the next round. In the original case, with its forged reports brought up to date, no forgery is believed beside the honest gateway; with no honest gateway the thief's address is still shown.
 
 **Cost.** A forger can leave a depositor without an answer. So can any liar, for `--max-age` after a handover, by repeating the last proof of the old address.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A release counts only if the node may execute it. A peer address fails if it is that of another replica that is running; one that is dead may hand its address on. The cold machine and `motion show` print the basis, and `motion show` and `motion check` refuse a file whose basis is not this log's. Left to try: a spare signs a challenge on its peer port, and a node runs the next release's `--version` once for each change of that file.
 
-**Tests.** `a_release_that_cannot_be_executed_is_not_installed`, and new steps in `a_stale_swapped_or_foreign_motion_is_refused` and `one_vote_replaces_an_operator_and_its_replica_and_another_changes_the_fee`. In the original cases, the check now fails for the four peer addresses and for the swapped file, and the cold machine prints the other basis. We did not run the new tests on the old code.
+**Tests.** `a_release_that_cannot_be_executed_is_not_installed`, and new steps in `a_stale_swapped_or_foreign_motion_is_refused` and `one_vote_replaces_an_operator_and_its_replica_and_another_changes_the_fee`. The last two fail on the old binary; the first was not run on the old code. In the original cases, the check now fails for the release, for the four peer addresses and for the swapped file, and the cold machine prints the other basis.
 
 **Cost.** Custodians have one more line to compare. `--id` does not compare it for them.
 
