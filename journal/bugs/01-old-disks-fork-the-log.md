@@ -12,12 +12,13 @@ has shown it. A testimony comes from the engine's journal, so it covers a block 
 [The bulletin](../../docs/bulletin.md#old-and-empty-disks) states the promise. `/readyz`, `status`, the alarm `replicas_waiting` and the alert CustodyReplicaWaits show the wait.
 
 **Tests.** All of `bulletin/tests/bulletin/witnesses.rs`, `a_volume_with_a_dead_replica_opens_and_outlives_one_restart_but_waits_after_two`, and
-`replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an_operator_overrides`. In the four original cases the log now waits, and then keeps the withdrawal.
+`replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an_operator_overrides`. We switched off the wait, the reading of the journal, the gate on old votes and the readers' certificates in turn, and a test failed each time.
+In the four original cases the log now waits, and then keeps the withdrawal. The check of the promises, with its profile `amnesia` and seed 4102, found no fork.
 
 **Cost.** At a founding, and once fewer than `f + 1` replicas have kept running, the log waits for the last one or for an override, so a liar's silence then stops it. After a power cut everywhere, replicas always wait three view timeouts.
 The wire has three new frames. Each vote is decoded twice, which is unmeasured.
 
-**What failed.** A first rule went by the replicas' heads alone. It lost the last block in 11 of 50 runs, because a head shows no votes. Seven tests assumed that three of four replicas start alone. Five of them found a log with three, and one
+**What failed.** A first rule went by the replicas' heads alone. It lost the last block in 11 of 50 runs, because a head shows no votes. Our first test of that case passed without the fix, so it now delays the third voter's links. Seven tests assumed that three of four replicas start alone. Five of them found a log with three, and one
 restarts three: these now use the override, and keep all their faults and assertions. In `every_append_is_where_its_writer_says…` the spares now run for 3 s before one of them dies.
 
 Two forks remain, and no rule of the replicas can prevent them. If every voter of a block loses it, all four disks are exactly as after an earlier power cut, from which the log must go on. If a liar denies the block and the

@@ -35,7 +35,7 @@ where
 /// The way to one or more addresses.
 #[derive(Clone)]
 pub struct Route {
-    one_way: Duration,
+    one_way: Arc<Mutex<Duration>>,
     is_cut: watch::Sender<bool>,
     hang_ups: watch::Sender<()>,
     /// All connections share the link, in both directions.
@@ -46,8 +46,10 @@ pub struct Route {
 
 impl Route {
     pub fn new(round_trip_ms: u64) -> Self {
-        let (one_way, link) =
-            (Duration::from_millis(round_trip_ms) / 2, Arc::new(Mutex::new((Instant::now(), 0))));
+        let (one_way, link) = (
+            Arc::new(Mutex::new(Duration::from_millis(round_trip_ms) / 2)),
+            Arc::new(Mutex::new((Instant::now(), 0))),
+        );
         Self {
             one_way,
             is_cut: watch::Sender::new(false),
@@ -59,6 +61,10 @@ impl Route {
 
     pub fn thin(bytes_per_s: u32) -> Self {
         Self { bytes_per_s, ..Self::new(0) }
+    }
+
+    pub fn set_round_trip(&self, round_trip_ms: u64) {
+        *self.one_way.lock().unwrap() = Duration::from_millis(round_trip_ms) / 2;
     }
 
     pub fn carried_bytes(&self) -> usize {
@@ -114,7 +120,8 @@ impl Route {
             let mut buffer = vec![0; (self.bytes_per_s as usize / 200).min(64 << 10)];
             while let length @ 1.. = from.read(&mut buffer).await? {
                 self.cross(length).await;
-                let _ = sender.send((Instant::now() + self.one_way, buffer[..length].to_vec())).await;
+                let due = Instant::now() + *self.one_way.lock().unwrap();
+                let _ = sender.send((due, buffer[..length].to_vec())).await;
             }
             Ok(())
         };
