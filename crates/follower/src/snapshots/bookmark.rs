@@ -7,7 +7,7 @@
 use std::{fs, sync::Arc};
 
 use bulletin::Reader;
-use federation::{Checkpoint, Key, Position, State, endorsement::Endorsement};
+use federation::{Checkpoint, Key, Position, RULES, State, endorsement::Endorsement, state::BadSnapshot};
 
 use super::{Snapshot, Store, blocking, source::Source};
 use crate::{Error, Federation, genesis::patiently};
@@ -29,21 +29,27 @@ impl Federation {
     }
 
     /// The newest bookmark whose position is `wanted`. One that cannot be used costs only time, and is left where it is.
+    /// One of a later release is an error, so that a node hands over to that.
     pub(super) fn open_bookmark(
         &self,
         wanted: impl Fn(Position) -> bool,
         opening: &State,
     ) -> Result<Option<Snapshot>, Error> {
         let store = Store::at(self.beside_genesis(FOLDER));
-        let open = |checkpoint: Checkpoint| {
-            let snapshot =
-                Snapshot::decode(checkpoint, &fs::read(store.path(checkpoint)).unwrap_or_default(), opening);
-            if snapshot.is_none() {
-                tracing::warn!(%checkpoint, "a bookmark is unreadable, or is of another federation or release");
+        for checkpoint in self.bookmarks()?.into_iter().filter(|checkpoint| wanted(checkpoint.position)) {
+            match Snapshot::try_decode(
+                checkpoint,
+                &fs::read(store.path(checkpoint)).unwrap_or_default(),
+                opening,
+            ) {
+                Ok(snapshot) => return Ok(Some(snapshot)),
+                Err(BadSnapshot::Rules(later)) if later.0.0 > RULES.0 => return Err(later.into()),
+                Err(_) => {
+                    tracing::warn!(%checkpoint, "a bookmark is unreadable, or is of another federation or an earlier release")
+                }
             }
-            snapshot
-        };
-        Ok(self.bookmarks()?.into_iter().filter(|checkpoint| wanted(checkpoint.position)).find_map(open))
+        }
+        Ok(None)
     }
 
     /// Adds a bookmark: the newest snapshot at `url` that a threshold of `group_key`'s holders has signed. The caller

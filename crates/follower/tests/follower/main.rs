@@ -15,5 +15,6 @@ mod late_answers;
 mod member;
 mod restart;
 mod site;
+mod upgrades;
 mod volumes;
 mod wiped;

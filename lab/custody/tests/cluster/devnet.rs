@@ -259,3 +259,23 @@ async fn amend_replaces_every_replica_and_a_later_command_still_finds_the_log() 
     assert_eq!(state.params().withdrawal_fee.to_sat(), 700);
     Ok(())
 }
+
+#[test]
+fn two_releases_do_not_hand_over_to_each_other_for_ever() -> Result<()> {
+    let devnet = Devnet::scratch(CUSTODY, &Options::quick())?;
+    let (earlier, mut charter) =
+        (federation::Rules(federation::RULES.0 - 1), devnet.federation().genesis.charter.clone());
+    charter.rules = earlier;
+    fs::write(devnet.dir().join("earlier.toml"), charter.to_toml())?;
+    // The earlier release hands straight back, up to five times.
+    let script = devnet.dir().join("script");
+    fs::write(
+        &script,
+        format!("#!/bin/sh\n[ \"$TURNS\" != xxxxx ] || exit 9\nTURNS=x$TURNS exec '{CUSTODY}' \"$@\"\n"),
+    )?;
+    // A file cannot be run while a child of another test still holds it open for writing, so another process makes it.
+    run(Command::new("install").arg(script).arg(devnet.dir().join(earlier.release())), 0);
+    let audit = run(devnet.custody(&["audit", "--genesis", "earlier.toml"]).env("PATH", devnet.dir()), 1);
+    assert!(String::from_utf8(audit.stderr)?.contains("keep handing over to each other"));
+    Ok(())
+}

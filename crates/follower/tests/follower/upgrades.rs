@@ -1,0 +1,84 @@
+//! Where a node or a command starts after a change of rules.
+
+use std::{fs, path::Path, time::Duration};
+
+use federation::{Amendment, Checkpoint, Params, Position, RULES, Rules, State, Timestamp, genesis::Charter};
+use follower::{Error, Federation, Follower, Options, snapshots::Snapshot};
+use sha2::{Digest, Sha256};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    member::Member,
+    site::{Site, eventually, patiently, until},
+};
+
+/// Saves a state as the release with these rules would. Its first byte is their version.
+fn save(folder: &Path, state: &State, rules: Rules) {
+    let (checkpoint, mut bytes) = Snapshot { state: state.clone().into(), hash: [0; 32] }.encode();
+    bytes[0] = rules.0.try_into().unwrap();
+    let checkpoint = Checkpoint { digest: federation::Digest(Sha256::digest(&bytes).into()), ..checkpoint };
+    fs::create_dir_all(folder).unwrap();
+    fs::write(folder.join(checkpoint.to_string()), bytes).unwrap();
+}
+
+/// A node has a snapshot from before an upgrade, and there is a bookmark from after it.
+async fn start_after_an_upgrade(from: Rules) -> Result<Follower, Error> {
+    let site = Site::new();
+    let charter = Charter { rules: from, ..site.federation.genesis.charter.clone() };
+    fs::write(site.path("genesis.toml"), charter.to_toml()).unwrap();
+    let federation = Federation::load(site.path("genesis.toml")).unwrap();
+    let mut state = federation.opening_state().unwrap();
+    state.apply(&[1; 32], Timestamp(1), []);
+    save(&site.path("node/snapshots"), &state, from);
+    state.apply(&[2; 32], Timestamp(2), []);
+    let state = state.amended(&Amendment { rules: from.next(), ..state.amendment() });
+    save(&site.path("bookmarks"), &state, from.next());
+    patiently(Follower::start(&federation, site.node("node"))).await
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_through_an_upgrade_finds_its_bookmark_under_either_release() {
+    let as_the_new = start_after_an_upgrade(Rules(RULES.0 - 1)).await;
+    assert_eq!(as_the_new.unwrap().state().position(), Position(2));
+    let as_the_old = start_after_an_upgrade(RULES).await;
+    assert!(matches!(as_the_old, Err(Error::Rules(other)) if other.0 == RULES.next()));
+}
+
+/// So it is with a gateway that has lost its index.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_snapshot_for_the_next_release_is_kept_although_there_are_later_ones() {
+    let site = Site::new();
+    let _replica = site.corrupt_replica("b1");
+    site.make_key(&site.founder).await;
+    let end = site.amend(|it| it.rules = RULES.next()).await;
+    let options = Options { no_later_than: Some(Position(0)), ..site.node("gateway") };
+    let mut later = State::clone(&end);
+    for _ in 0..3 {
+        later.apply(&[1; 32], later.now(), []);
+        save(&site.path("gateway/snapshots"), &later, RULES.next());
+    }
+    let stopped = until(&mut Follower::start(&site.afresh(), options).await.unwrap(), |_| false).await;
+    assert!(matches!(stopped, Err(Error::Rules(_))));
+    assert!(site.snapshots("gateway").iter().any(|it| it.position == end.position()));
+}
+
+/// After an upgrade `pause` needs a bookmark, and only the active key can vouch for one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the new key has signed no snapshot")]
+async fn known_bug_37_a_bookmark_can_be_made_soon_after_a_rotation() {
+    let (site, heir) =
+        (Site::with(Params { phase_deadline_ms: 90_000, ..Params::default() }), Member::new("heir"));
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    site.start_member("founder", &site.founder).await;
+    site.start_member("heir", &heir).await;
+    site.amend(|_| ()).await;
+    eventually(|| !site.snapshots("b1").is_empty()).await;
+    let key = site.hand_over(&heir).await.active().unwrap().group_key;
+    let bookmark = async {
+        while site.afresh().add_bookmark(&site.replica_url(), key).await.is_err() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    assert!(timeout(Duration::from_secs(5), bookmark).await.is_ok(), "the new key has signed no snapshot");
+}
