@@ -11,7 +11,6 @@ use federation::{
     settlement::Memo,
 };
 use follower::audit::Auditor;
-use threshold::Secret;
 
 use crate::{member::Member, site::Site};
 
@@ -29,14 +28,18 @@ impl Log {
             min_deposit: Amount::from_sat(40_000),
             ..Params::default()
         });
+        let mut log = Self::found(site);
+        log.append(vec![log.transfer(Memo::Account(log.payee).script())]);
+        log
+    }
+
+    fn found(site: Site) -> Self {
         let auditor = Auditor::new(site.federation.opening_state().unwrap());
-        let mut log =
-            Self { site, auditor, payee: Secret::generate(&mut rand::thread_rng()).public().into() };
+        let mut log = Self { payee: site.founder.identity.public().into(), site, auditor };
         log.append(Vec::new());
         while log.auditor.state().running_ceremony().is_some() {
             log.append(log.next_phase(&log.site.founder));
         }
-        log.append(vec![log.transfer(Memo::Account(log.payee).script())]);
         log
     }
 
@@ -97,4 +100,16 @@ async fn a_request_passes_in_the_block_of_an_activation_just_after_the_least_fee
         log.append(entries);
     }
     log.assert_passes_with(2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the request counts on both logs")]
+async fn known_bug_47_a_request_counts_on_one_log_only_if_a_genesis_file_is_started_twice() {
+    let mut first = Log::new();
+    let request = first.transfer(Memo::Account(first.payee).script());
+    first.append(vec![request.clone()]);
+    first.assert_passes_with(2);
+    let mut second = Log::found(first.site);
+    second.append(vec![request]);
+    assert!(second.auditor.counts().transfers == 0, "the request counts on both logs");
 }

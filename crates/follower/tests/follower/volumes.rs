@@ -12,7 +12,7 @@ use follower::{Federation, Follower, LINGER, MIRRORS, Options, Reader, replica::
 use keys::{KeyFile, ReplicaKey};
 use tokio::{
     task::{AbortHandle, JoinSet},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::site::{Site, eventually, patiently, until};
@@ -41,6 +41,11 @@ impl Spare {
         stop(&self.running, &self.card).await;
     }
 
+    fn info(&self) -> bulletin::ReplicaInfo {
+        let Replica { name, key, peer_address, client_address } = self.card.clone();
+        bulletin::ReplicaInfo { name, key, peer_address, client_address }
+    }
+
     async fn is_ready(&self) -> bool {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let answer = http.get(format!("http://{}/readyz", self.ports.address(2))).send().await;
@@ -58,8 +63,7 @@ impl Spare {
 
     /// Waits until it says that it keeps the volumes from this one on.
     async fn await_first_kept(&self, site: &Site, first: u64) {
-        let cluster = site.federation.cluster();
-        let info = cluster.replicas.iter().find(|it| it.name == self.card.name).unwrap();
+        let (cluster, info) = (site.federation.cluster(), &self.info());
         patiently(async {
             while Holdings::of(&cluster, info).await.is_none_or(|it| it.first_kept != first) {
                 sleep(Duration::from_millis(20)).await;
@@ -324,4 +328,51 @@ async fn former_replicas_that_certify_another_past_stop_no_new_replica() {
     let index = bulletin::Config::new(site.path("b3/bulletin")).log_folder(1).join("index");
     eventually(|| b3.running.is_finished() || index.metadata().is_ok_and(|it| it.len() / 8 >= blocks)).await;
     assert!(!b3.running.is_finished());
+}
+
+/// A new replica has copied all of volume 0 from the founder's key, which has made another. Gives the true first block too.
+async fn with_a_false_copy() -> (Site, Spare, bulletin::Hash) {
+    let (site, b2, state) = after_the_founder().await;
+    let first = patiently(bulletin::block_at(site.federation.cluster_of(&site.federation.volumes()[0]), 1))
+        .await
+        .unwrap();
+    eventually(|| site.snapshots("b2").iter().any(|it| it.position >= state.position())).await;
+    let bookmark = *site.snapshots("b2").last().unwrap();
+    fs::create_dir(site.path("bookmarks")).unwrap();
+    fs::copy(site.snapshot_path("b2", bookmark), site.path(&format!("bookmarks/{bookmark}"))).unwrap();
+    // The honest replica lets go of volume 0 for now, so that the forger is the only one to answer.
+    fs::write(site.path("b2/first-volume"), "1").unwrap();
+    b2.await_first_kept(&site, 1).await;
+    let _forger = start_another_past(&site).await;
+    let b3 = Spare::start(&site, "b3");
+    b3.has_copied(&site, &state).await;
+    // By now it also has a certificate for the last block, and has said what it holds.
+    sleep(Duration::from_secs(1)).await;
+    (site, b3, first.hash)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_copy_of_a_volume_does_not_count_as_a_copy() {
+    let (site, b3, _) = with_a_false_copy().await;
+    assert_eq!(Holdings::of(&site.federation.cluster(), &b3.info()).await, Some(Holdings::default()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it serves a false copy")]
+async fn known_bug_47_a_new_replica_serves_no_false_copy_of_a_volume() {
+    let (site, b3, first) = with_a_false_copy().await;
+    let past = site.federation.cluster_of(&site.federation.volumes()[0]);
+    let from_b3 = Cluster { mirrors: vec![b3.card.client_address.clone()], ..past };
+    let served = timeout(Duration::from_secs(30), bulletin::block_at(from_b3, 1)).await;
+    assert!(!served.is_ok_and(|block| block.unwrap().hash != first), "it serves a false copy");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the past passes for the present")]
+async fn known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present() {
+    let (site, b2, _) = after_the_founder().await;
+    b2.stop().await;
+    let _forger = start_another_past(&site).await;
+    let state = patiently(site.afresh().current_state()).await;
+    assert!(!state.is_ok_and(|state| state.volume().number == 0), "the past passes for the present");
 }
