@@ -162,7 +162,7 @@ A finding that shaped a decision is told in full in the entry that its row links
 | Review of volumes | An audit that went on from its last run took an export of another branch, if it started at exactly the next block | That block's parent must be the one that was audited |
 | The gateway's tests, at a load average of 90 | Withdrawals were refused as `reserve_low` while that alarm stayed off. It left out the recipient's output and any second coin, so its test **failed** or passed by what the last payout happened to leave | The alarm tries out the least withdrawal |
 | Reading the change of volume at `3b9c949` | One lying replica could hold each change up for 4.5 s, and with a wiped replica beside it could stall one for good | [Both are mended](36-volumes.md#two-wrong-guesses) (`ab119e6`, `d4eac04`) |
-| Attack on volumes | Former replicas that certified another past stopped each new replica that copied their volume, even one with a bookmark | It gives up that copy, and goes on (`0b4543c`). **Left:** a copy is not compared with the block that its volume ended with, so it can be false |
+| Attack on volumes | Former replicas that certified another past stopped each new replica that copied their volume, even one with a bookmark | It gives up that copy, and goes on (`0b4543c`). A finished copy is now compared with the block that its volume ended with. **Left:** a false one is still served ([bug 47](bugs/47-former-replicas-keys.md)) |
 | | Former replicas that said they were live kept a reader from ever asking its mirror, and so in the past. That takes only f + 1 keys | Each mirror is asked once (`0b4543c`). **Left:** until it answers, the past can pass for the present |
 | | Whoever had the founders' addresses could turn every new node and command away as foreign, in spite of a mirror | A mirror that has the log overrules them (`0b4543c`) |
 | | With an anchor from before an upgrade and a snapshot from after it, each release would hand over to the other for ever | An anchor is checked under any rules (`0b4543c`) |

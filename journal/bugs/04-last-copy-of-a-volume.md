@@ -12,6 +12,7 @@ A replica is ready once it has each volume, or f + 1 others have pruned it, or a
 pruned each volume up to its last. Silence counts for nothing.
 
 **Tests.** `a_new_disk_is_not_ready_and_prunes_nothing_while_the_only_copy_is_out_of_reach`, `a_removed_replica_may_not_leave_with_the_last_copy_of_a_volume`, and the two in `copies.rs`.
+With the fix switched off, the first failed and the second waited in vain. On the original case each of the four rebuilt replicas was ready after about 39 s, with both volumes, and the audit passed; with `prune` in between too.
 
 **Cost.** A rebuilt replica votes as early as before, but is ready only when its copy is done. If a volume was pruned by at most f of today's replicas, one silent or lying replica keeps a new one unready until it is pruned there with the archive in reach.
 The health request of the wire protocol has a challenge, and its answer a signature. `/v1/replicas` has a list `leaving`. After the first amendment, a gateway makes one more call a second to each replica, whose cost is unmeasured.

@@ -12,6 +12,7 @@ that it could not check. `--from` leaves out volumes that others keep. `export` 
 
 **Tests.** `archive_and_export_fail_on_a_file_that_is_cut_short_and_later_volumes_are_still_saved`, `a_volume_that_is_pruned_and_missing_keeps_no_later_one_from_the_archive` and
 `archive_and_export_fail_when_no_replica_can_say_where_the_log_ends`. The sync has no test in CI, since a power cut needs root.
+Each failed with its check switched off. The four original cases pass, the power cut and the upgrade among them.
 
 **Cost.** Each run of `archive` reads the whole archive from `--from` on, and waits 20 s for each volume that is nowhere to be had. It exits with 1 while the log stands still. After an upgrade it needs a bookmark, so the runbook makes that first.
 

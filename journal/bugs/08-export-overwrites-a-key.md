@@ -10,6 +10,7 @@
 We read every other write in `crates/`. Keys, cards, motions, approvals, configurations, genesis files and saved requests never replace a file. `--progress` refuses a file that is not an audit's, and a bookmark's name is its checksum.
 
 **Tests.** `an_export_and_an_audit_replace_no_file_but_their_own_kind`.
+It failed with the check switched off. The original case now keeps its key.
 
 **Cost.** A command that is killed leaves its folder of drafts behind.
 

@@ -10,6 +10,7 @@
 that was made. The members' own word on the tip is not used. With `--ledger`, a shortfall fails the audit, and so does a halt, during which the shortfall is unknown.
 
 **Tests.** `an_audit_of_the_live_log_or_of_an_export_names_change_that_is_stolen_before_it_settles` and `an_audit_fails_if_every_coin_is_there_and_they_do_not_cover_the_balances`.
+Both failed with their check switched off. On the original cases the audit now fails for each theft and for the shortfall.
 
 **Cost.** An export of a busy federation needs `--as-of` to pass with `--ledger`, and the failure says so. The unsettled blocks are read whenever anything is in flight. Without `--ledger`, a shortfall is still only printed, since
 that audit judges the log and not the money.

@@ -12,6 +12,7 @@ two releases in 30 s, and never came back. (c) A replica that was down through a
 Left to try for (a): make a snapshot due at each activation, which changes the rules and puts a snapshot into every handover. Also let `pause` start, read-only, from its signer's own snapshot, so that it needs no bookmark at all.
 
 **Tests.** `the_snapshot_for_the_next_release_is_kept_although_there_are_later_ones`, `two_releases_do_not_hand_over_to_each_other_for_ever` and `a_node_that_was_down_through_an_upgrade_finds_its_bookmark_under_either_release`.
+Each failed with its fix switched off. The original case of (b) passes, with two hand-overs. So does that of (c), once the three running replicas were told to vote without the fourth, for which they waited after the upgrade.
 
 **Cost.** A node may keep one more snapshot. A command of the old release fails beside a bookmark of the new one, and names the release that it takes.
 

@@ -11,7 +11,7 @@ for the present. And a request counts on both logs of a genesis file that was st
 Left to try: serve no finished volume before that comparison, and on a mismatch delete the copy and take it again from today's replicas only. The second attack needs a recent anchor from outside, which a bookmark is. The third needs requests
 that name a block of their log, which changes what every client signs.
 
-**Tests.** `a_false_copy_of_a_volume_does_not_count_as_a_copy`, and the three below.
+**Tests.** `a_false_copy_of_a_volume_does_not_count_as_a_copy`, which failed with the comparison switched off, and the three below.
 
 **Cost.** One more read of the disk for each finished volume at a start.
 
