@@ -13,7 +13,7 @@
 **Fix.** For the peer port, it is left to give the engine a listener that keeps room for known addresses, as the client port does. `replica/runtime.rs` is the place.
 
 A gateway's long answers now share 64 MiB until they are read, and those whose clients have been idle longest give way (`gateway/src/http/unread.rs`, with its test).
-In the original case each further connection then cost 64 KiB, where it had cost 339. Each connection still has its own buffers, up to `max_connections`.
+In two runs of the original case the gateway then reached 217 and 271 MiB, and each of the last 750 connections cost 3 and 76 KiB, where it had cost 339. Each connection still has its own buffers, up to `max_connections`.
 
 The client now decodes no proof with more votes or reports, or longer ones, than a log can hold (`Proof::from_bytes`). For the long sheet, it is left to forget at most 10,000 accepted marks a block,
 and to close a full sheet early. That changes the sheets' format, so it must come before any release.
