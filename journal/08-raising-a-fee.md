@@ -27,7 +27,8 @@ Each row is one run, and has a test in `federation/tests/federation/costs.rs` th
 - **A payout carries the money for its own children.** It always has two change outputs, and each can pay for a child at `max_fee_rate`. A request is
   accepted only with coins for that, so no amount is special. This also ended the shredding: a batch with poor change used to be closed in favour of another key.
 - **The first child comes at once and is cheap. The last comes late and pays the maximum.** The first bids three quarters above the market. The last
-  also pays for 1,000 vB more, which evicts any child of a recipient, and waits as long as `fee_patience_blocks` allows.
+  also pays for 1,000 vB more, which evicts any child of a recipient, and waits as long as `fee_patience_blocks` allows. Since [bug 10](bugs/10-rises-in-fees-overdraw-the-reserve.md) the first
+  pays the market for those 1,000 vB too, and sweeps have three bids. The figures below are from before that.
 - **We bid for 60% of a block at a time,** since what a block cannot take only raises the market that we then follow.
 - **A payout's children may overdraw the reserve,** by at most `max_fee_rate` × (2v + 1,222) for each unmined payout of v vB. That is 0.008 BTC for a lone
   withdrawal, 0.11 BTC for a full batch, and 11 BTC for a whole block of those. The rival was to set that much aside at acceptance. A reserve of 10 BTC would then
@@ -123,14 +124,14 @@ price and deferred, and the planner merges small coins meanwhile. That gives not
 - **A parent and its child can have different signers.** In a split between the two committees neither could submit anything, in 5 of 300 seeds. A member that cannot
   submit a child now publishes its signatures on the log (`2c774ff`).
 - **We forgot orphans, twice.** A transaction that a deep reorganisation had undone got no child (`2c774ff`), and later none if the key that had signed it had retired (seed 59).
-- **A move's cheap first child could stay in flight for ever,** since its key may retire before a second is due (seed 655). A move now gets one child, at the maximum.
+- **A move's cheap first child could stay in flight for ever,** since its key may retire before a second is due (seed 655). A move then got one child, at the maximum, which froze small ones. It now bids as a sweep does.
 - **Bidding for part of a backlog leaves the rest in the reports,** where a thousand of them could hide the one payout that held back all later ones. That one is now listed first.
 
 ## Does it still stand?
 
 Yes. These cases are not covered.
 
-- A recipient who pins through a rise that lasts still makes the reserve pay for a last child.
+- A recipient who pins through two rises that last still makes the reserve pay for a last child.
 - In a vault of less than 11 BTC a payout carries only a hundredth of the vault, or a few payouts would tie up all of it. A child then adds other coins, if there are any.
 - A transaction that a reorganisation deeper than the confirmation depth undoes gets a child only if some of its change is unspent. Otherwise it waits for fees to
   fall, with all that descends from it. No design that keeps P1 can do better, short of leaving an output of every transaction unspent for `reorg_memory_blocks`.

@@ -15,7 +15,7 @@ through their moves, which cost 111 vB each. One of them, of 5,000 sat, held up 
 | A least deposit that follows the market | A depositor could not know it when paying, and dust is paid in while fees are low. P3's fates would depend on more than the chain |
 | **Built:** `min_deposit` is at least 58 vB at `max_fee_rate`, and 330 sat; 30,000 by default | No credited coin is ever worth less than its input. Smaller ones are held, and enter no pool |
 | That alone | Our first guess. It bounds what one coin costs and not how many there are: 2,000 coins of 30,000 sat overdrew the same reserve |
-| Hold dust under the reserve memo too | Opening coins come under that memo, and some are small. Such dust is a gift, and costs the reserve no more than it brought |
+| Hold dust under the reserve memo too | Opening coins come under that memo, and some are small. Such dust is a gift. We thought that it could cost no more than it brought, which was [wrong](bugs/11-a-gift-of-dust-drains-the-reserve.md) |
 | No sweep ever overdraws the reserve | Simple, but small coins could then use up the reserve before the float is swept, and leave half the vault under a key that may be compromised |
 | **Built:** small coins and held ones get only the *spare* reserve | See below |
 
@@ -72,8 +72,8 @@ handover at a higher rate used to leave it.
 | **Built** (`803bb18`): join it to a larger coin of its key when it has settled | One rule covers sweeps, moves and children, and a key that has become old meanwhile |
 
 We first joined a crumb to the smallest coin that left the least change. Priced seed 1320 then failed to retire: the key was swept while the join was stuck, so its only child had no coin to add,
-bid less than the maximum, and was overtaken by a second rise. The larger coin must now hold the money for two children. Any other transaction with one small output can still meet that
-case, if the key that it pays has no free coin. Its epoch then waits until fees fall back.
+bid less than the maximum, and was overtaken by a second rise. The larger coin must now hold the money for each child. Any other transaction of small coins can still be outrun,
+if the key that it pays has no free coin. Its epoch then waits until fees fall back.
 
 ## A held deposit is a debt, and not a coin
 

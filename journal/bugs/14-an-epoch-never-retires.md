@@ -1,14 +1,20 @@
 # 14. An epoch never retires
 
-**Status:** open
+**Status:** partly fixed
 
 **How it showed.** With fees that stay up at the end, 20 of 1,500 random histories never retired an epoch, one of them at 4 sat/vB. An abandoned deposit that returned after
 its epoch had retired kept the next epoch from retiring too.
 
-**Cause.** A sweep of small coins has one or two outputs, so as many children. The last bids less than `max_fee_rate` if the reserve or its key's coins are short, and the next
-rise outruns it for good. The returning deposit makes its sweep awaited again, although nobody who still runs has its signatures.
+**Cause.** A sweep of small coins had one or two outputs, so as many children. The last bid less than `max_fee_rate` if the reserve or its key's coins were short, and the next
+rise outran it for good. The returning deposit makes its sweep awaited again, although nobody who still runs has its signatures.
 
-**Fix.** Never spend a transaction's last output on a bid that the market can outrun. Wait for nothing that only a retired key could sign or send again.
+**Fix.** Since [bug 10](10-rises-in-fees-overdraw-the-reserve.md) a sweep has three bids. The last pays the maximum at the priority of a handover, or else all that its outputs hold. Left to try: an old key
+keeps a coin while a small transaction that pays it is in flight, and nothing waits for what only a retired key could sign or send again.
 
-**Still open.** Lasting rises in fees, or an abandoned deposit that returns, can keep an epoch from retiring: `known_bug_14_two_lasting_rises_do_not_keep_an_epoch_from_retiring`,
-`known_bug_14_a_thin_reserve_does_not_waste_the_last_child_of_a_sweep` and `known_bug_14_an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement`.
+**Tests.** `two_lasting_rises_do_not_keep_an_epoch_from_retiring` and `a_thin_reserve_does_not_waste_the_last_child_of_a_sweep`, which both failed before.
+
+**Cost.** A sweep's last child may now overdraw the reserve, as its others could. Three outputs make a small sweep larger, so one that must pay for its child alone can bear a lower rate than before:
+a lone deposit of 60,000 sat about 140 sat/vB, and not 270.
+
+**Still open.** An epoch does not retire while fees stay above what a small sweep can pay by itself, if the key that it pays has no other coin, nor after an abandoned deposit returns:
+`known_bug_14_a_rise_that_a_small_sweep_cannot_pay_for_keeps_no_epoch_from_retiring` and `known_bug_14_an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement`.

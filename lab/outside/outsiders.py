@@ -69,8 +69,9 @@ class Outsiders:
         coins = [self.rng.choice([330, 546, 29_999, 30_000, self.rng.randrange(330, 30_000)]) for _ in range(300)]
         await self.deposit([*coins[:100], self.miner.memo(), *coins[100:200], self.miner.memo(b"\0"), *coins[200:]])
 
-    async def pin(self, max_fee=None):
-        """A recipient spends its output with the largest child, at just too little to be mined once fees have risen."""
+    async def pin(self, max_fee=None, in_two_steps=False):
+        """A recipient spends its output with the largest child, at just too little to be mined once fees have risen.
+        If they rise in two steps, that keeps out the child that the first step brings."""
         clients, recipient, rate = self.clients, Account(self.rng), self.higher_rate()
         key, id = bytes.fromhex(recipient.key), uuid7(self.rng, now_ms())
         script, federation = taproot_script(key), self.net.manifest["federation_id"]
@@ -86,6 +87,11 @@ class Outsiders:
                         await self.net.rpc("sendrawtransaction", pinning_child(recipient, read["body"], rate - 1))
                         self.net.record("pin", txid=read["body"]["txid"])
                         break
+            if in_two_steps:
+                await self.set_market(rate * 2 // 3)
+                await asyncio.sleep(1)
+                await self.ignore(1)
+                await asyncio.sleep(1)
             await self.set_market(rate)
 
 

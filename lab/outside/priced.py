@@ -60,12 +60,15 @@ class Priced(Harassed):
         await self.until_read("votes", "/v1/replicas", lambda read: all(each["voting"] for each in read["items"]))
 
     async def try_our_patience(self):
-        """A recipient pins its payout, and fees rise and stay up for longer than the default `fee_patience_blocks`."""
+        """A recipient pins its payout, and fees rise and stay up for longer than the default `fee_patience_blocks`.
+        Only the second, who sees two rises coming, can make its payout need a last child."""
         patience = tomllib.loads(self.net.genesis.read_text())["params"]["fee_patience_blocks"]
         self.miner.interval_ms = SLOW_BLOCK_MS
         await self.blocks(2)
         with self.span("patient"):
             await self.outsiders.pin(max_fee=1_000_000)
+            await self.blocks(3)
+            await self.outsiders.pin(max_fee=1_000_000, in_two_steps=True)
             await self.blocks(patience + 2)
         self.miner.interval_ms = self.options.block_ms
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::Amount;
 
+use super::child::OUTPUTS_FOR_CHILDREN;
 use crate::{
     Epoch, Purpose, State,
     books::signed,
@@ -40,7 +41,7 @@ impl State {
     /// Takes the held coins that should move now, largest first. P1: a held coin leaves its record here, once.
     fn take_movable(&mut self) -> BTreeMap<Epoch, Vec<Coin>> {
         let fee = self.sweep_fee_rate().of(Size::of(1, 1).vbytes());
-        let (mut moving, mut left) = (BTreeMap::<_, Vec<_>>::new(), None);
+        let (mut moving, mut left) = (BTreeMap::<Epoch, Vec<Coin>>::new(), None);
         let to_move = self.held.to_move.clone();
         for &coin in to_move.iter().rev().take_while(|coin| coin.amount >= fee * MIN_WORTH + DUST) {
             let held = &self.held.all[&coin.outpoint];
@@ -53,7 +54,10 @@ impl State {
                 continue;
             }
             let left = left.get_or_insert_with(|| self.affordable(Priority::Optional, Amount::MAX_MONEY));
-            *left -= signed(fee);
+            // The coin that starts a move also pays for its further outputs.
+            let starts = moving.get(&epoch).is_none_or(|coins| coins.len() % self.max_inputs() == 0);
+            let outputs = if starts { self.bids_needed().max(OUTPUTS_FOR_CHILDREN) } else { 1 };
+            *left -= signed(self.sweep_fee_rate().of(Size::of(1, outputs).vbytes()));
             if left.is_negative() {
                 break;
             }

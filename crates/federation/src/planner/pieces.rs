@@ -33,12 +33,25 @@ impl State {
         self.params.max_fee_rate.of(Size::of(1, 1).vbytes()) + DUST
     }
 
-    /// A transaction that turns `inputs` into pieces under the active key, unless they are not worth its fee.
+    /// A transaction that turns `inputs` into pieces under the active key, unless they are not worth its fee. It has an
+    /// output for each bid that it may need, even if those are small.
     pub(super) fn draft_pieces(&self, purpose: Purpose, signer: Epoch, inputs: Vec<Coin>) -> Option<Draft> {
         let (value, size, fee_rate) = (value_of(&inputs), Size::of(inputs.len(), 0), self.sweep_fee_rate());
         let wanted = (value.to_sat() / self.piece().to_sat()).max(OUTPUTS_FOR_CHILDREN);
-        let count = self.output_count(wanted, value, size, self.max_vbytes(), fee_rate).max(1);
-        let change = cut_into_change(value, count, size, fee_rate, DUST)?;
+        let pieces = self.output_count(wanted, value, size, self.max_vbytes(), fee_rate).max(1);
+        let (count, dearest_input) = (pieces.max(self.bids_needed()), self.params.dearest_input());
+        // Dust that cannot pay for its outputs is not worth its fee: a small rise would cost the maximum, in good coins.
+        let is_dust = purpose.is_reshaping() && inputs.iter().all(|coin| coin.amount < dearest_input);
+        let fewest = if is_dust { count } else { pieces };
+        let least = |count| match purpose {
+            // A split is of our own choosing, and so makes no crumb.
+            Purpose::Split => self.least_change(),
+            // A move's children add no coins, so it needs no output that is not worth spending.
+            Purpose::Move { .. } if count > pieces => fee_rate.of(Size::INPUT_VBYTES) * MIN_WORTH + DUST,
+            _ => DUST,
+        };
+        let cut = |count| cut_into_change(value, count, size, fee_rate, least(count));
+        let change = (fewest..=count).rev().find_map(cut)?;
         Some(Draft { purpose, signer, inputs, payments: Vec::new(), change })
     }
 

@@ -65,9 +65,13 @@ impl State {
             return None;
         }
         let spare = liquidity.for_upkeep();
-        let inputs =
-            self.coins_to_gather(pool, liquidity, spare).or_else(|| self.surplus_coins(pool, spare))?;
-        self.draft_pieces(Purpose::Merge, self.active_epoch(), inputs)
+        let merge = |inputs| {
+            let draft = self.draft_pieces(Purpose::Merge, self.active_epoch(), inputs);
+            // Merges end, because each leaves fewer coins.
+            draft.filter(|draft| draft.change.len() < draft.inputs.len())
+        };
+        let gathering = self.coins_to_gather(pool, liquidity, spare).and_then(merge);
+        gathering.or_else(|| merge(self.surplus_coins(pool, spare)?))
     }
 
     /// With heavy tails, a few hundred coins that are less than half a piece complete the vault's larger half. Merged,
@@ -107,7 +111,7 @@ impl State {
         (inputs.len() == self.max_inputs() && value_of(&inputs) <= spare).then_some(inputs)
     }
 
-    /// Two such coins make less than a piece, so a merge always leaves fewer coins, and no split undoes it.
+    /// Two such coins make less than a piece, so no split undoes a merge.
     fn is_mergeable(&self, coin: &Coin) -> bool {
         coin.amount < self.piece() / 2
     }

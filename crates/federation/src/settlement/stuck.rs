@@ -19,6 +19,8 @@ pub enum Sighting {
     Pooled,
     /// In neither.
     Missing,
+    /// It is a child that the node has never had, and whose signatures the member lacks.
+    Unsigned,
 }
 
 impl State {
@@ -33,7 +35,7 @@ impl State {
                 continue;
             }
             let (sighting, blocks) = (sight(flight), seen.tip.since(planned.planned_tip));
-            let missing = sighting == Sighting::Missing;
+            let missing = matches!(sighting, Sighting::Missing | Sighting::Unsigned);
             let is_in_trouble = (is_underpaid && (missing || blocks > 0))
                 || (is_payout && (blocks > MAX_BLOCKS_TO_MINE || missing && planned.number < self.relayed()));
             // A child shares its parent's fate until that is mined.
@@ -47,6 +49,14 @@ impl State {
                     || stranded.contains(&planned.txid);
                 let priority = (may_stay, !is_underpaid, !is_payout, !self.blocks_payouts(flight, missing));
                 listed.push((priority, Stuck { number: planned.number, missing }));
+                // A block that passes over a child that nobody has signed shows no pin. Only its signers can tell.
+                let child = flight.children.last().and_then(|txid| self.vault.flight_of(txid));
+                if let Some(child) = child.filter(|it| is_payout && seen.tip > it.planned.planned_tip)
+                    && child.planned.signer == self.active_epoch()
+                    && sight(child) == Sighting::Unsigned
+                {
+                    listed.push((priority, Stuck { number: child.planned.number, missing: true }));
+                }
             }
         }
         // If there are too many, those that a child would help come first: the payouts that hold others back, the other

@@ -184,7 +184,8 @@ pub struct Transaction {
     pub passed: bool,
     /// Whether it descends from a deposit that a deep reorganisation took away, and cannot be mined without it.
     pub stranded: bool,
-    /// Whether most members see it in no block, although it pays less than the market or is an overdue payout.
+    /// Whether most members see it in no block, although it pays less than the market, is an overdue payout, or is
+    /// such a payout's unsigned child.
     pub stuck: bool,
     /// Whether it was `broadcast`, and most members now find it neither in a block nor in the mempool.
     pub evicted: bool,

@@ -243,3 +243,20 @@ fn a_committee_that_is_cut_off_keeps_up_with_the_others_payouts_and_rescues_them
         assert_eq!(world.state.backlog(), 0);
     }
 }
+
+/// The members can report, but not sign. No block could have taken the first child, so none suggests a pin.
+#[test]
+fn a_first_child_that_is_not_signed_for_a_while_is_not_followed_by_the_last() {
+    let mut world = world_with(1_000);
+    let payout = world.pay_out(1_000);
+    world.net.lag = |_, _| ms(30_000);
+    for rate in [5, 10, 10, 10, 10, 10] {
+        world.raise_fees(rate, false);
+        world.mine(1);
+    }
+    assert!(!world.is_mined(&payout) && world.children_of(&payout) == 1);
+    world.net.lag = |_, _| ms(0);
+    world.run_for(ms(60_000));
+    world.mine(1);
+    assert!(world.is_mined(&payout) && world.children_of(&payout) == 1);
+}

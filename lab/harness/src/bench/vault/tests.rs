@@ -49,7 +49,8 @@ fn a_heavy_tailed_vault_keeps_its_float_in_less_than_one_coin_in_a_hundred() {
     for seed in 1..=4 {
         let figures = play_flat(&Scenario::ledgerline("test", 1_000), &[], seed);
         assert!(figures.correct && figures.sweep_p99_blocks <= 3, "{figures:#?}");
-        assert!(figures.handover_overhead_vbytes < 30_000, "{figures:#?}");
+        // Each of 200 sweeps has a third output, for its bids.
+        assert!(figures.handover_overhead_vbytes < 30_000 + 200 * 43, "{figures:#?}");
     }
 }
 
