@@ -49,6 +49,8 @@ pub enum Deferral {
     Limited,
     #[error("earlier withdrawals have taken as many coins as can be signed for in time")]
     AwaitingSignatures,
+    #[error("the ledger asks more than `max_fee_rate`, so no payout would be mined")]
+    FeesTooHigh,
 }
 
 /// Why a deposit was not credited.

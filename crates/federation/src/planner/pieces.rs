@@ -16,12 +16,21 @@ use crate::{
 
 /// No piece is smaller: it would cost more than it is worth.
 const MIN_PIECE: Amount = Amount::from_sat(100_000);
+/// A payout of a few coins to one recipient.
+const LONE_PAYOUT_VBYTES: u64 = 400;
 /// A new coin must be worth this many times what it costs to make and to spend, or high fees would eat the vault.
 const MIN_WORTH: u64 = 20;
 
 impl State {
     pub(crate) fn piece(&self) -> Amount {
-        self.piece_of(self.planner.vault_value)
+        // A piece funds a payout by itself. Else small vaults would pay for many inputs, and then split the change again.
+        let least = if self.params.are_prices_on() { self.least_for_children() } else { Amount::ZERO };
+        self.piece_of(self.planner.vault_value).max(least)
+    }
+
+    /// About the least change with which a lone withdrawal need not be prepaid.
+    pub(crate) fn least_for_children(&self) -> Amount {
+        self.child_money(LONE_PAYOUT_VBYTES) + self.last_child_money(LONE_PAYOUT_VBYTES)
     }
 
     pub(crate) fn piece_of(&self, vault: Amount) -> Amount {

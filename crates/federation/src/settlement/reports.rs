@@ -153,7 +153,7 @@ impl State {
         let relayed = median(reports.iter().map(|report| report.relayed));
         self.settlement.stuck = tally_stuck(&reports);
         if let (Some(tip), Some(fee_rate), Some(relayed)) = (tip, fee_rate, relayed) {
-            self.settlement.observe(tip, self.params.clamp(fee_rate));
+            self.settlement.observe(tip, fee_rate);
             self.mark_relayed(relayed);
         }
     }

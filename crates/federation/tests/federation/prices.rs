@@ -231,19 +231,27 @@ fn deposits_pay_for_their_sweep() {
     assert!(after_a_handover(&[40_000; 1_000]) >= after_a_handover(&[]));
 }
 
+/// The smaller crumbs cannot carry the money for a last child, so requests wait until those have been merged.
 #[test]
 fn a_whale_who_leaves_only_crumbs_raises_no_small_price_and_no_price_above_its_bound() {
-    let mut world = priced(&[BTC; 2]);
-    let [small, large] = [500_000, 3_000_000].map(|amount| world.state.quote(sats(amount), &recipient()));
-    world.pay(&world.address(0), &[40_000; 1_000], Some(Memo::Account(world.account())));
-    world.settle();
-    withdraw(&mut world, 2 * BTC - 100_000);
-    world.wait(2_000);
-    assert_eq!(withdraw(&mut world, 500_000), small.fee);
-    world.wait(2_000);
-    assert!(matches!(ask(&mut world, 3_000_000, Some(large.max_fee)), Event::Accepted { .. }));
-    world.wait(2_000);
-    assert!(world.planned().last().unwrap().inputs.len() > 70, "the attack did not take place");
+    for (crumb, waits) in [(80_000, false), (40_000, true)] {
+        let mut world = priced(&[BTC; 2]);
+        let [small, large] = [500_000, 3_000_000].map(|amount| world.state.quote(sats(amount), &recipient()));
+        world.pay(&world.address(0), &[crumb; 1_000], Some(Memo::Account(world.account())));
+        world.settle();
+        withdraw(&mut world, 2 * BTC - 100_000);
+        world.wait(2_000);
+        if waits {
+            assert!(matches!(ask(&mut world, 500_000, Some(small.max_fee)), Event::Deferred { .. }));
+            world.advance(8);
+        }
+        assert_eq!(withdraw(&mut world, 500_000), small.fee);
+        world.wait(2_000);
+        assert!(matches!(ask(&mut world, 3_000_000, Some(large.max_fee)), Event::Accepted { .. }));
+        world.wait(31_000);
+        let inputs = world.planned().rfind(|planned| planned.is_payout()).unwrap().inputs.len();
+        assert!(waits || inputs > 70, "the attack did not take place");
+    }
 }
 
 #[test]

@@ -21,6 +21,8 @@ const PAYOUT_VBYTES: u64 = 11 + 57 + 2 * 43 + INPUT_VBYTES;
 const AMOUNT_PER_INPUT: u64 = 1_000_000;
 /// Within that limit it also pays this for each piece that it is worth.
 const SPLIT_VBYTES: u64 = 60;
+/// A child with its padding, and the least change that it leaves.
+const LAST_CHILD_VBYTES: u64 = 1_223;
 const MIN_PIECE: u64 = 100_000;
 const MAX_PAYOUT_VBYTES: u64 = 10_000;
 
@@ -115,9 +117,14 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
                     let price = |rate: FeeRate, vbytes: u64| {
                         params.withdrawal_fee + cover(params, rate.of(own + vbytes))
                     };
-                    let (least, most) = if transaction.vbytes > MAX_PAYOUT_VBYTES
-                        && params.fee_cover_percent >= 100
-                    {
+                    // A lone payout is also prepaid if its change could not pay for a last child.
+                    let last_child = params.max_fee_rate.of(transaction.vbytes + LAST_CHILD_VBYTES);
+                    let is_beyond_children = transaction.payments.len() == 1
+                        && transaction.fee >= params.max_fee_rate.of(transaction.vbytes)
+                        && transaction.change.iter().copied().sum::<Amount>() < last_child * 2
+                        && fee > price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT * INPUT_VBYTES);
+                    let is_prepaid = transaction.vbytes > MAX_PAYOUT_VBYTES || is_beyond_children;
+                    let (least, most) = if is_prepaid && params.fee_cover_percent >= 100 {
                         let inputs = transaction.inputs.len() as u64 - 1;
                         let vbytes = books.map(|books| further_vbytes(params, books, request.amount, inputs));
                         let prices = vbytes.map(|vbytes| price(params.max_fee_rate, vbytes));
