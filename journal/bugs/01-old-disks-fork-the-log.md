@@ -21,6 +21,9 @@ The wire has three new frames. Each vote is decoded twice, which is unmeasured.
 **What failed.** A first rule went by the replicas' heads alone. It lost the last block in 11 of 50 runs, because a head shows no votes. Our first test of that case passed without the fix, so it now delays the third voter's links. Seven tests assumed that three of four replicas start alone. Five of them found a log with three, and one
 restarts three: these now use the override, and keep all their faults and assertions. In `every_append_is_where_its_writer_says…` the spares now run for 3 s before one of them dies.
 
+The rule at first stopped the log at an upgrade with one late operator, since the other replicas all change their program at once. A process now tells the next release since when it has run
+(`follower/src/replica/succession.rs`). `a_federation_under_load_changes_its_rules_and_a_late_operator_follows` failed without that.
+
 Two forks remain, and no rule of the replicas can prevent them. If every voter of a block loses it, all four disks are exactly as after an earlier power cut, from which the log must go on. If a liar denies the block and the
 honest witness lags, the replica with the old disk sees exactly what it sees in one restart beside a dead replica, which must go on too. Only a party outside can tell the difference. Running readers do.
 

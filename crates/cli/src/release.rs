@@ -27,6 +27,8 @@ pub(crate) fn hand_over(error: anyhow::Error, more: &[&OsStr]) -> anyhow::Error 
         went_back_to = format!("{went_back_to} {release}");
     }
     eprintln!("handing over to {release}");
-    let failure = Command::new(&release).args(arguments).args(more).env(WENT_BACK_TO, went_back_to).exec();
+    let mut command = Command::new(&release);
+    command.env(WENT_BACK_TO, went_back_to).envs(follower::replica::for_the_next_release());
+    let failure = command.args(arguments).args(more).exec();
     error.context(format!("cannot run `{release}`: {failure}"))
 }
