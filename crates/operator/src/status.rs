@@ -26,13 +26,10 @@ pub struct Status {
 impl Status {
     /// Asks the gateway.
     pub async fn fetch(gateway: &Client) -> Result<Self> {
-        let (status, reserves, members, replicas, alarms) = tokio::try_join!(
-            gateway.status(),
-            gateway.reserves(),
-            gateway.members(),
-            gateway.replicas(),
-            gateway.alarms()
-        )?;
+        let (status, reserves, members, alarms) =
+            tokio::try_join!(gateway.status(), gateway.reserves(), gateway.members(), gateway.alarms())?;
+        // The others may wait seconds for the present, and this must not be older than the alarms.
+        let replicas = gateway.replicas().await?;
         let serving =
             members.items.into_iter().filter(|member| member.in_ceremony || !member.epochs.is_empty());
         Ok(Self {
