@@ -12,4 +12,4 @@
 
 **Cost.** A handover takes up to `seasoning_blocks` longer, which is about 11 hours on Bitcoin with the recommended 64. A credited deposit that never returns now takes a vote before its epoch can retire. The state and `/v1/reserves` have new fields.
 
-**What failed.** One trial let moves count as spends, and 40,000 sat every 40 blocks then blocked a retirement for ever: `late_deposits_put_off_no_retirement_and_never_make_us_short` guards against that. Another waited for held orphans too. `an_epoch_waits_for_its_young_coins_whether_credited_or_held` expected the earlier retirement; it now requires that the epoch has not retired then, and has once the sweep has seasoned. The simulator's custodians now abandon a deposit that a retirement waits for, if the ledger has it neither in a block nor in the mempool.
+**What failed.** One trial let moves count as spends, and 40,000 sat every 40 blocks then blocked a retirement for ever: `late_deposits_put_off_no_retirement_and_never_make_us_short` guards against that. Another waited for held orphans too. `an_epoch_waits_for_its_young_coins_whether_credited_or_held` expected the earlier retirement; it now requires that the epoch has not retired then, and has once the sweep has seasoned. The simulator's custodians now abandon a deposit that a retirement waits for, if the ledger has it neither in a block nor in the mempool, and so do those of the outside check's profile `lean`, which waited in vain without that vote.

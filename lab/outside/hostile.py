@@ -222,4 +222,6 @@ class Lean(Harassed):
         await self.probe("short")
         books = await self.until_read("the books", "/v1/reserves", lambda books: books["shortfall"] is not None)
         await self.outsiders.deposit([books["missing"], miner.memo(b"\0")])
+        # As the runbook says: its epoch cannot retire until then.
+        await net.must("devnet", "vote", net.folder, "abandon", txid)
         self.clients.accounts.append(loser)

@@ -144,6 +144,11 @@ enum Motion {
         #[arg(long)]
         account: gateway::api::AccountName,
     },
+    /// Stop waiting for a deposit that a deep reorganisation took away.
+    Abandon {
+        /// Its transaction.
+        txid: Txid,
+    },
     /// Let later payouts pass one that cannot be signed or mined.
     Pass {
         /// The payout.
@@ -155,6 +160,7 @@ enum Motion {
 impl From<Motion> for Action {
     fn from(motion: Motion) -> Self {
         match motion {
+            Motion::Abandon { txid } => Action::Abandon { txid },
             Motion::Resume { height } => Action::Resume { height: Height(height) },
             Motion::Release { deposit, account } => Action::Release(vec![(deposit, account.0)]),
             Motion::Pass { txid } => Action::Pass { txid },
