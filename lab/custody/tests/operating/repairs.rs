@@ -67,17 +67,16 @@ async fn replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an
     }
     [BOB, CAROL].into_iter().for_each(|operator| founders.operators[operator].hot.start("bulletin"));
     let status = async || Some(founders.alice().run("custody status").await);
-    let says_why = |it: &String| it.contains("bob waits for dave. carol waits for dave.");
-    let status = eventually("the alarm", async || status().await.filter(says_why)).await;
-    assert!(
-        status.contains("CRITICAL (replicas_waiting)") && status.contains("; waits for dave"),
-        "{status}"
-    );
+    // Its parts are read at different moments, so one of them may show the wait first.
+    let words =
+        ["CRITICAL (replicas_waiting)", "bob waits for dave. carol waits for dave.", "; waits for dave"];
+    let says_why = |it: &String| words.iter().all(|words| it.contains(words));
+    eventually("the alarm", async || status().await.filter(says_why)).await;
 
     // Bob's replica is then a second witness, so Carol's needs no override.
     founders.operators[BOB].hot.step("override-wait").await;
     founders.alice().await_json("status", "/replicas/voting", 3).await;
-    assert!(!founders.alice().run("custody status").await.contains("waits for"));
+    eventually("the alarm to clear", async || status().await.filter(|it| !it.contains("waits for"))).await;
 }
 
 #[tokio::test]
