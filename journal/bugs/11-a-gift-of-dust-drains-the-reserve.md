@@ -9,7 +9,7 @@
 **Fix.** The rule of [bug 10](10-rises-in-fees-overdraw-the-reserve.md): every sweep and merge has three outputs, and its bids follow the market. Dust that cannot pay for three outputs is not worth its fee,
 and is left. A credited deposit is never such dust, since `min_deposit` is above the bound. A rise now costs as much for a coin of dust as for any other coin, which is the open part of bug 10.
 
-**Tests.** `a_gift_of_dust_costs_the_reserve_no_more_than_it_brought` and `small_rises_do_not_make_a_sweep_of_any_coins_pay_the_maximum`. The first is the reproduction that failed. On real processes the same gift and rise
+**Tests.** `a_gift_of_dust_costs_the_reserve_no_more_than_it_brought` and `small_rises_do_not_make_a_sweep_of_any_coins_pay_the_maximum`. Both were seen to fail without the fix. On real processes the same gift and rise
 now leave the reserve 169,946 sat richer.
 
 **Cost.** Two more outputs for each sweep or merge of dust, and joining them afterwards. A lone gift of less than about 1,400 sat is now left even at 1 sat/vB.

@@ -14,7 +14,7 @@ A piece is large enough to fund a payout. While the median estimate is above `ma
 Flat fees, which only regtest allows, cannot charge for this guarantee. There a child that takes the last output offers all that it holds.
 
 **Tests.** `a_payout_of_a_small_vault_is_mined_although_fees_rise_twice` is the reproduction that failed. `with_prices_on_a_payout_of_any_vault_can_outbid_a_pin_at_the_maximum`,
-`the_last_coins_of_a_vault_are_prepaid_at_the_quoted_price_and_no_others` and `nothing_is_accepted_while_the_ledger_asks_more_than_the_maximum` are new. None of the 1,500 histories now leaves a withdrawal unpaid.
+`the_last_coins_of_a_vault_are_prepaid_at_the_quoted_price_and_no_others` and `nothing_is_accepted_while_the_ledger_asks_more_than_the_maximum` are new, and were seen to fail without the fix. None of the 1,500 histories now leaves a withdrawal unpaid, and on real processes the withdrawal at 600 sat/vB is not accepted.
 
 **Cost.** A payout ties up at least 0.008 BTC in any vault, so one of less than 1.4 BTC has fewer in flight at once. Coins below about 45,000 sat fund nothing in it until they are merged, as in a large vault.
 A withdrawal that leaves less than about 0.01 BTC in the vault costs 150,000 sat or more. Transfers wait too while fees are too high. The API has one more code, and the open batch one more field. These costs are arithmetic.
