@@ -21,5 +21,8 @@ In both original cases the second node now refuses after 5 s.
 **What failed.** We weighed deleting the wait, since [no thread starves any more](35-starved-handover.md). But a thread that is flushing a busy disk cannot be killed, and a starting replica flushes its whole file system.
 The new test replaces three that fed made-up statuses to the old code. It checks on real processes what they did: a dying holder is waited for, and a stranger is not.
 
+**Review.** The new test had dropped two checks of the old ones: a refusal beside a dying stranger logs nothing, and no other error is waited out. Both are back.
+The wait needs to read the dying process's open files. If another user owns it, or its last thread is already ending, the start fails as "in use", and the unit repeats it.
+
 **Still open.** A damaged file in the engine's folder can panic a replica at every start, until its data folder is emptied (`known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder`).
 Under the shipped unit, `log prune` and `config check` need `CUSTODY_DATA_DIR` set by hand (`known_bug_42_the_shipped_unit_sets_nothing_that_commands_cannot_read_in_the_configuration`).

@@ -5,7 +5,7 @@
 use std::{
     fs::{self, File},
     io::Write,
-    net::TcpListener,
+    net::{Ipv4Addr, TcpListener},
     os::fd::OwnedFd,
     process::{Child, Command, Stdio},
     thread,
@@ -62,8 +62,15 @@ async fn only_a_dying_process_that_holds_the_folder_or_the_port_is_waited_for() 
     let (folder, ports) = (tempfile::tempdir().unwrap(), service::free_ports(1).unwrap());
     let mut stranger = Dying::holding(Stdio::null(), 90);
     let running = (DataDir::lock(folder.path()).unwrap(), service::bind(ports.address(0)).unwrap());
-    assert!(DataDir::lock(folder.path()).unwrap_err().to_string().contains("another running node"));
-    assert!(service::bind(ports.address(0)).unwrap_err().to_string().contains("in use"));
+    let log = tempfile::NamedTempFile::new().unwrap();
+    tracing::subscriber::with_default(
+        tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish(),
+        || {
+            assert!(DataDir::lock(folder.path()).unwrap_err().to_string().contains("another running node"));
+            assert!(service::bind(ports.address(0)).unwrap_err().to_string().contains("in use"));
+        },
+    );
+    assert_eq!(fs::read_to_string(log.path()).unwrap(), "", "a refusal is one clear line");
     assert!(stranger.process.try_wait().unwrap().is_none(), "the node waited for a stranger");
     drop(running);
 
@@ -74,4 +81,9 @@ async fn only_a_dying_process_that_holds_the_folder_or_the_port_is_waited_for() 
 
     let _predecessor = Dying::holding(OwnedFd::from(TcpListener::bind(ports.address(0)).unwrap()), 2);
     service::bind(ports.address(0)).unwrap();
+
+    // No wait mends an address that is not ours.
+    let mut holder = Dying::holding(OwnedFd::from(TcpListener::bind(ports.address(0)).unwrap()), 90);
+    service::bind((Ipv4Addr::new(192, 0, 2, 1), ports.address(0).port()).into()).unwrap_err();
+    assert!(holder.process.try_wait().unwrap().is_none(), "the node waited out another error");
 }
