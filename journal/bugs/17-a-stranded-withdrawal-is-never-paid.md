@@ -12,3 +12,5 @@ the old one, and P1 forbids that. A way must be found that rules out paying twic
 
 **Still open.** An accepted withdrawal is never paid if a reorganisation deeper than seasoning takes away a deposit that its payout descends from:
 `known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_strands_is_still_paid`.
+A payout that such a reorganisation undoes after its change was spent can have no child, and waits while fees stay up, as does a handover that needs its change:
+`known_bug_17_a_payout_that_is_undone_after_its_change_was_spent_is_mined_though_fees_stay_up`.
