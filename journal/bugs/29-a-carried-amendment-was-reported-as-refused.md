@@ -22,5 +22,7 @@ A report cannot say "I have not looked yet". A signer that is new or has just st
 last reports are of that kind, the tally forgets the eviction. The fix that is left to try: until it has looked for itself, a signer repeats what the state says of a flight, or the tally leaves its report out.
 Repeating is the smaller change, but lets an eviction outlast its truth for as long as most members cannot look.
 
+**Review.** We read the writer for a refusal that overtakes either volume's answer, also across two amendments, and found none. Its two tests passed twice on two busy cores. This did not cover the eviction.
+
 **Still open.** When most signers restart or a new committee takes over, an evicted payout is shown as merely broadcast until they have looked in their mempools:
 `known_bug_29_an_eviction_stays_shown_when_members_restart`, `known_bug_29_an_eviction_stays_shown_when_a_new_committee_takes_over`. Their control is `an_eviction_stays_shown_while_nothing_changes`.

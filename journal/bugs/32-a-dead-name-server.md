@@ -15,3 +15,5 @@ In the original case, with real name servers that stay silent, every withdrawal 
 **Cost.** Each lookup starts a thread. A node holds one thread for each dead name.
 
 **What failed.** A trial took the cap off the pool. That moves the limit to 512 threads, which enough dead names still reach, and lets strangers' reads of history use them all.
+
+**Review.** We searched the crates for connections that bypass `look_up`, and read it for a lost or a shared failure and for threads that a stranger could start. We found nothing. The test passed twice on two busy cores.

@@ -16,3 +16,5 @@ reached only our own code, which is why no test saw this. It fails without the f
 kept out replays, which cannot finish a handshake anyway. It also locked out a replica whose clock was wrong by more than a day.
 
 **What failed.** A trial gave the steady clock only to the links and to the resolver of blocks. That mended this case, but left the library's other users of the clock to be found one by one.
+
+**Review.** We read the runtime for a way back to the system's clock, and the handshake for what its time kept out, and found nothing. The test passed twice on two busy cores.

@@ -15,3 +15,6 @@ The original case, which plays the preemption in a real process and had it panic
 **Cost.** The next volume waits for as long as such a task is held up. We did not measure that; it is usually one turn of the scheduler.
 
 **What failed.** A trial kept the files for one more volume. That only makes the race longer, and two quick amendments could still lose it.
+
+**Review.** The library calls a task's factory before it spawns the task, so none can start uncounted, and a task's files and sockets are dropped before it stops counting.
+The wait has no bound and says nothing, but only a thread that never runs again could prolong it. The test passed twice on two busy cores.

@@ -22,5 +22,10 @@ What is left to try is for the leads to sign such a transaction again if they la
 
 **What failed.** Nothing else was tried. Real links still close when TCP has had no acknowledgement for 5 s, so the second fix helps with a member that is slow, and not with a network that is that slow.
 
+**Review.** Three new seeds had failed with these fixes, and we ran them with the fixes switched off. The fixes only change their timing.
+In hostile-ledger 700131 a reorganisation undoes a payout that can have no further child, while fees stay up: that is [bug 17](17-a-stranded-withdrawal-is-never-paid.md).
+Thin-links 700154 fails without the first two fixes too, and 710120 then takes 290 s: they are in [bug 49's table](49-tests-that-fail-by-their-own-fault.md).
+A member whose own link is congested now coordinates as if it were the lead, since everyone looks silent to it. None of these seeds failed through that, and we built no attack on it.
+
 **Still open.** If miners lose a transaction that the members' own nodes still hold, and its maker and the leads have restarted since, nobody announces it again until those nodes drop it too.
 `known_bug_39_a_payout_is_announced_again_after_the_signers_have_restarted_one_by_one`

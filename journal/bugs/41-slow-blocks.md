@@ -13,3 +13,5 @@
 **Cost.** While one payout is stuck, batches close less often, and at worst every 30 s. That is the same bound as before, and is not measured.
 
 **What failed.** Nothing else was tried. No spacing helps a vault that has fewer coins than a settlement has half minutes: it still defers requests until its change has settled.
+
+**Review.** This was read, and not run again. Whoever can keep one payout from settling, as a recipient's pin can, widens the gap for everyone until it settles. The gap stays within 30 s, which comes out of the two minutes.

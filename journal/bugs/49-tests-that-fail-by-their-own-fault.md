@@ -15,6 +15,7 @@
 | history 1007476 | With `max_fee_rate` at 1, its operators did not count a coin of 337 sat as small, although it cannot be swept alone, and so never paid in what the alarm asked for | They count every coin that a lone sweep would turn into dust. That changes nothing above 2 sat/vB |
 | histories 1002591, 1003332, 1005364, 1005732 and 1008864 | `may_overdraw` means to excuse dust that paid nothing, and misses held dust | Left failing. The reserve really is overdrawn, which is bug 16, and mending the test would widen an excuse |
 | thin-links seed 1000744 | Ten members get 2 s for each phase on links of 250 kbit/s, where `genesis assemble` gives at least 10 s | Open. A longer deadline changes the timing of every seed of the profile, so it needs a second reader |
+| thin-links seeds 710120 and 700154, at one commit each | In the first, ceremonies abort again and again at 250 kbit/s, as in the row above. In the second, settlement waits for a restarted member, and it needs 224 s to catch up. Most likely the others' reports fill its link, since they repeat the unsettled blocks twice a second | Open. Both pass on later code, by chance |
 | the history checker, with profiles laid over one another | After a rewind, it judges a deposit by a grace window that was fixed after the deposit was credited | Open. No profile of the project has shown it |
 | chaos `braked` 9101 and `hostile` 9201; one wait of 12 s in [a control](../30-greedy-parties.md#with-the-smaller-budget) | Not known. The first two ran on a saturated disk, and the third left no logs | Open |
 | two races "in the tests' own timing" | Not known. The journal never named the tests, nor does the commit that noted them (`a5b84ee`) | Open |
