@@ -19,6 +19,21 @@ impl Scenario {
     pub(super) async fn member(&self, name: &str) -> Result<Member> {
         self.api.member(name).await?.context("no such member")
     }
+
+    /// Its epoch has retired. The load pays the old address until it hears that the window has closed, so a deposit may
+    /// have come late. Nothing else may keep this member.
+    pub(super) async fn assert_may_leave(&self, name: &str) -> Result<()> {
+        let may_leave = async || {
+            let member = self.member(name).await?;
+            if member.switch_off == SwitchOff::ForGood {
+                return Ok(Some(()));
+            }
+            let late = self.api.reserves().await?.held.count > 0;
+            assert!(late && member.switch_off_reason.contains("A retired key still needs"), "{member:?}");
+            Ok(None)
+        };
+        eventually("a late deposit to be moved", may_leave).await
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -84,7 +99,7 @@ async fn thorchain_q00t_members_are_told_to_stay_until_their_key_is_empty() -> R
 
     scenario.devnet.start("s2").await?;
     scenario.await_retirement().await?;
-    assert_eq!(scenario.member("s2").await?.switch_off, SwitchOff::ForGood);
+    scenario.assert_may_leave("s2").await?;
     scenario.pays().await?;
     scenario.finish().await.map(drop)
 }

@@ -109,7 +109,7 @@ async fn the_federations_own_outputs_are_never_credited() -> Result<()> {
 async fn operators_of_a_retired_key_are_told_to_stay_until_a_late_deposit_has_moved() -> Result<()> {
     let scenario = Scenario::start(&with_spares(4).with("grace_blocks", 2)).await?;
     scenario.hand_over("s5-s8").await?;
-    assert_eq!(scenario.member("s3").await?.switch_off, SwitchOff::ForGood);
+    scenario.assert_may_leave("s3").await?;
     scenario.kill(&["s1", "s2"]).await?;
     let coin = scenario.deposit(0, Memo::Account(new_account())).await?;
     assert_eq!(scenario.listed(coin).await?.reason, Some(HoldReason::Late));
