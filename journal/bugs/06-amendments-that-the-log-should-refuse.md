@@ -14,4 +14,6 @@
 
 **What failed.** Nothing has been tried for the keys. `an_amendment_and_the_namespace_are_encoded_as_documented` amended to rules 300, and now amends to the next version.
 
+**Review.** By reading, both refusals depend on no money, so `Succession` finds the same volumes, and no series of amendments gets round them. The test of the encoding had lost its only version of the rules that takes two bytes, and has it again.
+
 **Still open.** A threshold of custodians who skip `custody motion check` can hand the log to replicas whose keys are gone, which freezes all coins for good. `known_bug_06_no_amendment_hands_the_log_to_keys_that_nobody_is_known_to_hold`.

@@ -14,4 +14,6 @@
 
 **What failed.** Two trials estimated the missed blocks from the clock, and made windows of thousands of blocks where `block_interval_ms` was small. The median of the first t reports would let one liar and one lagging node of four shorten the window. The checks of "one last grace height" in `lab/harness`, `lab/outside` and `lab/promises` now require one height at each position, which only rises, and only before a block above it has settled. The first two also check each rise against the reports on the log. Three tests mined blocks straight after an activation and expected the announced height to stand; they now let the members report first.
 
+**Review.** Liars, late members, halts, rewinds across an activation, two quick rotations, snapshots and `Succession` were attacked by reading, and the window held. More than n − t liars can now make a window endless, where that took half of the share proofs before. One deposit inside the window was still held: see [bug 12](12-retirement-before-seasoning.md). The changed tests and B12 are as strict as the new rule allows. `lab/outside` accepted a rise to any one member's tip, and now requires exactly the tip that the rule gives.
+
 **Still open.** If a threshold of members' ledger nodes answer at the activation but are behind, the grace window is shorter by their lag. Liars and absent members count toward that threshold. The fix left to try is to count a tip only once its block's timestamp is later than the activation. `known_bug_09_the_window_starts_at_the_activation_even_if_nearly_all_nodes_lag`.

@@ -35,12 +35,20 @@ def check_grace(facts, old, new):
     first_tips = {}
     for report in facts.entries["report"]:
         if report.epochs > new["epoch"]:
-            first_tips.setdefault((report.author, report.epochs), report)
+            # Of two reports in one block, the later replaces the earlier before any tip is taken.
+            first = first_tips.setdefault((report.author, report.epochs), report)
+            if report.position == first.position and report.attests > first.attests:
+                first_tips[report.author, report.epochs] = report
     yield "grace", min(report.tip for report in first_tips.values()) + blocks <= heights[-1], old
     for before, step in zip(heights, steps[1:]):
-        tips = [report.tip for report in first_tips.values() if report.position <= step["position"]]
+        active = facts.epoch_at(step["position"])
+        committee = facts.committee(facts.ceremony_of(active["epoch"]))
+        given = (first_tips.get((card["identity"], active["epoch"] + 1)) for card in committee["members"])
+        tips = sorted(report.tip for report in given if report and report.position <= step["position"])
+        # The highest that more than n - t members have reached.
+        backed = tips[: max(0, len(tips) - len(committee["members"]) + committee["threshold"])][-1:]
         settled = [event["height"] for event in facts.happened("block_settled") if event["position"] < step["position"]]
-        yield "grace", step["last_grace_height"] - blocks in tips and max(settled, default=0) <= before, step
+        yield "grace", [step["last_grace_height"] - blocks] == backed and max(settled, default=0) <= before, step
     for read in (row["body"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= start):
         due = [step["last_grace_height"] for step in steps if step["position"] <= read["position"]][-1]
         yield "grace", read["items"][old["epoch"]]["last_grace_height"] == due, read
