@@ -174,6 +174,19 @@ class Scenario:
             return status["settled_height"] > quiet_since
 
         await until("every payout to settle and every old epoch to retire", is_quiet)
+        # A coinbase that paid an old key keeps its operators until it has matured and moved. Without a member that is
+        # let go, that advice would be unproven.
+        give_up_at = self.miner.tip + 150
+
+        async def is_one_let_go():
+            members = (await self.clients.get("/v1/members", 0))["body"] or {}
+            is_told = any(member["switch_off"] == "for_good" for member in members.get("items", []))
+            return is_told or self.miner.tip > give_up_at
+
+        if not await is_one_let_go():
+            await until("a member to be let go", is_one_let_go)
+            quiet_since = None
+            await until("the last moves to settle", is_quiet)
         say("all has settled")
 
     async def collect(self, folder, settled):
