@@ -3,14 +3,15 @@
 //! A replica sends every block to each of its readers, and every reader checks every entry. So the log must grow no
 //! faster than links and processors allow, whoever writes and whoever leads. The cluster fixes that rate, and nothing
 //! that happens later moves it. Each leader earns an equal share. Every voter keeps a token bucket for each leader, and
-//! gives no vote to a block that would overdraw it.
+//! gives no vote to a block that would overdraw it. It also charges the blocks that got their quorum without its vote, or a
+//! leader could spend each voter's bucket in turn.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 
 use crate::{
-    Cluster,
+    Cluster, Hash,
     block::{ENTRY_OVERHEAD_BYTES, MAX_BODY_BYTES, MAX_ENTRY_BYTES, Tagged},
     cluster::BURST,
 };
@@ -21,6 +22,9 @@ pub(super) const MIN_COST_BYTES: usize = 256;
 const MAX_SAVED_BYTES: usize = ENTRY_OVERHEAD_BYTES + MAX_ENTRY_BYTES;
 /// Proposals take unequal times to arrive, so a voter lets a leader spend this far ahead.
 const JITTER: Duration = Duration::from_millis(250);
+
+/// A voter that misses more of one leader's blocks in a row than this was away, and forgives the older ones.
+const MAX_UNPAID_BLOCKS: usize = 16;
 
 /// What an append takes of the budget.
 pub(super) fn cost(append: &Tagged) -> usize {
@@ -43,13 +47,18 @@ pub(super) struct Bucket {
     balance_bytes: f64,
     /// A new bucket is as if it had been earning for ever.
     updated_at: Option<Instant>,
+    /// The leader's blocks that have had a quorum, by their views.
+    notarized: BTreeMap<u64, Hash>,
+    /// The view of the last block that this voter judged, and that block if it was charged.
+    judged: (u64, Option<Hash>),
 }
 
 impl Bucket {
     pub fn new(cluster: &Cluster, leaders: usize) -> Self {
         let max_earned_bytes = cluster.bytes_in(BURST).min(MAX_BODY_BYTES - MAX_SAVED_BYTES) as f64;
         let bytes_per_s = f64::from(cluster.bytes_per_s.get()) / leaders as f64;
-        Self { bytes_per_s, max_earned_bytes, balance_bytes: 0.0, updated_at: None }
+        let (notarized, judged) = Default::default();
+        Self { bytes_per_s, max_earned_bytes, balance_bytes: 0.0, updated_at: None, notarized, judged }
     }
 
     /// Credits what the leader has earned since the last call.
@@ -72,10 +81,49 @@ impl Bucket {
         }
         can_pay
     }
+
+    /// Whether the bucket pays for the block of this view.
+    pub fn judge(
+        &mut self,
+        view: u64,
+        block: Hash,
+        appends: impl Iterator<Item = Tagged>,
+        now: Instant,
+    ) -> bool {
+        self.earn(now);
+        let can_pay = self.spend(appends);
+        self.judged = (view, can_pay.then_some(block));
+        can_pay
+    }
+
+    pub fn note_notarized(&mut self, view: u64, block: Hash) {
+        self.notarized.insert(view, block);
+        if self.notarized.len() > MAX_UNPAID_BLOCKS {
+            self.notarized.pop_first();
+        }
+    }
+
+    /// The blocks before this view that have had a quorum, and that this voter has missed or refused.
+    pub fn take_unpaid(&mut self, view: u64) -> Vec<Hash> {
+        let (judged_view, paid) = self.judged;
+        let earlier = self.notarized.extract_if(..view, |_, _| true);
+        earlier
+            .filter(|&(at, block)| at >= judged_view && Some(block) != paid)
+            .map(|(_, block)| block)
+            .collect()
+    }
+
+    /// Charges such a block, before what has been earned meanwhile is credited. So the bucket ends no lower than if the
+    /// voter had seen the block in time, and an honest leader is never refused for this.
+    pub fn charge_late(&mut self, appends: impl Iterator<Item = Tagged>) {
+        self.balance_bytes -= appends.map(|append| cost(&append)).sum::<usize>() as f64;
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::once;
+
     use super::*;
 
     /// A voter's bucket for one of two leaders, on a log of 100 kB/s.
@@ -109,28 +157,47 @@ mod tests {
         assert_eq!(passed_bytes(2, MAX_ENTRY_BYTES), 0);
     }
 
-    /// Of four replicas, the leader's own vote and two more make a block final. A voter charges only the blocks that it is
-    /// asked to vote for, so the leader leaves out each of the three in turn.
+    /// Of four replicas, the leader's own vote and two more make a block final. This one proposes a block of 2 kB in every
+    /// view in which both the voters that it asks would pay, and leaves the third out. Gives the bytes of 100 s.
+    fn final_bytes(left_out: fn(usize) -> usize) -> usize {
+        let (start, entry) = (Instant::now(), Tagged { tag: 0, entry: vec![0; 2_000].into() });
+        let (mut voters, mut blocks) = ([(); 3].map(|()| bucket()), 0);
+        for view in 0..4_000 {
+            let (now, hash) = (start + Duration::from_millis(25) * view, hash_of(&view.to_be_bytes()));
+            let asked = voters.iter_mut().enumerate().filter(|(voter, _)| *voter != left_out(blocks));
+            let mut asked: Vec<&mut Bucket> = asked.map(|(_, bucket)| bucket).collect();
+            for voter in &mut asked {
+                for _ in voter.take_unpaid(view.into()) {
+                    voter.charge_late(once(entry.clone()));
+                }
+                voter.earn(now);
+            }
+            if asked.iter().all(|it| it.balance_bytes >= cost(&entry) as f64) {
+                assert!(asked.iter_mut().all(|it| it.judge(view.into(), hash, once(entry.clone()), now)));
+                voters.iter_mut().for_each(|it| it.note_notarized(view.into(), hash));
+                blocks += 1;
+            }
+        }
+        blocks * cost(&entry)
+    }
+
+    fn hash_of(bytes: &[u8]) -> Hash {
+        std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0))
+    }
+
+    #[test]
+    fn a_leader_gains_nothing_and_loses_nothing_by_showing_each_block_to_a_bare_quorum() {
+        for left_out in [|_| 0, |blocks| blocks % 3, |blocks| blocks / 10 % 3] {
+            let bytes = final_bytes(left_out);
+            assert!((4_900_000..5_200_000).contains(&bytes), "{bytes} bytes");
+        }
+    }
+
+    /// It leaves each voter out for longer than a voter remembers.
     #[test]
     #[should_panic(expected = "a leader has overspent its share")]
-    fn known_bug_46_a_leader_gains_nothing_by_showing_each_block_to_a_bare_quorum() {
-        let (start, entry) = (Instant::now(), Tagged { tag: 0, entry: vec![0; 2_000].into() });
-        let final_bytes = |left_out: fn(usize) -> usize| {
-            let (mut voters, mut blocks) = ([(); 3].map(|()| bucket()), 0);
-            for view in 0..4_000 {
-                let asked = voters.iter_mut().enumerate().filter(|(voter, _)| *voter != left_out(blocks));
-                let mut asked: Vec<&mut Bucket> = asked.map(|(_, bucket)| bucket).collect();
-                asked.iter_mut().for_each(|it| _ = it.earn(start + Duration::from_millis(25) * view));
-                // It can work out what each voter has left, and sends an empty block rather than one that would fail.
-                if asked.iter().all(|it| it.balance_bytes >= cost(&entry) as f64) {
-                    assert!(asked.iter_mut().all(|it| it.spend(std::iter::once(entry.clone()))));
-                    blocks += 1;
-                }
-            }
-            blocks * cost(&entry)
-        };
-        assert!((4_900_000..5_200_000).contains(&final_bytes(|_| 0)));
-        let bytes = final_bytes(|blocks| blocks % 3);
+    fn known_bug_46_a_leader_gains_nothing_by_leaving_each_voter_out_for_long() {
+        let bytes = final_bytes(|blocks| blocks / 100 % 3);
         assert!(bytes < 5_200_000, "a leader has overspent its share: {bytes} bytes");
     }
 }
