@@ -1,6 +1,6 @@
 # 13. Held deposits became impossible to release
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** In four ways. `may-leave` said "Yes, for good" while a late 5 BTC was still seasoning, and after two operators had left nobody could move it. A coinbase that paid the active address ten blocks before a rotation was left under the retired key likewise. A stranger's 2,000 sat, whose move reached a key after that had retired, blocked the release of an unrelated 1 BTC. And a small rise in fees froze a late deposit's move.
 
@@ -13,3 +13,7 @@
 **Cost.** A late deposit keeps the old operators for up to twice `seasoning_blocks` more, and a coinbase for 100 blocks and `seasoning_blocks`. Anyone can bring that about with a payment of about 1,200 sat while fees are at their lowest.
 
 **What failed.** A trial of the advice looked only at deposits of at least `min_deposit`, and let operators go before a move had seasoned. A trial of the release left moved deposits blocked. A deposit that comes after the operators have left is [bug 51](51-a-deposit-after-the-operators-left.md).
+
+**Review.** A held deposit is followed only as far as its move's outputs, which is still open. A move that is never signed also keeps the operators of the key that it pays, for good. Two tests on real processes expected "for good" at the retirement, under a load whose deposits can come late, so they could fail by chance. They now wait if, and only if, a deposit is held and the advice names a retired key's need.
+
+**Still open.** If a child or a sweep of a late deposit's move reaches a key that has retired meanwhile, the books take that money for the depositors'. New requests are then deferred until that key's operators have swept it, and the deposit can be released too early. The fix left to try is to follow a held deposit's money through those transactions. `known_bug_13_a_held_deposit_is_followed_beyond_its_move`.

@@ -1,12 +1,12 @@
 //! When an old key is no longer needed, and what becomes of money that reaches it later.
 //!
-//! An epoch **retires** once no rewind within `seasoning_blocks` can bring back a coin that we owe to an account. It waits
+//! An epoch **retires** once no rewind within `seasoning_blocks` can bring it a coin that we owe to an account. It waits
 //! for no held deposit, since anyone can pay an old address for ever. Its operators do: they are told to leave only once
 //! the key has no [`Need`] left. So a stranger can prolong that advice, and nothing else.
 //!
 //! A retired key's members no longer report, and may be gone. So whatever lies under it is **frozen**, and covers no debt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Txid};
 
@@ -50,7 +50,7 @@ impl State {
         self.vault.lost_deposits().filter(move |txid| self.vault.set_aside_for(txid).iter().any(is_credited))
     }
 
-    /// Retires each epoch whose grace window has settled, and whose every coin has a seasoned spend. Coins still
+    /// Retires each epoch whose grace window has seasoned, and whose every coin has a seasoned spend. Coins still
     /// on their way *to* it count too.
     pub(crate) fn retire_emptied_epochs(&mut self) {
         let emptied = |record: &&EpochRecord| {
@@ -60,7 +60,8 @@ impl State {
                 && !self.planner.is_batching(record.epoch)
                 && self.flights_awaited_by(record.epoch).next().is_none()
                 && self.deposits_awaited_by(record.epoch).next().is_none()
-                && record.last_awaited_spend.and_then(|height| self.seasons_until(height)).is_none()
+                // P3: a rewind into the window can bring deposits that must be credited.
+                && record.last_awaited_spend.max(record.last_grace_height).and_then(|it| self.seasons_until(it)).is_none()
         };
         for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {
             self.epochs.retire(epoch, self.now);
@@ -68,9 +69,9 @@ impl State {
         }
     }
 
-    /// The settled height at which a spend in this block will have seasoned, unless it has.
-    fn seasons_until(&self, spent: Height) -> Option<Height> {
-        Some(spent + self.params.seasoning_blocks).filter(|until| *until > self.settled_height())
+    /// The settled height at which this block will have seasoned, unless it has.
+    fn seasons_until(&self, block: Height) -> Option<Height> {
+        Some(block + self.params.seasoning_blocks).filter(|until| *until > self.settled_height())
     }
 
     /// All that we know retired keys to be needed for. It leaves out abandoned deposits, and coins that are not worth moving.
@@ -117,19 +118,22 @@ impl State {
             .chain(inputs.filter(|coin| self.vault.flight_of(&coin.outpoint.txid).is_none()))
     }
 
-    /// The value of the frozen coins that the books count on. A held deposit's are left out: it cannot be released while
-    /// they are frozen, and else a stranger could make us short by paying an old address.
+    /// The value of the frozen coins that the books count on. A held deposit's money is left out: it cannot be released
+    /// while that is frozen, and else a stranger could make us short by paying an old address.
     pub(crate) fn frozen(&self) -> Amount {
-        let mut coins: Vec<Coin> =
-            self.frozen_coins().filter(|coin| self.held.get(&coin.outpoint).is_none()).collect();
-        if !coins.is_empty() {
-            let moves = self.held_deposits().filter_map(|held| match held.place {
-                Place::Vault(txid) if txid != held.deposit.outpoint.txid => Some(txid),
-                _ => None,
-            });
-            let moves: BTreeSet<Txid> = moves.collect();
-            coins.retain(|coin| !moves.contains(&coin.outpoint.txid));
+        let mut by_source = BTreeMap::<Txid, Amount>::new();
+        for coin in self.frozen_coins().filter(|coin| self.held.get(&coin.outpoint).is_none()) {
+            *by_source.entry(coin.outpoint.txid).or_default() += coin.amount;
         }
-        coins.iter().map(|coin| coin.amount).sum()
+        // A move's outputs mix its deposits, and some of those may have been released.
+        for held in (!by_source.is_empty()).then(|| self.held_deposits()).into_iter().flatten() {
+            if let Place::Vault(txid) = held.place
+                && txid != held.deposit.outpoint.txid
+                && let Some(value) = by_source.get_mut(&txid)
+            {
+                *value = value.checked_sub(held.deposit.amount).unwrap_or_default();
+            }
+        }
+        by_source.into_values().sum()
     }
 }

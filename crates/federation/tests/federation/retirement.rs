@@ -1,7 +1,10 @@
 //! Operators are told to leave only when nothing that we know of can still need their key.
 
 use bitcoin::{Amount, OutPoint, TxIn};
-use federation::{Epoch, Event, Params, retirement::Need, settlement::Memo, withdrawals::Deferral};
+use federation::{
+    Epoch, Event, Height, Params, governance::Action, retirement::Need, settlement::Memo,
+    withdrawals::Deferral,
+};
 
 use crate::{
     lost_deposits::abandon,
@@ -85,7 +88,7 @@ fn a_spend_that_a_rewind_has_undone_seasons_afresh() {
     world.advance(SEASONING + 14);
     let (spent, tip) = (last_spend_of_epoch_0(&world), world.tip());
     assert!(spent > world.state.settled_height().0 - 5 && !world.is_retired(0));
-    rewind(&mut world, federation::Height(spent - 1));
+    rewind(&mut world, Height(spent - 1));
     let mined_again = world.tip();
     advance_to_retirement(&mut world, 0);
     assert!(mined_again > tip && world.state.settled_height() == mined_again + SEASONING);
@@ -198,4 +201,90 @@ fn a_move_that_reaches_a_retired_key_keeps_only_its_own_deposits_from_being_rele
     world.advance(30);
     assert_eq!([moved, forgetful, strangers].map(|it| is_releasable(&world, &it)), [true, true, false]);
     assert_eq!(world.state.books().frozen, Amount::ZERO);
+}
+
+/// One move brings two late deposits to key 1, and only the large one is released. Then a rewind undoes that key's sweep.
+#[test]
+fn a_held_deposit_hides_no_more_of_its_moves_frozen_coins_than_its_own_amount() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.advance(30);
+    let [large, small] = [50 * BTC, 2_000].map(|amount| deposit(&mut world, 0, amount));
+    world.advance(15);
+    assert_eq!(
+        world.state.held_deposit(&large).unwrap().place,
+        world.state.held_deposit(&small).unwrap().place
+    );
+    world.vote(Action::Release(vec![(large, world.account())]));
+    world.advance(10);
+    let fork = world.tip();
+    world.rotate(8..12);
+    advance_to_retirement(&mut world, 1);
+
+    let depth = world.tip().since(fork);
+    world.reorganise(depth as usize);
+    (0..=depth).for_each(|_| world.mine_these(Vec::new()));
+    world.report();
+    world.vote(Action::Resume { height: fork });
+    let books = world.state.books();
+    assert!(books.frozen > sats(50 * BTC) && books.shortfall > Some(sats(50 * BTC)), "{books:#?}");
+}
+
+/// The sweep has seasoned long before the window ends. The window's last blocks are then replaced.
+#[test]
+fn a_deposit_in_the_window_is_credited_after_a_rewind_within_the_seasoning() {
+    let params = Params {
+        seasoning_blocks: SEASONING,
+        reorg_memory_blocks: SEASONING,
+        grace_blocks: 40,
+        ..Params::default()
+    };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.advance(2 * SEASONING);
+    world.rotate(4..8);
+    world.report();
+    let last = world.state.epoch(Epoch(0)).unwrap().last_grace_height.unwrap();
+    world.advance(last.since(world.tip()) + world.state.params().confirmation_depth);
+    assert!(world.state.settled_height() > last);
+    let depth = world.tip().since(last) + 1;
+    world.reorganise(depth as usize);
+    let paid = deposit(&mut world, 0, BTC);
+    world.mine();
+    assert_eq!(world.tip(), last);
+    (0..depth).for_each(|_| world.mine());
+    world.report();
+    world.vote(Action::Resume { height: Height(last.0 - 1) });
+    world.settle();
+    assert!(world.state.settled_height() > last && !world.state.is_halted());
+    assert!(world.state.held_deposit(&paid).is_none(), "it was mined inside the window, and is held as late");
+    assert_eq!(
+        world.count(|it| matches!(it, Event::DepositCredited { deposit } if deposit.outpoint == paid)),
+        1
+    );
+    advance_and_leave(&mut world, 60);
+}
+
+/// A move reaches key 1 after that has retired, and its sweep reaches key 2 after that has retired too.
+#[test]
+#[should_panic(expected = "a stranger's held deposit has made us short")]
+fn known_bug_13_a_held_deposit_is_followed_beyond_its_move() {
+    let mut world = World::small();
+    world.rotate(4..8);
+    world.advance(30);
+    let late = deposit(&mut world, 0, 50 * BTC);
+    for (epoch, successors) in [(1, 8..12), (2, 4..8)] {
+        world.unsigned = [Epoch(epoch - 1)].into();
+        world.advance(15);
+        world.rotate(successors);
+        advance_to_retirement(&mut world, epoch);
+    }
+    world.unsigned = [Epoch(2)].into();
+    world.advance(15);
+    assert!(!needs(&world, 2).is_empty());
+    assert_eq!(
+        world.state.books().shortfall,
+        Some(Amount::ZERO),
+        "a stranger's held deposit has made us short"
+    );
+    assert!(!is_releasable(&world, &late));
 }
