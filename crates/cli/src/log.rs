@@ -24,7 +24,7 @@ pub enum Command {
     Export {
         #[command(flatten)]
         common: Common,
-        /// Where to save it. It replaces no file but an earlier export of this log.
+        /// Where to save it. It replaces no file but an export whose every block it holds too.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
         /// The last position to save [default: the log's present end]

@@ -236,3 +236,35 @@ async fn an_export_and_an_audit_replace_no_file_but_their_own_kind() {
     }
     assert!(bystanders.iter().all(|file| fs::read(file).is_ok_and(|it| it == b"mine")));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_replaces_no_export_that_holds_more() {
+    let (site, _replica) = with_a_bookmark().await;
+    let (file, base) = (site.path("evidence"), site.federation.volume().base);
+    site.state_at(base + 2).await;
+    let export = async |until| site.afresh().export(Some(until), &file).await;
+    for until in [Position(1), base, base + 2, base + 2] {
+        export(until).await.unwrap();
+    }
+    let longest = fs::read(&file).unwrap();
+    for until in [Position(1), base, base + 1] {
+        assert!(export(until).await.is_err_and(|error| error.to_string().contains("the new export lacks")));
+        assert!(fs::read(&file).unwrap() == longest);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_does_not_replace_the_other_branch_of_a_fork() {
+    let site = Site::new();
+    let (replica, file) = (site.corrupt_replica("one history"), site.path("evidence"));
+    site.state_at(Position(3)).await;
+    site.afresh().export(Some(Position(3)), &file).await.unwrap();
+    let first_branch = fs::read(&file).unwrap();
+    drop(replica);
+
+    let _replica = site.corrupt_replica("another");
+    site.state_at(Position(5)).await;
+    let second = site.afresh().export(Some(Position(5)), &file).await;
+    assert!(second.is_err_and(|error| error.to_string().contains("the new export lacks")));
+    assert!(fs::read(&file).unwrap() == first_branch);
+}
