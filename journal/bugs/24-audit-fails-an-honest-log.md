@@ -13,9 +13,12 @@ Deposits that the books know to be lost count as `lost`, and the inputs of a tra
 
 **Tests.** `a_transfer_passes_however_its_memo_is_pushed`, `a_request_passes_in_the_block_of_an_activation_just_after_the_least_fee_rate_was_raised`, `a_wrong_price_is_a_finding_and_the_balances_still_follow` and
 `a_block_that_is_replaced_during_an_audit_is_no_theft`.
-All but the third, whose interface is new, failed with their fix switched off. The three original cases pass, and so does the audit after a lost deposit is paid in, which has no test in CI.
+All but the third, whose interface is new, failed with their fix switched off. The three original cases pass, and so does the audit after a lost deposit is paid in.
 Once, the auditor also followed the histories of the state machine's 272 tests, up to where a test swaps its state. It objected only to one that signs a false snapshot on purpose.
 
 **Cost.** The progress file has one more field, and the report has `sound`, `mispriced` and `reserves.lost`. In a block with an activation or an amendment, a charge is held only to `min_fee_rate`.
 
 **What failed.** A trial looked up all coins a second time if any was missing. A second reorganisation could fool that too, and it took a block that replaced an older one for as old as its height.
+
+**Review.** After the new rules for prepaid payouts, children and retirements had landed, we ran the auditor beside the state machine's 299 tests again, random histories included. It again objected only to the false snapshot.
+`after_a_deep_reorganisation_an_audit_wants_a_lost_deposit_paid_in_and_an_undone_payouts_inputs` now covers the lost deposit and the undone transaction, and the code passed it as it was. No older test was weakened.

@@ -16,3 +16,7 @@ Both failed with their check switched off. On the original cases the audit now f
 that audit judges the log and not the money.
 
 **What failed.** Nothing. No test was replaced.
+
+**Review.** We found no theft that passes `--ledger`. The new test of [bug 24](24-audit-fails-an-honest-log.md) steals an undone payout's input, and the audit names it. `frozen` money counts toward the shortfall, so after a deep reorganisation
+the audit also fails while a retired key's coins wait to be swept again. In 600 random histories nothing was frozen before a halt. We left a shortfall without `--ledger` as it is: an honest log has one
+before its opening coins settle, and its export must pass.

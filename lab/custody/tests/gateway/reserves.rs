@@ -8,8 +8,8 @@ use std::sync::{
 };
 
 use anyhow::Result;
-use bitcoin::{Amount, BlockHash, Transaction};
-use federation::{Key, Planned, State, coin::Coin};
+use bitcoin::{Amount, BlockHash, Transaction, TxOut};
+use federation::{Height, Key, Planned, State, coin::Coin, governance::Action, settlement::Memo};
 use harness::{Devnet, Options};
 use keys::{KeyFile, SignerKeys};
 use serde_json::{Value, json};
@@ -152,5 +152,47 @@ async fn an_audit_fails_if_every_coin_is_there_and_they_do_not_cover_the_balance
     let report = audit(&devnet).await?;
     assert_eq!((&report["ok"], &report["reserves"]["missing"]), (&json!(false), &json!([])));
     assert!(report["failure"]["reason"].as_str().unwrap().contains("short of what it owes"), "{report}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_deep_reorganisation_an_audit_wants_a_lost_deposit_paid_in_and_an_undone_payouts_inputs()
+-> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (devnet, ledger, recorder) = (&bank.devnet, bank.devnet.ledger(), &bank.recorder);
+    let (state, payout, block) = mine_a_payout(&bank).await?;
+    let fork = Height(u64::from(ledger.client().get_blockchain_info().await?.tip().height) - 1);
+    let value = state.reserve().to_unsigned()? + Amount::ONE_BTC;
+    let pay = async |memo: Memo| {
+        let to_vault = TxOut { value, script_pubkey: state.active().unwrap().group_key.script() };
+        ledger.pay(&[to_vault, TxOut { value: Amount::ZERO, script_pubkey: memo.script() }], false).await
+    };
+    // Nothing else is mined, so what a reorganisation takes away stays away.
+    let mine = async |transactions: &[Transaction], count| {
+        for index in 0..count {
+            ledger.client().generate_block(&somebody(), if index == 0 { transactions } else { &[] }).await?;
+        }
+        anyhow::Ok(())
+    };
+    mine(&[pay(Memo::Account(devnet.depositors()?.account(0))).await?], 3).await?;
+    recorder.wait_for("the deposit", |state| state.settled_height() >= fork + 2).await?;
+    ledger.client().invalidate_block(block).await?;
+    mine(&[], 5).await?;
+    recorder.wait_for("the halt", State::is_halted).await?;
+    devnet.vote(Action::Resume { height: fork }).await?;
+    recorder
+        .wait_for("the new branch", |state| !state.is_halted() && state.settled_height() >= fork + 3)
+        .await?;
+    let report = audit(devnet).await?;
+    assert!(report["failure"]["reason"].as_str().unwrap().contains("short of what it owes"), "{report}");
+
+    mine(&[pay(Memo::Reserve).await?], 3).await?;
+    recorder.wait_for("the top-up", |state| state.settled_height() >= fork + 6).await?;
+    let report = audit(devnet).await?;
+    assert!(report["ok"] == true && report["reserves"]["lost"]["amount"] == value.to_sat(), "{report}");
+
+    let coin = payout.inputs[0];
+    mine(&[steal(devnet, &state, &payout, coin)?], 1).await?;
+    assert_eq!(audit(devnet).await?["reserves"]["missing"], json!([coin]));
     Ok(())
 }
