@@ -18,3 +18,7 @@ With the fix switched off, the first failed and the second waited in vain. On th
 The health request of the wire protocol has a challenge, and its answer a signature. `/v1/replicas` has a list `leaving`. After the first amendment, a gateway makes one more call a second to each replica, whose cost is unmeasured.
 
 **What failed.** A trial asked only for heads, and was ready if no replica that answered had the volume. It took a silent replica for an empty one, and left `prune` and `may-leave` as they were.
+
+**Review.** By reading, no f liars can make a replica ready, prune or leave too early, and a replica votes only once it has the current volume from its first block. They can only make it wait, and `prune` with the archive ends that wait without their help.
+Two waits had no remedy in the runbook's steps. Rebuilt replicas that nobody prunes stop vouching for the pruned volumes, so the third of four stays unready with no liar at all. And a volume that is lost everywhere holds up `may-leave` for ever,
+and readiness too beside one silent or lying replica. The runbook now covers both; neither was run. The older tests changed only for the new signatures of `prune` and `archive`.

@@ -17,3 +17,6 @@ Each failed with its check switched off. The four original cases pass, the power
 **Cost.** Each run of `archive` reads the whole archive from `--from` on, and waits 20 s for each volume that is nowhere to be had. It exits with 1 while the log stands still. After an upgrade it needs a bookmark, so the runbook makes that first.
 
 **What failed.** Nothing. No test was replaced.
+
+**Review.** By reading, every file that `archive` or `prune` relies on is synced and tied to the next volume. A part of a volume, the current one or one that `--until` cuts, is believed on its certificates alone. For the current volume that is all there is,
+and for a finished one it is part of [bug 47](47-former-replicas-keys.md). An export could replace a longer one, which is mended under [bug 8](08-export-overwrites-a-key.md).

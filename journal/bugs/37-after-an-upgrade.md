@@ -18,4 +18,6 @@ Each failed with its fix switched off. The original case of (b) passes, with two
 
 **What failed.** A trial for (a) made a snapshot due at the activation. It disturbed a test of the anchor and the outside checker, and was not taken as it stood.
 
+**Review.** Parts (b) and (c) were read and not run again. A way forward through several releases goes back to none twice, only the operator can place a bookmark, and a damaged snapshot hides no bookmark. We found no fault, and no older test was weakened.
+
 **Still open.** After an upgrade, `pause` and the `motion` commands need a bookmark, and after a rotation none can be made until the next snapshot, which can be hours away. `known_bug_37_a_bookmark_can_be_made_soon_after_a_rotation`.

@@ -17,5 +17,7 @@ that name a block of their log, which changes what every client signs.
 
 **What failed.** Nothing more was attempted.
 
+**Review.** By reading, a false copy counts for nothing. The price is that former keys and one lying mirror can keep a new replica unready, by serving it the false copy after each deletion, until its operator prunes that volume with the archive in reach.
+
 **Still open.** Whoever holds the keys of former replicas can make a new replica serve a false copy of their volume, and can pass that volume off as the present to a node with no later bookmark. A request counts on both logs of a genesis file
 that was started twice. `known_bug_47_a_new_replica_serves_no_false_copy_of_a_volume`, `known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present`, `known_bug_47_a_request_counts_on_one_log_only_if_a_genesis_file_is_started_twice`.
