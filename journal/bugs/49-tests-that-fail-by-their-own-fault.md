@@ -12,7 +12,7 @@
 | the dashboard's check | A deposit address can spell "null" | Whole addresses are taken out before the search. `\bnull\b` would also have passed "nullms" |
 | the ports of `devnet init` and `up` | They are reserved only while the command runs, so another devnet could take a dead node's | `lab/outside` already held the locks. The dashboard's and the bridge's checks, which also kill nodes, now hold them too |
 | simulator seeds 1003843 and 1003908 | The payout got back in and was dropped again between two looks of the judge, which went on counting from the first eviction | The count starts again whenever the ledger takes the payout. Seed 1002576 still fails, rightly (bug 29) |
-| history 1007476 | With `max_fee_rate` at 1, its operators did not count a coin of 337 sat as small, although it cannot be swept alone, and so never paid in what the alarm asked for | They count every coin that a lone sweep would turn into dust. That changes nothing above 2 sat/vB |
+| history 1007476 | With `max_fee_rate` at 1, a retirement waits for the reserve because of a coin of 337 sat, which is not small by the rules and cannot be swept alone | Left failing. A handover must end without a top-up (bug 14), and mending the test would widen an excuse |
 | histories 1002591, 1003332, 1005364, 1005732 and 1008864 | `may_overdraw` means to excuse dust that paid nothing, and misses held dust | Left failing. The reserve really is overdrawn, which is bug 16, and mending the test would widen an excuse |
 | thin-links seed 1000744 | Ten members get 2 s for each phase on links of 250 kbit/s, where `genesis assemble` gives at least 10 s | Open. A longer deadline changes the timing of every seed of the profile, so it needs a second reader |
 | thin-links seeds 710120 and 700154, at one commit each | In the first, ceremonies abort again and again at 250 kbit/s, as in the row above. In the second, settlement waits for a restarted member, and it needs 224 s to catch up. Most likely the others' reports fill its link, since they repeat the unsettled blocks twice a second | Open. Both pass on later code, by chance |
@@ -22,11 +22,15 @@
 
 **Fix.** See the last column.
 
-**Tests.** The fuzzer's input is now one of its seeds, `lab/fuzz/inputs/child-of-a-lost-parent`. It failed before the fix and passes with it, and so do the history and the five runs of the two simulator seeds. The fuzzer then ran 5,242 more inputs without a failure.
+**Tests.** The fuzzer's input is now one of its seeds, `lab/fuzz/inputs/child-of-a-lost-parent`. It failed before the fix and passes with it, and so do the five runs of the two simulator seeds. The fuzzer then ran 5,242 more inputs without a failure.
 The dashboard's check first tries its search on an address that spells "null". No test shows the ports.
 
 **Cost.** None to the system.
 
 **What failed.** No limit, seed or workload has changed. The fuzzer can no longer reach states that need an impossible block.
+
+**Review.** A second reader judged four changes. The fuzzer's miner drops only blocks that no ledger accepts. The new count of an eviction is what the judge always meant, the time for which the ledger has lacked the payout without a break,
+and its limit is the same. The dashboard's search skips only whole addresses. Those three correct tests that were wrong. The fourth let the histories' operators top up for larger coins, which hid a retirement that really waits.
+It is undone: history 1007476 fails again, and seeds 0 to 149 pass.
 
 **Still open.** A few fault tests can fail by their own fault or on a very slow disk, and three rare failures are unexplained. `known_bug_49_a_ceremony_on_thin_links_has_as_long_as_founders_would_give_it`.

@@ -349,8 +349,7 @@ impl Chaos {
         let (world, state) = (&self.world, &self.world.state);
         let (params, active) = (state.params(), state.active().unwrap());
         let old = state.vault().pools().filter(|(epoch, _)| *epoch < active.epoch);
-        // At the lowest rates the second bound is the higher: a lone sweep takes 111 vB, and may not leave dust.
-        let small = params.max_fee_rate.of(4 * 58).max(params.max_fee_rate.of(111) + DUST);
+        let small = params.max_fee_rate.of(4 * 58);
         let only_small = old.flat_map(|(_, pool)| pool.largest_first()).all(|coin| coin.amount < small);
         let is_idle = world.chain.iter().rev().take(30).all(|block| block.txdata.is_empty());
         let wanted =
