@@ -5,7 +5,7 @@ guessed wrong, and whether the choice still stands. A design that we have since 
 [docs/](../docs) says how the system works now, [its glossary](../docs/architecture.md#words) defines our words, and
 [SECURITY.md](../SECURITY.md) states the five promises, P1 to P5.
 
-[verification.md](verification.md) has what our own reviews and fault tests found, each with its fix, and every run. Nobody outside the
+[bugs/](bugs/README.md) has a file for each numbered bug, with its cause, its fix and what that cost. [verification.md](verification.md) has what our own reviews and fault tests found, each with its fix, and every run. Nobody outside the
 project has audited this code. The longer diaries from which these files were made, with the figures of every single seed and the
 suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 
