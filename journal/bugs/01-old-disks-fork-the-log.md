@@ -24,9 +24,16 @@ restarts three: these now use the override, and keep all their faults and assert
 The rule at first stopped the log at an upgrade with one late operator, since the other replicas all change their program at once. A process now tells the next release since when it has run
 (`follower/src/replica/succession.rs`). `a_federation_under_load_changes_its_rules_and_a_late_operator_follows` failed without that.
 
-Two forks remain, and no rule of the replicas can prevent them. If every voter of a block loses it, all four disks are exactly as after an earlier power cut, from which the log must go on. If a liar denies the block and the
+Three forks remain. If every voter of a block loses it, all four disks are exactly as after an earlier power cut, from which the log must go on. If a liar denies the block and the
 honest witness lags, the replica with the old disk sees exactly what it sees in one restart beside a dead replica, which must go on too. Only a party outside can tell the difference. Running readers do.
+(An *empty* disk could wait for all the others, but then one wipe beside a dead replica would stop the log.) The third is argued and was not staged: two replicas forget their votes to finalize a block, and a third, which its
+notarization had not reached when it testified, votes late. If the two are wiped one after the other, each sees only one restart beside a dead replica. If together, a promise in the testimony not to vote late might prevent it, and is untried.
+
+**Review.** The two arguments above hold. The review found a fork with no liar and a good disk: a replica's disk hung before its vote to finalize, its testimony left that block out, and it completed the certificate after two old disks had replaced the block.
+A mark now takes in the notarizations that peers send, whatever the engine does. Both tests `a_disk_that_hangs_under_…` forked without that, and one still did when the mark went by the engine's own reports. The time that is handed to the next release now ignores a clock that was behind
+at the start, which was found by reading. No way was found, by reading, for a liar or a stranger's certificate to hold up one restart, or to cause a panic. The seven replaced tests, the check of U2 and the note on L5 are as strict as the new rule allows: the override only founds the log, or follows a new assertion that the replicas wait.
 
 **Still open.** A confirmed block can still be replaced if every replica that voted for it loses it, or if a liar helps a replica with an old disk while the block's other voter is down, and no running signer or gateway speaks up in time.
+So can one whose last vote is cast only after two of its voters have lost theirs, which no test shows.
 Nodes that saw the block then halt. Signers and gateways that kept their newest certificate on disk would narrow this further. Tests: `known_bug_01_an_entry_outlives_the_disks_of_all_replicas_that_had_it`,
 `known_bug_01_an_entry_outlives_a_liar_and_an_old_disk_while_its_third_voter_is_down`.

@@ -4,6 +4,9 @@
 //! of them has the block and its notarization on disk by then. So a replica's [`Mark`] is the newest notarization that it
 //! may have voted to finalize, or a newer certificate, or a newer mark that it was shown.
 //!
+//! An engine that waits for its disk may hold others' votes to finalize, and add its own long after they have forgotten
+//! theirs. Each of them has sent the notarization first. So the [`Tap`] takes those into the mark, whatever the engine does.
+//!
 //! The engine can start only from a certificate. Between that and the mark it would time out, and vote to skip a block that
 //! may be final. So the [`Gate`] lets no vote of those views in or out, and the engine leaves them by the notarization.
 
@@ -28,7 +31,7 @@ use commonware_consensus::{
         types::{Artifact, Vote},
     },
 };
-use commonware_cryptography::{certificate::Verifier as _, sha256::Digest};
+use commonware_cryptography::{certificate::Verifier as _, ed25519::PublicKey, sha256::Digest};
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::{IoBuf, IoBufs, ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable::{Config, Journal};
@@ -36,7 +39,7 @@ use commonware_utils::NZUsize;
 
 use super::{node::Node, partitions::partition, runtime::Runtime};
 use crate::{
-    certificate::{Finalization, Mark},
+    certificate::{Finalization, MAX_CERTIFICATE_BYTES, Mark, Verifier},
     lock,
 };
 
@@ -54,7 +57,11 @@ pub(super) struct Past {
     left: AtomicU64,
     /// No vote in this view or an earlier one passes the gate.
     closed: Arc<AtomicU64>,
+    tapped: Tapped,
 }
+
+/// The last notarization that each peer has sent. It is checked only if a testimony is wanted.
+type Tapped = Arc<Mutex<BTreeMap<PublicKey, Bytes>>>;
 
 impl Past {
     /// Takes in a mark that is known to be valid.
@@ -116,6 +123,18 @@ impl Past {
     pub fn gate<T>(&self, inner: T) -> Gate<T> {
         Gate { inner, closed: self.closed.clone() }
     }
+
+    pub fn tap<R>(&self, inner: R) -> Tap<R> {
+        Tap { inner, tapped: self.tapped.clone() }
+    }
+
+    /// Takes in what the tap has seen.
+    pub fn keep_tapped(&self, verifier: &Verifier) {
+        // It holds the lock throughout, so that no other testimony goes out without these.
+        let mut tapped = lock(&self.tapped);
+        tapped.values().filter_map(|mark| verifier.mark(mark)).for_each(|mark| self.keep(mark));
+        tapped.clear();
+    }
 }
 
 fn keep_newer<T: Viewable>(slot: &Mutex<Option<T>>, new: T) {
@@ -161,6 +180,33 @@ pub(super) async fn recall(
     }
     node.past.is_recalled.store(true, Ordering::Release);
     Ok(())
+}
+
+/// The receiving end of the channel for certificates.
+#[derive(Debug)]
+pub(super) struct Tap<R> {
+    inner: R,
+    tapped: Tapped,
+}
+
+impl<R: Receiver<PublicKey = PublicKey>> Receiver for Tap<R> {
+    type Error = R::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        const NOTARIZATION: u8 = 0;
+        let (sender, message) = self.inner.recv().await?;
+        if let bytes @ [NOTARIZATION, rest @ ..] = message.as_ref()
+            && rest.len() <= MAX_CERTIFICATE_BYTES
+        {
+            lock(&self.tapped).insert(sender.clone(), Bytes::copy_from_slice(bytes));
+        }
+        Ok((sender, message))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.inner.capacity()
+    }
 }
 
 /// Either end of the channel for votes. It drops those of closed views both ways, since the engine counts its own vote even

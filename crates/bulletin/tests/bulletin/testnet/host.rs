@@ -27,6 +27,23 @@ impl Testnet {
         fs::File::create(self.clock_file(index)).unwrap().set_len(ahead_s).unwrap();
     }
 
+    /// Makes this replica's disk hang when the votes of a view next reach about this size, until [`Self::mend_disk`].
+    pub fn hang_disk(&self, index: usize, at_bytes: usize) {
+        service::write_atomically(self.hang_file(index), vec![0; at_bytes]).unwrap();
+    }
+
+    pub fn disk_has_hung(&self, index: usize) -> bool {
+        self.hang_file(index).with_extension("begun").exists()
+    }
+
+    pub fn mend_disk(&self, index: usize) {
+        fs::remove_file(self.hang_file(index)).unwrap();
+    }
+
+    pub(super) fn hang_file(&self, index: usize) -> PathBuf {
+        self.path(&format!("hang-{index}"))
+    }
+
     pub(super) fn clock_file(&self, index: usize) -> PathBuf {
         self.path(&format!("clock-{index}"))
     }
