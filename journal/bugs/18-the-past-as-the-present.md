@@ -20,3 +20,5 @@ Reads need `n − f` replicas within the gateway's reach, where requests need `f
 **What failed.** The first trial waited to pass the newest head that `f + 1` replicas named. That is no proof: one liar and one replica that lags can name an old head, and even honest replicas learn of a certificate late.
 It also took 100 to 430 ms a read, and left operators without their lists while the log stood still. `a_lost_replica_returns_at_another_address` left its gateway with two replicas of four in reach, which cannot prove the present.
 It now restarts the gateway with the new address, as the runbook says. The outside checker's clause `address` now demands a null address of a status that is not caught up, and the same as before of any other.
+
+**Review of the proof.** It was attacked by reading, with a liar, restarts and the end of a volume. It held but for one gap: a replica with an old disk named the height of its own proposal in a view that was over, which may be below its earlier votes. It now names none. That took two such replicas to do harm, and no test stages it. No way was found to keep reads at 503 while the log grows and `n − f` honest replicas vote and are in reach.

@@ -13,3 +13,5 @@
 **Cost.** A report is one byte longer, which changes the rules and the format of proofs. `/v1/members` has a new field, `able`. A signer is ready only once it has derived its shares and has been dialled, and after most of a committee has crashed the rest are not ready for up to `presence_ms`. `config check signer` reads the log from its bookmark, or from genesis. A firewall that drops packets shows only when TCP gives the link up, within about 25 s. A replica is ready one block later. None of this was measured.
 
 **What failed.** At first the planner went by the new field too. A restart of a few members in a handover then took the old key's coins out of use for a moment, and the outside checker found three batches that stayed open too long. The planner again waits out `presence_ms`, as for an absence. The trial fix had a signer without its share stop reporting, which cost its vote on blocks, and could not be used for links. Asking for links from a threshold would name every member as soon as too many were down, and not the one at fault. The majority that we chose does not see cuts between single pairs of members, of which several together can stop a committee that has no margin.
+
+**Review of b.** By reading, no certificate that an engine starts from or replays makes it live, and every reader of a head takes only 1 for live. A replica whose clock is between one and two seconds ahead is still live: it votes, though its own proposals fail.
