@@ -1,6 +1,6 @@
 # 11. A gift of dust drains the reserve
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** 8,000 coins of 330 sat under the reserve's memo, and a lasting rise from 1 to 3 sat/vB just after they were swept, cost the reserve 2.3 BTC. That is 88 times the gift.
 
@@ -15,3 +15,10 @@ now leave the reserve 169,946 sat richer.
 **Cost.** Two more outputs for each sweep or merge of dust, and joining them afterwards. A lone gift of less than about 1,400 sat is now left even at 1 sat/vB.
 
 **What failed.** A trial gave no good coins to any sweep that was worth less than its last child, and let its epoch retire without it. That abandoned credited deposits too.
+
+**Review.** One small rise is now harmless, and we found no mix of dust and larger coins that gets a sweep with fewer outputs. But a child pays for dust in good coins, and the second bids halfway to the maximum.
+A gift of 660,000 sat in 2,000 coins cost 0.4 million after a rise to 3 sat/vB, 1.3 million after one to 10, 5.3 million after rises to 3 and 6, and 52 million if a third to 60 followed. Left to try: count dust in bug 10's sum of the worst cost,
+and spend none that the reserve cannot insure.
+
+**Still open.** A gift of dust still costs the reserve eight times its value if two small rises in fees outrun its sweep, and more after a third:
+`known_bug_11_two_small_rises_do_not_make_a_gift_of_dust_cost_more_than_it_brought`.

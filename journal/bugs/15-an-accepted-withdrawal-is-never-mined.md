@@ -1,6 +1,6 @@
 # 15. An accepted withdrawal is never mined
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** In a handover of a vault of 0.08 BTC, fees went from 1 to 5 to 12 sat/vB, and a payout paid 10 for ever. So ended 8 of 1,500 random histories in which fees stay up.
 And with the mempool's floor at 600 sat/vB, above `max_fee_rate`, a withdrawal was confirmed that no ledger would take.
@@ -21,3 +21,11 @@ A withdrawal that leaves less than about 0.01 BTC in the vault costs 150,000 sat
 
 **What failed.** The full amount in both outputs tied up twice as much, and made requests wait for two rounds of merges. `a_whale_who_leaves_only_crumbs_raises_no_small_price…` had a payout of
 crumbs accepted that no child could have rescued. It now expects that request to wait for a merge at the same price, and makes its old assertions with larger crumbs. The check of prices knows prepaid payouts.
+
+**Review.** We found no way to make others prepay by tying up coins, and no charge above a signed bound. But the money for a last child made ordinary amounts unpayable in vaults of small coins. From 700 coins of 55,000 sat,
+0.05 BTC was quoted the usual price, waited for a merge that the planner saw no need for, and was refused for a price of 0.07 BTC. From smaller coins it was refused at once. The planner now counts that money when it decides on a merge, and such a request waits for it:
+`an_ordinary_amount_in_a_vault_of_small_coins_waits_for_a_merge_and_gets_it` fails without that. The whale's test is as strict as the new rule allows. The check of prices had allowed the prepaid price in a vault of any size, and now does only for its last coins.
+Left to try for a vault of less than eight pieces: merge its small coins, however little they hold.
+
+**Still open.** Every accepted withdrawal can now be mined, but a vault of less than about 0.07 BTC that is all in coins below about 50,000 sat may refuse a withdrawal, and the very smallest refuse all until someone adds a larger coin:
+`known_bug_15_a_vault_of_a_few_least_deposits_can_be_withdrawn_from`.

@@ -8,7 +8,7 @@ use crate::{
     coin::{Coin, value_of},
     prices::ORDINARY_INPUTS,
     reserve::Priority,
-    transaction::Size,
+    transaction::{MAX_PAYOUT_VBYTES, Size},
     vault::Pool,
 };
 
@@ -81,12 +81,15 @@ impl State {
         let count_to_reach = |amount: Amount, most: u64| {
             pool.count_to_reach(amount.checked_sub(liquidity.borrowed).unwrap_or_default(), most as usize)
         };
-        let count =
-            if self.lacks_liquidity() && count_to_reach(self.ordinary_amount(), ORDINARY_INPUTS).is_none() {
-                pool.count() as usize
-            } else {
-                count_to_reach((pool.value() + liquidity.borrowed) / 2, pool.count() / FEW_COINS)?
-            };
+        let mut wanted = self.ordinary_amount();
+        if self.params.are_prices_on() {
+            wanted += self.child_money(MAX_PAYOUT_VBYTES) + self.last_child_money(MAX_PAYOUT_VBYTES);
+        }
+        let count = if self.lacks_liquidity() && count_to_reach(wanted, ORDINARY_INPUTS).is_none() {
+            pool.count() as usize
+        } else {
+            count_to_reach((pool.value() + liquidity.borrowed) / 2, pool.count() / FEW_COINS)?
+        };
         let mut inputs: Vec<Coin> = pool
             .largest_first()
             .take(count)

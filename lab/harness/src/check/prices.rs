@@ -117,9 +117,12 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
                     let price = |rate: FeeRate, vbytes: u64| {
                         params.withdrawal_fee + cover(params, rate.of(own + vbytes))
                     };
-                    // A lone payout is also prepaid if its change could not pay for a last child.
+                    // A lone payout is also prepaid if its change could not pay for a last child, and it leaves too
+                    // little in the vault for a merge: eight pieces, each with the money for two children.
                     let last_child = params.max_fee_rate.of(transaction.vbytes + LAST_CHILD_VBYTES);
+                    let vault = Amount::from_sat((books[0].balances + books[0].reserve).max(0) as u64);
                     let is_beyond_children = transaction.payments.len() == 1
+                        && vault < request.amount + last_child * 20
                         && transaction.fee >= params.max_fee_rate.of(transaction.vbytes)
                         && transaction.change.iter().copied().sum::<Amount>() < last_child * 2
                         && fee > price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT * INPUT_VBYTES);
