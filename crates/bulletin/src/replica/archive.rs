@@ -1,11 +1,12 @@
 //! The whole log on disk: `blocks`, its records' frames end to end, and `index`, where each one ends.
 //!
-//! Frames are synced before the index names them. So after a power cut the index is the truth, and
-//! whatever lies beyond it is cut off and fetched again.
+//! Frames are synced before the index names them. So what lies beyond the index may be torn by a power cut, but it may
+//! also be the last copy of a log whose index is lost. It is kept as far as certificates prove it, and the rest is cut
+//! off and fetched again.
 
 use std::{
     fs::File,
-    io::{self, Cursor},
+    io::{self, BufReader, Cursor, ErrorKind, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -13,7 +14,9 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
+    Hash,
     block::Record,
+    certificate::Verifier,
     wire::{MAX_RESPONSE_BYTES, read_record},
 };
 
@@ -35,8 +38,8 @@ pub(super) struct Archive {
 }
 
 impl Archive {
-    /// Opens or creates the files, and returns where they end.
-    pub fn open(folder: &Path) -> io::Result<(Self, Mark)> {
+    /// Opens or creates the files of the log whose first block has this parent, and returns where they end.
+    pub fn open(folder: &Path, genesis: Hash, verifier: &Verifier) -> io::Result<(Self, Mark)> {
         std::fs::create_dir_all(folder)?;
         let open = |name| {
             File::options().read(true).write(true).create(true).truncate(false).open(folder.join(name))
@@ -45,6 +48,7 @@ impl Archive {
         let end = archive.find_end()?;
         archive.index.set_len(end.height * INDEX_ENTRY_BYTES)?;
         archive.index.sync_all()?;
+        let end = archive.index_what_is_proven(end, genesis, verifier)?;
         archive.blocks.set_len(end.offset)?;
         service::sync_folder(folder)?;
         Ok((archive, end))
@@ -67,20 +71,67 @@ impl Archive {
         Ok(end)
     }
 
+    /// Adds the records after `end` to the index, up to the last valid certificate of an unbroken chain.
+    fn index_what_is_proven(&self, mut end: Mark, genesis: Hash, verifier: &Verifier) -> io::Result<Mark> {
+        let unindexed_bytes = self.blocks.metadata()?.len().saturating_sub(end.offset);
+        if unindexed_bytes == 0 {
+            return Ok(end);
+        }
+        tracing::info!(after = end.height, unindexed_bytes, "checking the blocks that the index lacks");
+        // A process that was killed may have left them unsynced.
+        self.blocks.sync_data()?;
+        let mut parent = if end.height == 0 { genesis } else { self.record(end.height)?.hash };
+        let mut frames = BufReader::new(&self.blocks);
+        frames.seek(SeekFrom::Start(end.offset))?;
+        let (mut offsets, mut proven) = (Vec::new(), 0);
+        loop {
+            let record = match read_record(&mut frames) {
+                Ok(record) => record,
+                Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidData) => {
+                    break;
+                }
+                Err(error) => return Err(error),
+            };
+            let is_certified = record.certificate.as_ref().map(|it| verifier.certifies(it, &record.hash));
+            if record.block.parent != parent || is_certified == Some(false) {
+                break;
+            }
+            parent = record.hash;
+            offsets.push(frames.stream_position()?);
+            if is_certified.is_some() {
+                proven = offsets.len();
+            }
+            if proven >= MAX_APPEND_RECORDS {
+                end = self.extend_index(end, &std::mem::take(&mut offsets))?;
+                proven = 0;
+            }
+        }
+        self.extend_index(end, &offsets[..proven])
+    }
+
     /// Makes these frames durable after `end`, and returns the new end.
     pub fn append(&self, end: Mark, frames: &[Bytes]) -> io::Result<Mark> {
         assert!(frames.len() <= MAX_APPEND_RECORDS);
         self.blocks.write_all_at(&frames.concat(), end.offset)?;
         self.blocks.sync_data()?;
         let mut offset = end.offset;
-        let mut entries = Vec::new();
+        let mut offsets = Vec::new();
         for frame in frames {
             offset += frame.len() as u64;
-            entries.extend(offset.to_be_bytes());
+            offsets.push(offset);
         }
-        self.index.write_all_at(&entries, end.height * INDEX_ENTRY_BYTES)?;
-        self.index.sync_data()?;
-        Ok(Mark { height: end.height + frames.len() as u64, offset })
+        self.extend_index(end, &offsets)
+    }
+
+    /// Names the durable frames after `end` that end at these offsets, and returns the new end.
+    fn extend_index(&self, mut end: Mark, offsets: &[u64]) -> io::Result<Mark> {
+        for offsets in offsets.chunks(MAX_APPEND_RECORDS) {
+            let entries: Vec<_> = offsets.iter().flat_map(|offset| offset.to_be_bytes()).collect();
+            self.index.write_all_at(&entries, end.height * INDEX_ENTRY_BYTES)?;
+            self.index.sync_data()?;
+            end = Mark { height: end.height + offsets.len() as u64, offset: offsets[offsets.len() - 1] };
+        }
+        Ok(end)
     }
 
     /// The offset at which the record at `height` ends.

@@ -7,7 +7,7 @@ use std::{fs, io::Write, path::Path, process::Command};
 use bulletin::{Preset, Timing};
 
 use crate::{
-    load::{Load, eventually, override_until_voting, started, until, until_voting},
+    load::{Load, eventually, override_until_voting, read, started, until, until_voting},
     testnet::Testnet,
 };
 
@@ -91,6 +91,34 @@ async fn all_are_killed_together_and_their_archives_torn() {
         load.flows(blocks).await;
     }
     load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_has_lost_its_index_keeps_every_block_that_is_proven() {
+    let (mut net, load) = started(4).await;
+    let [blocks, index] = ["blocks", "index"].map(|name| net.data_dir(0).join("log").join(name));
+    until("30 blocks on disk", || fs::metadata(&index).unwrap().len() >= 30 * 8).await;
+    net.kill_all();
+    drop(load);
+    let (stored, ends) = (fs::read(&blocks).unwrap(), fs::read(&index).unwrap());
+    let end_of = |height: usize| u64::from_be_bytes(ends.as_chunks().0[height - 1]) as usize;
+
+    // It is the only copy now. A torn write may have left an old frame at its end, or a damaged one.
+    let (repeated, mut torn) = ([&stored[..], &stored[..end_of(1)]].concat(), stored.clone());
+    *torn.last_mut().unwrap() ^= 1;
+    for (kept_entries, damaged) in [(None, &repeated), (Some(0), &torn), (Some(5), &repeated)] {
+        fs::write(&blocks, damaged).unwrap();
+        match kept_entries {
+            None => fs::remove_file(&index).unwrap(),
+            Some(entries) => fs::write(&index, &ends[..entries * 8]).unwrap(),
+        }
+        net.start(0);
+        assert_eq!(read(net.only(0), 10).await.len(), 10);
+        net.kill(0);
+        let (blocks, index) = (fs::read(&blocks).unwrap(), fs::read(&index).unwrap());
+        assert!(index.starts_with(&ends[..10 * 8]) && blocks.starts_with(&stored[..end_of(10)]));
+        assert!(!blocks.starts_with(damaged), "it has kept what nothing proves");
+    }
 }
 
 /// The second kill comes while they are still recovering from the first.
