@@ -2,7 +2,10 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use axum::{
     Json, Router,
@@ -42,12 +45,18 @@ fn truth(kind: &str, path: &str, body: Value) -> Value {
 
 /// A gateway that changes these fields in one kind of answer.
 async fn gateway(changed: &'static str, changes: Value) -> String {
-    let (listener, changes) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(changes));
+    changing_gateway(changed, vec![changes]).await
+}
+
+/// The same, with other changes for each call. The last ones stay.
+async fn changing_gateway(changed: &'static str, changes: Vec<Value>) -> String {
+    let (listener, calls) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicUsize::new(0)));
     let url = format!("http://{}", listener.local_addr().unwrap());
     let reply = async move |method: Method, uri: Uri, body: String| {
         let kind = if method == Method::POST { "send" } else { uri.path().split('/').nth(2).unwrap() };
         let mut answer = truth(kind, uri.path(), serde_json::from_str(&body).unwrap_or_default());
         if kind == changed {
+            let changes = &changes[calls.fetch_add(1, Relaxed).min(changes.len() - 1)];
             answer.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
         }
         (StatusCode::from_u16(answer["status"].as_u64().unwrap_or(200) as u16).unwrap(), Json(answer))
@@ -122,6 +131,16 @@ async fn no_liar_makes_follow_show_a_false_fate() {
         assert!(!succeeded && said.contains("will be paid, so sign no other"), "{said}");
         assert!(!said.contains("Withdrawal"), "{said}");
     }
+}
+
+#[tokio::test]
+async fn follow_does_not_forget_an_honest_gateways_word_when_that_misses_a_round() {
+    let (depositor, liar) = (Depositor::new(), gateway("withdrawals", json!({})).await);
+    assert!(depositor.withdraw(10_000, &[&liar]).await.0);
+    let unpaid = json!({"status": "accepted", "txid": null, "height": null});
+    let honest = changing_gateway("withdrawals", vec![unpaid, problem(503, "catching_up", "")]).await;
+    let (succeeded, said) = depositor.run("follow 10000", &[&liar, &honest]).await;
+    assert!(!succeeded && !said.contains("is settled"), "{said}");
 }
 
 #[tokio::test]
