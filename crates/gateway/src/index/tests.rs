@@ -134,6 +134,23 @@ fn an_index_that_cannot_be_opened_just_now_is_kept() {
     assert_holds_exactly(&Index::open(folder.path()).unwrap(), BLOCKS);
 }
 
+/// The store calls itself unrecoverable if it finds a file that it does not know, as a backup tool may leave one.
+#[test]
+fn an_index_that_is_taken_for_damaged_is_set_aside_and_never_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    replay(&mut Index::open(folder.path()).unwrap());
+    let stray = "keyspaces/1/tables/.7.partial";
+    fs::write(folder.path().join(FOLDER).join(stray), []).unwrap();
+    assert_eq!(Index::open(folder.path()).unwrap().position(), Position(0));
+
+    let mut folders = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
+    let aside = folders.find(|it| !it.ends_with(FOLDER)).expect("a sound index was deleted");
+    fs::remove_file(aside.join(stray)).unwrap();
+    fs::remove_dir_all(folder.path().join(FOLDER)).unwrap();
+    fs::rename(aside, folder.path().join(FOLDER)).unwrap();
+    assert_holds_exactly(&Index::open(folder.path()).unwrap(), BLOCKS);
+}
+
 fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
