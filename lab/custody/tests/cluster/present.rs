@@ -77,9 +77,17 @@ async fn a_gateway_that_lacks_blocks_never_gives_the_past_as_the_present() -> Re
     let refusal = devnet.gateway(1).withdraw(&refused, PATIENCE).await.unwrap_err();
     assert_eq!(refusal.problem().unwrap().code, "dust");
 
+    // A deep reorganisation can undo even a settled withdrawal.
+    let settled = sign(20_000);
+    devnet.gateway(1).withdraw(&settled, PATIENCE).await?;
+    let settled = format!("withdrawals/{account}/{}", settled.id);
+    eventually("a settlement", async || Ok((get(&settled).await["status"] == "settled").then_some(())))
+        .await?;
+
     network.withholds_blocks.store(true, Relaxed);
     let accepted = devnet.gateway(0).withdraw(&paid, PATIENCE).await?;
     let unknowable = [
+        settled,
         format!("withdrawals/{account}/{}", paid.id),
         format!("transfers/{account}/{}", paid.id),
         format!("proof/{account}/{}", paid.id),
