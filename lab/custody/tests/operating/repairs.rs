@@ -1,6 +1,12 @@
 //! Each test brings about a symptom of the runbook, and follows its entry.
 
 use std::fs;
+use std::time::Duration;
+
+use bitcoin::{Address, Amount};
+use gateway::Client;
+use gateway::api::{SignedRequest, Withdrawal, WithdrawalQuery, WithdrawalStatus};
+use keys::{AccountKey, KeyFile, Passphrase};
 
 use crate::documents::step;
 use crate::founders::{FIRST_BALANCE, Founders, Operator, RECIPIENT};
@@ -165,7 +171,22 @@ async fn a_lost_replica_returns_at_another_address() {
     eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
     assert!(!bob.hot.run("custody config check signer signer.toml").await.contains("cannot reach"));
     founders.operators[CAROL].hot.kill("bulletin").await;
-    // Two replicas of four cannot show a gateway the present, so it needs the new address, as the runbook says.
+
+    // Neither the gateway nor any signer has been restarted, and a withdrawal is paid all the same.
+    let gateway = Client::new([format!("http://{}", founders.gateway)]);
+    let key = AccountKey::open(founders.depositor.file("account.key"), &Passphrase::new("the depositor's"));
+    let federation = eventually("a status", async || gateway.status().await.ok()).await.federation_id;
+    let to = RECIPIENT.parse::<Address<_>>().unwrap().assume_checked();
+    let (amount, max_fee) = (Amount::from_sat(150_000), Amount::from_sat(200_000));
+    let request = SignedRequest::new(&federation, &key.unwrap().0, &to, amount, Some(max_fee));
+    gateway.withdraw(&request, Duration::from_secs(120)).await.unwrap();
+    let first = WithdrawalQuery { limit: Some(1), ..Default::default() };
+    let is_paid = |it: &Withdrawal| it.id == request.id && it.status == WithdrawalStatus::Settled;
+    eventually("its payment", async || gateway.withdrawals(&first).await.ok()?.items.pop().filter(is_paid))
+        .await;
+
+    // Two replicas of four cannot show a gateway the present, so a quote needs the new address, as the runbook says.
+    assert!(gateway.quote(&to, amount).await.is_err());
     founders.operators[0].hot.kill("gateway").await;
     founders.operators[0].hot.start("gateway");
     founders.alice().await_json("status", "/caught_up", true).await;
