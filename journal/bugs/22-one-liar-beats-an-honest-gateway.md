@@ -1,6 +1,6 @@
 # 22. Without the genesis file, one liar beats an honest gateway
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** `account deposit` showed the first gateway's address. `account withdraw` said "accepted for good" after the honest gateway had refused, and "nothing was paid" on a lone liar's word. When every gateway answered 400 `unknown_account`, it called that the end, and the liar sent the request once the account had money.
 
@@ -13,3 +13,7 @@
 **Cost.** Without `--genesis`, one gateway that is down now leaves `deposit` without an address, and `withdraw` undecided after `--patience`, though the request is paid as before. With `--genesis` one working gateway is still enough. `account balance` fails if the gateways differ for 5 s, as they can for a very busy account; ask one that you trust then.
 
 **What failed.** The trial fix asked only that those that answer agree. A liar then wins whenever the honest gateway defers the request, or is catching up.
+
+**Review.** By reading, addresses and fates hold. A balance does not, while the honest gateway has no answer. To demand every gateway for it too is the fix that is left, and would let any dead gateway withhold it.
+
+**Still open.** While no honest gateway answers, `custody account balance` shows a lying gateway's balance, with or without the genesis file (`known_bug_22_no_liars_balance_is_shown_while_the_honest_gateway_catches_up`).

@@ -134,13 +134,25 @@ async fn no_liar_makes_follow_show_a_false_fate() {
 }
 
 #[tokio::test]
-async fn follow_does_not_forget_an_honest_gateways_word_when_that_misses_a_round() {
+async fn follow_takes_no_liars_word_while_the_honest_gateway_has_no_answer() {
     let (depositor, liar) = (Depositor::new(), gateway("withdrawals", json!({})).await);
     assert!(depositor.withdraw(10_000, &[&liar]).await.0);
     let unpaid = json!({"status": "accepted", "txid": null, "height": null});
-    let honest = changing_gateway("withdrawals", vec![unpaid, problem(503, "catching_up", "")]).await;
-    let (succeeded, said) = depositor.run("follow 10000", &[&liar, &honest]).await;
-    assert!(!succeeded && !said.contains("is settled"), "{said}");
+    let lags = problem(503, "catching_up", "");
+    for answers in [vec![unpaid, lags.clone()], vec![lags], vec![problem(503, "archived", "")]] {
+        let honest = changing_gateway("withdrawals", answers).await;
+        let (succeeded, said) = depositor.run("follow 10000", &[&liar, &honest]).await;
+        assert!(!succeeded && said.contains("sign no other") && !said.contains("is settled"), "{said}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a liar's balance is shown")]
+async fn known_bug_22_no_liars_balance_is_shown_while_the_honest_gateway_catches_up() {
+    let (depositor, liar) = (Depositor::new(), gateway("accounts", json!({"balance": 9})).await);
+    let honest = gateway("accounts", problem(503, "catching_up", "")).await;
+    let (succeeded, _) = depositor.run(&format!("balance {}", depositor.account), &[&liar, &honest]).await;
+    assert!(!succeeded, "a liar's balance is shown");
 }
 
 #[tokio::test]
