@@ -16,3 +16,6 @@ A released deposit joins the end of each list that did not have it, so the bridg
 **Cost.** The index has one more key for each withdrawal (unmeasured), so its folder is now `index-4`, and is built anew from the log or the newest bookmark. `withdrawals?account=` is no longer ordered by id, and its old cursors are a 400.
 
 **What failed.** A test and the outside checker's clause `filters` asserted the two old orders. They now assert the new ones, item for item. The bridge's check waited for a row in the table that is gone. It now waits until the bridge has booked a later deposit, and then demands the same.
+
+**Review.** We read the cursors for each list, in both directions, across bookmarks and for released deposits, and found no skip or repeat. The new orders in `gateway/reads.rs` and in the clause `filters` are compared item for item,
+and the bridge's check still shows that a held deposit is not booked before its release, so all three are as strict.

@@ -13,3 +13,5 @@
 **Cost.** A withdrawal whose honest price is above the ceiling needs `--max-fee`, and one whose price rises past it on its way is refused as `fee_too_low`. A liar can still lift the bound up to the ceiling. That costs its victim something only if the log's own price is that high, which a federation with a low `max_fee_rate` makes possible for an oversized payout.
 
 **What failed.** The lowest quote is no answer, since a liar then has every request refused. The trial's ceiling had no top, so above 6 BTC it paid for an oversized payout again.
+
+**Review.** By reading, no quote gets a bound above the ceiling signed, and a price above it signs nothing without `--max-fee`.

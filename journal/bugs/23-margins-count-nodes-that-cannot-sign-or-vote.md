@@ -15,3 +15,6 @@
 **What failed.** At first the planner went by the new field too. A restart of a few members in a handover then took the old key's coins out of use for a moment, and the outside checker found three batches that stayed open too long. The planner again waits out `presence_ms`, as for an absence. The trial fix had a signer without its share stop reporting, which cost its vote on blocks, and could not be used for links. Asking for links from a threshold would name every member as soon as too many were down, and not the one at fault. The majority that we chose does not see cuts between single pairs of members, of which several together can stop a committee that has no margin.
 
 **Review of b.** By reading, no certificate that an engine starts from or replays makes it live, and every reader of a head takes only 1 for live. A replica whose clock is between one and two seconds ahead is still live: it votes, though its own proposals fail.
+
+**Review.** (The signers' part, by reading.) The planner does not go by `unable`, so two copies of one signer that flip it change only margins and alarms, and cost no more reports than one member can send anyway.
+The majority's blind spot is as said above. The readers of reports in `lab/outside` and `lab/gateway-checks` match `Report` field for field.

@@ -16,4 +16,6 @@ The genesis file alone cannot suffice against liars only. Take a moment at which
 
 **What failed.** The trial fix also compared which committees vouch at each gateway, to cover a request whose true proof is not there yet. By reading, it passes a forgery when two committees share a threshold of members, and its stricter form lets a liar with no keys block honest proofs. We left it out.
 
+**Review.** By reading, a proof stands until its gateway gives another, and an acceptance is never shown against a proven refusal. A liar's hold on `deposit` after a handover ends with `--max-age`, and shows no false address.
+
 **Still open.** Whoever gathers a threshold of a past committee's keys can forge a deposit address or a request's fate, for a depositor none of whose gateways proves the truth at that moment. An honest gateway has no proof of a request until up to 10 s after its decision (`known_bug_26_the_keys_of_a_retired_committee_prove_no_address`).

@@ -12,4 +12,6 @@
 
 **Cost.** Custodians have one more line to compare. `--id` does not compare it for them.
 
+**Review.** By reading, `motion show` and `motion check` both compare the basis before they print anything. We found no new fault.
+
 **Still open.** `motion check` passes a wrong build that is installed under the next release's name on another machine, and a replica's peer address at which some other program listens. Either can stop the federation until operators mend it, which takes no vote (`known_bug_27_a_build_with_other_rules_is_not_the_next_release`, `known_bug_27_a_peer_address_at_which_a_stranger_listens_fails_the_check`).

@@ -22,3 +22,5 @@
 To check a motion to abandon now takes a ledger node.
 
 **What failed.** The outside checker knew the old rule for payees, and now has the new one.
+
+**Review.** By reading, we found no fault. The outside checker's rule for payees is the new rule exactly. The test of `abandon` keeps all its assertions, and mining stands still while the deposit is back, so that step has no race.

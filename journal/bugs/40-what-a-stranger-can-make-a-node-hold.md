@@ -23,6 +23,9 @@ and the command peaked at 275 and 404 MiB, since it still reads an answer of up 
 
 **Cost.** While others hold that budget, a client that stalls in the middle of a long answer loses it, and must ask again.
 
+**Review.** (The gateway's part, by reading.) The budget counts the answers' lengths, and not the spare room of their buffers, so they can take up to twice as much. A stranger who has 64 MiB of answers made between two reads of a slow client
+can cut that client off, again and again. That is the cost above: it gets an error, and never a short answer that looks whole.
+
 **Still open.** A stranger who can reach the replicas' peer ports can keep them from linking up again after a restart, so keep those ports private
 (`known_bug_40_idle_connections_from_one_stranger_leave_room_for_the_replicas`).
 Someone who pays for 300,000 transfers can make another request's proof too long for a client on a link of 20 Mbit/s, and with 1.53 million for any client
