@@ -11,7 +11,7 @@ By reading we found three more: a released deposit appeared behind the cursors o
 **Fix.** One type, in `gateway/src/http/cursor.rs`, serves all lists. Each list is in the log's order. A cursor is a point in it, and a gateway that lacks anything just beyond that point says `archived`. The `next` of a short page is as far as the gateway has looked.
 A released deposit joins the end of each list that did not have it, so the bridge follows `status=credited` and no longer keeps a table of held deposits. A proof that the gateway cannot have is `archived`.
 
-**Tests.** `no_cursor_skips_or_repeats_between_gateways_with_and_without_the_past`, and a new line about proofs in `a_request_from_before_the_bookmark_is_never_called_expired_or_paid_again`. We did not run them on the old code. The original case now shows none of its five faults.
+**Tests.** `no_cursor_skips_or_repeats_between_gateways_with_and_without_the_past`, and a new line about proofs in `a_request_from_before_the_bookmark_is_never_called_expired_or_paid_again`. Both fail with the fix taken out. The original case now shows none of its five faults.
 
 **Cost.** The index has one more key for each withdrawal (unmeasured), so its folder is now `index-4`, and is built anew from the log or the newest bookmark. `withdrawals?account=` is no longer ordered by id, and its old cursors are a 400.
 
