@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 52, 22 are fixed, 20 are partly fixed, and 10 are open. The [README](../../README.md#known-issues) says what is left of the last two kinds, the worst first.
+Of 52, 19 are fixed, 23 are partly fixed, and 10 are open. The [README](../../README.md#known-issues) says what is left of the last two kinds, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -12,22 +12,22 @@ The costs here are summaries, and most have not been measured.
 | 4 | [Following the runbook lost finished volumes for good](04-last-copy-of-a-volume.md) | fixed | A rebuilt replica is ready only once it has copied the finished volumes. A replica's health is signed. |
 | 5 | [`log archive` and `log export` reported a success that was false](05-false-success-of-the-archive.md) | fixed | `archive` reads the whole archive at each run, and fails while the log stands still. |
 | 6 | [The log carries amendments that it should refuse](06-amendments-that-the-log-should-refuse.md) | partly fixed | Two new refusals in the rules. |
-| 7 | [One failed write made a gateway delete its index](07-a-full-disk-deleted-the-index.md) | fixed | A lasting I/O error stops the node. |
-| 8 | [`log export --out` overwrote a key file](08-export-overwrites-a-key.md) | fixed | A killed command leaves a folder of drafts. |
+| 7 | [One failed write made a gateway delete its index](07-a-full-disk-deleted-the-index.md) | fixed | A lasting I/O error stops the node. A damaged index uses disk until its operator deletes it. |
+| 8 | [`log export --out` overwrote a key file](08-export-overwrites-a-key.md) | fixed | An export replaces an earlier one only if it holds all of its blocks. |
 | 9 | [The grace window ended before the new key was active](09-grace-window.md) | partly fixed | The last grace height can rise after an activation, and settlement can then wait 3 s. A new field in reports, and a new event. |
 | 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | partly fixed | In `bench vault`'s `year`, payouts pay 1.73 times the market and not 1.44, and the reserve gains 43.5 BTC and not 70.6. A handover takes up to 8,000 vB more. |
-| 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | fixed | Two more outputs for each sweep of dust. |
+| 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | partly fixed | Two more outputs for each sweep of dust. |
 | 12 | [An epoch retired while a reorganisation could still undo its work](12-retirement-before-seasoning.md) | fixed | A handover takes `seasoning_blocks` longer, about 11 hours on Bitcoin. A lost deposit takes a vote before its epoch retires. |
 | 13 | [Held deposits became impossible to release](13-held-deposits-that-could-not-be-released.md) | partly fixed | Anyone can keep the old operators for longer with a small late deposit. |
 | 14 | [An epoch never retires](14-an-epoch-never-retires.md) | partly fixed | A lone small sweep can bear a lower fee rate. |
-| 15 | [An accepted withdrawal is never mined](15-an-accepted-withdrawal-is-never-mined.md) | fixed | A payout ties up at least 0.008 BTC, and the vault's last coins cost 150,000 sat or more. A new deferral, `fees_too_high`. |
+| 15 | [An accepted withdrawal is never mined](15-an-accepted-withdrawal-is-never-mined.md) | partly fixed | A payout ties up at least 0.008 BTC, and the vault's last coins cost 150,000 sat or more. A new deferral, `fees_too_high`. |
 | 16 | [Crumbs of credited deposits are left under a retired key](16-crumbs-under-a-retired-key.md) | open |  |
 | 17 | [A withdrawal that a deep reorganisation strands is never paid](17-a-stranded-withdrawal-is-never-paid.md) | open |  |
 | 18 | [A gateway gave the past as the present](18-the-past-as-the-present.md) | fixed | A read takes a round trip to the replicas, and needs n − f of them. On loopback its median went from 1.7 to 3.0 ms. |
 | 19 | [Cursors skipped deposits, and the example bridge lost them](19-cursors-that-skip.md) | fixed | New cursors, and the index is rebuilt once. |
-| 20 | [One lying gateway makes `account follow` call a paid request refused](20-follow-calls-a-paid-request-refused.md) | fixed | A silent gateway adds 5 to 10 s to a command. |
+| 20 | [One lying gateway makes `account follow` call a paid request refused](20-follow-calls-a-paid-request-refused.md) | fixed | A silent gateway adds 5 to 10 s to a command, and withholds a payout's progress from `follow`. |
 | 21 | [One lying quote makes a withdrawal of 1.3 BTC cost 0.45 BTC](21-a-lying-quote-lifts-the-bound.md) | fixed | A price above the client's ceiling needs `--max-fee`. |
-| 22 | [Without the genesis file, one liar beats an honest gateway](22-one-liar-beats-an-honest-gateway.md) | fixed | Without `--genesis`, every named gateway must answer. |
+| 22 | [Without the genesis file, one liar beats an honest gateway](22-one-liar-beats-an-honest-gateway.md) | partly fixed | Without `--genesis`, every named gateway must answer. |
 | 23 | [Margins count nodes that cannot sign or vote](23-margins-count-nodes-that-cannot-sign-or-vote.md) | fixed | A new field in reports. A signer is ready later. |
 | 24 | [The audit failed an honest log](24-audit-fails-an-honest-log.md) | fixed | New fields in the audit's report and progress. |
 | 25 | [The proof of reserves passed after a theft, and with a shortfall](25-audit-passes-after-a-theft.md) | fixed | An audit of an export may need `--as-of`. |
