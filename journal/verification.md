@@ -372,3 +372,12 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `270e45e` | The check of promises, `storm`, seed 106, on a debug build | **Broke** B14 (1 of 5 activations; bug 9) and M9: 18 late deposits could not be released. The two that we traced had moves at 2 sat/vB and no child, with fees at 7 (bug 13) |
 | `270e45e` | The same, `amnesia`, seed 107 | Nothing was broken. The log stood still for at most 20 s |
 | `270e45e` | The fuzz target `state_machine`, for 2,758 inputs | Nothing failed |
+| `98236cc` | The check of promises, `market`, seed 108, on a debug build, by a reader who had written none of the code. This and the next five ran two at a time on four vCPUs of a busy host, and the recorder was at most 0.8 s late | Nothing was broken, with fees ending at 500 sat/vB. The reserve fell from 0.50 to 0.34 BTC. No gateway showed the first amendment for 17 s, since all were down, so the scenario carried it and its rotation four times |
+| `98236cc` | The same, `market` with `--leave`, seed 109 | **Broke** M12: fees rose to 7, 24, 99, 201 and 500 sat/vB, and the reserve fell from 0.50 to −0.20 BTC. That is the open part of [bug 10](bugs/10-rises-in-fees-overdraw-the-reserve.md). It also **broke** R8, because the audit rightly reports that shortfall. M9 had no evidence: with no reserve to spare, none of 50 late deposits became releasable. Only replicas left, so the run shows nothing about signers that leave |
+| `98236cc` | The same, `storm`, seeds 110 and 111 | Nothing was broken in either |
+| `98236cc` | The same, `amnesia`, seed 112 | Nothing was broken. The log stood still for at most 20 s. H2 had no evidence |
+| `98236cc` | The same, `calm` for 40 s, seed 113, with `--tamper` | Nothing was broken, and each of the 63 checks noticed its falsifications, 67 in all. L3 had no evidence |
+| `3c1e8c4` | That reader read every change to `lab/promises` since `2738676` | No promise was dropped, and each of the four notes names its bug. Four things were **weaker**, and are mended. Any request could be deferred as `fees_too_high` or `awaiting_signatures` with no cause, which M14 now demands. B12 let a grace window grow after its last block had settled. U2 ignored a head whose `live` is above 1. B14's falsification spoiled every window and not one. The six records above were judged again afterwards, with the same verdicts |
+| `98236cc` | The original cases of bugs 10 and 11 on real processes: three small rises in a handover, 30 pinned payouts, the same with a partition and no pin, and the gift of dust | All passed, and left 70,192,000 sat of 87,500,000, twice 12,166,280 of 12,500,000, and 169,946 more than before. The first script now watches a sweep with three outputs, which got both children. All 30 pins were taken, and 30 children were planned in each mode |
+| `98236cc` | Those of bugs 1, 9, 13, 15 and 18: restored replicas (old disks, empty disks, and replicas alone), a cut from the ledger, a small rise under a move, a floor of 600 sat/vB and its control at 400, and a cut-off gateway | All passed, and each script staged its fault. The key activated at tip 41 with grace announced up to 23, and both deposits were credited. The withdrawal at 600 sat/vB was not accepted, and that at 400 was paid |
+| `98236cc` | Eight power cuts of ext4 images under load, seed 109: five of all nodes, two of all replicas and one of three nodes | All came back within 11 s, and 292 withdrawals were paid once and in order. The control, in which `fsync` does nothing, **failed** as it should |

@@ -14,6 +14,7 @@ market, then halfway to the maximum as a factor, and only then the maximum. Left
 
 **Tests.** `a_recipient_who_pins_payouts_spends_no_depositors_money_and_stops_no_withdrawals`, `small_rises_do_not_make_a_sweep_of_any_coins_pay_the_maximum`, and the signer's
 `a_first_child_that_is_not_signed_for_a_while_is_not_followed_by_the_last`. Each was seen to fail without its part of the fix. On real processes the pins, and the partition, now leave 12,166,280 sat of 12,500,000. The three rises leave 70,192,000 of 87,500,000; their script had to look for a sweep with three outputs.
+The check of promises still shows the open part. In `market`, seed 109, five rises up to 500 sat/vB took the reserve from 50,000,000 to −20,185,450 sat. Payouts' children took 47 million, most of it in last bids at the maximum while the market was at 201. Sweeps and their children took 33 million.
 
 **Cost.** A lone withdrawal's first child costs about two and a half times what it did, pinned or not; from about 1,200 vB on a payout's costs no more. With `custody bench vault`, seed 1,
 `year` gains 43.5 BTC where it gained 70.6, and its payouts pay 1.73 times the market and not 1.44. In `fee-market` they pay 1.31 to 1.56 times, and not 1.31 to 1.42. A handover of 40,000 coins takes
