@@ -12,7 +12,7 @@
 **Cause.** A full queue drops its last entry, which is the newcomer's, and remembers nothing of who has been turned away. Worse ranks are served strictly in order, so waiting never helps them.
 A voter charged a leader only for the blocks that it voted for.
 
-**Fix.** Before it judges a block, a voter now charges the same leader's last 16 that got their quorum without it. It does so before it credits what was earned meanwhile, so an honest leader is never refused for that.
+**Fix.** Before it judges a block, a voter now charges the same leader's last 16 that got their quorum without it. It does so before it credits what was earned meanwhile, and forgets those charges after 5 s without a vote for that leader.
 A leader that leaves each voter out for longer still gains; charging each block as it enters the log would end that. Nothing has been tried for the other two. For the ranks, a part of their eighth could go in rounds, whatever the rank.
 For the newcomer, a lottery for the places in a full queue would give it a chance at every try. But nothing tells one owner's accounts from a crowd's, so that would only raise the attacker's price.
 
@@ -21,6 +21,11 @@ The three expected failures below, in `bulletin/src/replica/pool.rs` and `budget
 The leader's tests play the voters' buckets and not the engine.
 
 **Cost.** A voter that has missed a block reads it from its own store before its next vote for that leader. We did not measure that.
+On a full log, a voter that has lagged may refuse all of an honest leader's blocks for 5 s. With a smaller debt it may refuse some until the log has room, or until one of them fails for want of its vote.
+
+**Review.** The first fix claimed that an honest leader is never refused. But a voter that judged one stale proposal and then jumped to the present held a debt, and charged each block that it refused for it, so on a full log it never voted for that leader again.
+Hence the 5 s. `a_voter_that_has_lagged_soon_votes_again_for_an_honest_leader_of_a_full_log` fails without them. By reading: replayed certificates meet a full bucket, a cancelled `verify` forgives what it had taken, a rare double charge is such a debt too,
+a vote already waited on the store's mailbox, and only a view's own leader can get a block notarized in it. The two tests that replaced the expected failure keep its workload and its limits.
 
 **Still open.** An attacker with many accounts can keep new requests out of the log for as long as it pays their fees, and far more cheaply if the victim's last requests were refused.
 A lying leader can put half as much again on the log as its share. Accepted withdrawals are still paid. `known_bug_46_a_crowd_that_pays_keeps_no_newcomer_out`,

@@ -26,6 +26,10 @@ const JITTER: Duration = Duration::from_millis(250);
 /// A voter that misses more of one leader's blocks in a row than this was away, and forgives the older ones.
 const MAX_UNPAID_BLOCKS: usize = 16;
 
+/// A voter that has lagged can hold a debt against an honest leader, which on a full log never has anything left to repay it.
+/// So one that has voted for none of a leader's blocks for this long forgets what it has charged late.
+const FORGIVE_AFTER: Duration = Duration::from_secs(5);
+
 /// What an append takes of the budget.
 pub(super) fn cost(append: &Tagged) -> usize {
     append.encoded_len().max(MIN_COST_BYTES)
@@ -51,22 +55,35 @@ pub(super) struct Bucket {
     notarized: BTreeMap<u64, Hash>,
     /// The view of the last block that this voter judged, and that block if it was charged.
     judged: (u64, Option<Hash>),
+    /// When it last judged that the bucket pays.
+    paid_at: Option<Instant>,
 }
 
 impl Bucket {
     pub fn new(cluster: &Cluster, leaders: usize) -> Self {
         let max_earned_bytes = cluster.bytes_in(BURST).min(MAX_BODY_BYTES - MAX_SAVED_BYTES) as f64;
         let bytes_per_s = f64::from(cluster.bytes_per_s.get()) / leaders as f64;
-        let (notarized, judged) = Default::default();
-        Self { bytes_per_s, max_earned_bytes, balance_bytes: 0.0, updated_at: None, notarized, judged }
+        let (notarized, judged, paid_at) = Default::default();
+        Self {
+            bytes_per_s,
+            max_earned_bytes,
+            balance_bytes: 0.0,
+            updated_at: None,
+            notarized,
+            judged,
+            paid_at,
+        }
+    }
+
+    fn max_bytes(&self) -> f64 {
+        self.max_earned_bytes + MAX_SAVED_BYTES as f64
     }
 
     /// Credits what the leader has earned since the last call.
     pub fn earn(&mut self, now: Instant) -> Room {
         let seconds = self.updated_at.replace(now).map_or(f64::INFINITY, |at| (now - at).as_secs_f64());
         let earned = seconds * self.bytes_per_s;
-        self.balance_bytes =
-            (self.balance_bytes + earned).min(self.max_earned_bytes + MAX_SAVED_BYTES as f64);
+        self.balance_bytes = (self.balance_bytes + earned).min(self.max_bytes());
         let earned = earned.min(self.max_earned_bytes);
         let saved_bytes = MAX_SAVED_BYTES.min((self.balance_bytes - earned) as usize);
         Room { earned_bytes: earned as usize, saved_bytes }
@@ -91,8 +108,14 @@ impl Bucket {
         now: Instant,
     ) -> bool {
         self.earn(now);
+        if let Some(since) = self.paid_at.map(|at| now - at).filter(|since| *since >= FORGIVE_AFTER) {
+            // Without late charges, the bucket would hold at least this.
+            let earned = (since - JITTER).as_secs_f64() * self.bytes_per_s;
+            self.balance_bytes = self.balance_bytes.max(earned.min(self.max_bytes()));
+        }
         let can_pay = self.spend(appends);
         self.judged = (view, can_pay.then_some(block));
+        self.paid_at = can_pay.then_some(now).or(self.paid_at);
         can_pay
     }
 
@@ -114,7 +137,7 @@ impl Bucket {
     }
 
     /// Charges such a block, before what has been earned meanwhile is credited. So the bucket ends no lower than if the
-    /// voter had seen the block in time, and an honest leader is never refused for this.
+    /// voter had seen the block in time, unless it was late in judging the one before.
     pub fn charge_late(&mut self, appends: impl Iterator<Item = Tagged>) {
         self.balance_bytes -= appends.map(|append| cost(&append)).sum::<usize>() as f64;
     }
@@ -191,6 +214,28 @@ mod tests {
             let bytes = final_bytes(left_out);
             assert!((4_900_000..5_200_000).contains(&bytes), "{bytes} bytes");
         }
+    }
+
+    /// The log is full, so the leader spends all that it earns. A voter wakes from a pause, judges the proposal that lay in
+    /// its buffer, and jumps to the present. The blocks between were earned before that, and the voter never credits it.
+    #[test]
+    fn a_voter_that_has_lagged_soon_votes_again_for_an_honest_leader_of_a_full_log() {
+        let (start, entry) = (Instant::now(), Tagged { tag: 0, entry: vec![0; 15_000 - 12].into() });
+        let (mut voter, mut refused) = (bucket(), Vec::new());
+        for view in 1..1_000_u32 {
+            let hash = hash_of(&view.to_be_bytes());
+            if !(101..120).contains(&view) {
+                let now = start + Duration::from_millis(300) * if view == 100 { 120 } else { view };
+                for _ in voter.take_unpaid(view.into()) {
+                    voter.charge_late(once(entry.clone()));
+                }
+                if !voter.judge(view.into(), hash, once(entry.clone()), now) {
+                    refused.push(view);
+                }
+            }
+            voter.note_notarized(view.into(), hash);
+        }
+        assert!((1..=17).contains(&refused.len()), "it refused {} honest blocks", refused.len());
     }
 
     /// It leaves each voter out for longer than a voter remembers.
