@@ -251,6 +251,10 @@ async fn an_export_replaces_no_export_that_holds_more() {
         assert!(export(until).await.is_err_and(|error| error.to_string().contains("the new export lacks")));
         assert!(fs::read(&file).unwrap() == longest);
     }
+    let cut = &longest[..longest.len() - 1];
+    fs::write(&file, cut).unwrap();
+    assert!(export(base + 2).await.is_err_and(|error| error.to_string().contains("or is damaged")));
+    assert!(fs::read(&file).unwrap() == cut);
 }
 
 #[tokio::test(flavor = "multi_thread")]
