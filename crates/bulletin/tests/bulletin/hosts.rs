@@ -79,6 +79,15 @@ async fn known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder
     assert!(!has_panicked(), "the replica neither recovers nor names its folder");
 }
 
+/// A connection that is accepted and dropped at once can already fail in `connect`.
+fn unless_dropped(connected: std::io::Result<TcpStream>) -> Option<TcpStream> {
+    use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
+    match connected {
+        Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => None,
+        other => Some(other.unwrap()),
+    }
+}
+
 /// The engine has room for 64 handshakes, and gives each 2 s.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a stranger has filled the peer port")]
@@ -91,10 +100,12 @@ async fn known_bug_40_idle_connections_from_one_stranger_leave_room_for_the_repl
         for _ in 0..64 {
             let stranger = TcpSocket::new_v4().unwrap();
             stranger.bind(([127, 9, 9, 9], 0).into()).unwrap();
-            idle.push(stranger.connect(port).await.unwrap());
+            idle.extend(unless_dropped(stranger.connect(port).await));
         }
-        let mut call = TcpStream::connect(port).await.unwrap();
-        let is_turned_away = timeout(Duration::from_secs(1), call.read_u8()).await.is_ok();
+        let is_turned_away = match unless_dropped(TcpStream::connect(port).await) {
+            Some(mut call) => timeout(Duration::from_secs(1), call.read_u8()).await.is_ok(),
+            None => true,
+        };
         assert!(!is_turned_away, "a stranger has filled the peer port");
     }
 }
