@@ -28,6 +28,7 @@ The bound on a handover's overhead in the vault benchmark's tests grew by those 
 **Review.** A reader followed the bids through for an underflow, a second spend, the limits of version 3, and reports that lie about unsigned children, and found none. The fix did bring a new way to freeze a sweep, which is mended under
 [bug 14](14-an-epoch-never-retires.md). A pin is outbid only at the members' estimate: if that stays below what miners take, no last child follows any more. The two replaced tests are exact.
 The benchmark's bound was raised by just the third outputs, which is a cost and no fault test's limit. The test of the pins models a pin as blocks that take nothing, so only real processes show the eviction.
+A second reader agrees, by reading: the bound grew by 43 vB for each of 200 sweeps, and the seeds and the workload are the same.
 
 **Still open.** Nothing stops rises in fees from overdrawing the reserve, so that depositors are not wholly covered: `known_bug_10_a_handover_after_a_rise_leaves_the_coins_to_pay_every_balance`.
 A payout still pays the maximum after two rises, if its recipient pins it ahead of the second or that outruns its first child.

@@ -15,3 +15,4 @@
 **What failed.** One trial let moves count as spends, and 40,000 sat every 40 blocks then blocked a retirement for ever: `late_deposits_put_off_no_retirement_and_never_make_us_short` guards against that. Another waited for held orphans too. `an_epoch_waits_for_its_young_coins_whether_credited_or_held` expected the earlier retirement; it now requires that the epoch retires in the very block in which the sweep has seasoned. The simulator's custodians now abandon a deposit that a retirement waits for, if the ledger has it neither in a block nor in the mempool, and so do those of the outside check's profile `lean`, which waited in vain without that vote.
 
 **Review.** No way was found for a stranger to put a retirement off. Two holes were found and mended, each with a test that failed before. An epoch whose sweep had seasoned retired as soon as its window had settled, so a rewind of one block brought a deposit inside the window that was held, under a key whose operators had been told to go (`a_deposit_in_the_window_is_credited_after_a_rewind_within_the_seasoning`). And a held 2,000 sat hid all of its move's outputs from `frozen`, among them 50 BTC that had been released (`a_held_deposit_hides_no_more_of_its_moves_frozen_coins_than_its_own_amount`). The simulator's vote to abandon is what the runbook asks for. Its new excuse for a liar's renumbered request can apply only on a forked log, but does not ask which branch the signer was on.
+A second reader, by reading only, found in the two mends no panic, and no way for a stranger to put a retirement off or to make us short.

@@ -15,5 +15,6 @@
 **What failed.** A trial of the advice looked only at deposits of at least `min_deposit`, and let operators go before a move had seasoned. A trial of the release left moved deposits blocked. A deposit that comes after the operators have left is [bug 51](51-a-deposit-after-the-operators-left.md).
 
 **Review.** A held deposit is followed only as far as its move's outputs, which is still open. A move that is never signed also keeps the operators of the key that it pays, for good. Two tests on real processes expected "for good" at the retirement, under a load whose deposits can come late, so they could fail by chance. They now wait if, and only if, a deposit is held and the advice names a retired key's need. A move's children add no coin of ours and are paid only from what the reserve can spare, so a stranger can overdraw nothing through them. But they take only half of what is left, which failed seed 2000356 of the simulator's `hostile-ledger`.
+A second reader, by reading only, finds that those two tests and the outside check's wait for a member to be let go ease no limit, workload or seed. The two tests could be stricter, since they do not check that the need which the advice names belongs to the held deposit.
 
 **Still open.** If a child or a sweep of a late deposit's move reaches a key that has retired meanwhile, the books take that money for the depositors'. New requests are then deferred until that key's operators have swept it, and the deposit can be released too early. The fix left to try is to follow a held deposit's money through those transactions. `known_bug_13_a_held_deposit_is_followed_beyond_its_move`. A small deposit's move also waits for as long as fees stay above what half of its coins can pay: `known_bug_13_a_deposit_that_is_worth_moving_is_moved_whatever_fees_do`.

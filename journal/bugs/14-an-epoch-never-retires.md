@@ -20,6 +20,7 @@ a lone deposit of 60,000 sat about 140 sat/vB, and not 270.
 **Review.** Offering all that its outputs hold brought a new freeze. Fees rose to 40 sat/vB as a handover began, a sweep of small coins spent all three outputs while the new key was still empty, and a rise to 60 held up the epoch for good, beside 20 BTC.
 Such a sweep now waits while another transaction is bringing its key a coin that funds any bid, which can delay it by one settlement. `a_small_sweep_keeps_a_bid_for_when_the_new_key_has_coins` fails without that.
 A coin that comes only after the sweep has offered everything still does not help it.
+A second reader, by reading only, found no two sweeps that wait for each other. The wait has no bound, though: it lasts as long as the other transaction is unsettled, which can be more than one settlement.
 
 **Still open.** An epoch does not retire while fees stay above what a small sweep can pay by itself, if the key that it pays has no larger coin, nor after an abandoned deposit returns:
 `known_bug_14_a_vault_of_one_small_coin_is_handed_over_whatever_fees_do` and `known_bug_14_an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement`.

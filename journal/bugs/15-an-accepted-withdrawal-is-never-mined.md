@@ -26,6 +26,7 @@ crumbs accepted that no child could have rescued. It now expects that request to
 0.05 BTC was quoted the usual price, waited for a merge that the planner saw no need for, and was refused for a price of 0.07 BTC. From smaller coins it was refused at once. The planner now counts that money when it decides on a merge, and such a request waits for it:
 `an_ordinary_amount_in_a_vault_of_small_coins_waits_for_a_merge_and_gets_it` fails without that. The whale's test is as strict as the new rule allows. The check of prices had allowed the prepaid price in a vault of any size, and now does only for its last coins.
 Left to try for a vault of less than eight pieces: merge its small coins, however little they hold.
+A second reader, by reading only, finds the check of prices strictly tighter than before, and no panic or endless merging in the planner's change.
 
 **Still open.** Every accepted withdrawal can now be mined, but a vault of less than about 0.07 BTC that is all in coins below about 50,000 sat may refuse a withdrawal, and the very smallest refuse all until someone adds a larger coin:
 `known_bug_15_a_vault_of_a_few_least_deposits_can_be_withdrawn_from`.

@@ -26,3 +26,4 @@ It now restarts the gateway with the new address, as the runbook says. The outsi
 **Review.** (The gateway's side.) A `settled` withdrawal counted as a final fact, so a gateway that was cut off could deny that it had become an orphan. It now waits for the present too, and the first test above fails without that.
 `a_lost_replica_returns_at_another_address` had become weaker, since nothing was paid before the gateway's restart. It again has a withdrawal accepted and settled through the gateway that reaches only two replicas, and then demands that this one gives no quote.
 The restart for the reads is right: of two replicas one may lie and the other lag. The clause `address` is as strict as before.
+A second reader, by reading only, finds that this test keeps every old assertion, though the last payment now follows a restart of the gateway, as the new rule requires. The wait for the present and the change to the highest vote held, except that a proposal which is begun just before an operator's override and sent after it is not counted.

@@ -16,3 +16,4 @@
 
 **Review.** One 503 from the honest gateway, even just after it had contradicted the liar, made `follow` print the liar's "settled" and false output, and exit with 0. Nothing proves a payout's progress, so it now takes every gateway that does not deny the receipt
 (`follow_takes_no_liars_word_while_the_honest_gateway_has_no_answer`, whose first case we saw fail without the fix).
+A second reader, by reading only, found no way for a liar to have a false fate shown beside an honest gateway. But one silent gateway now makes `follow` give up on a paid withdrawal, and when all are silent it waits without end and without a word.
