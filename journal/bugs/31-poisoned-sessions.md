@@ -12,7 +12,7 @@ or exposes one. The rule is the same for payouts and sweeps. The check is a job,
 Wrong answers that cancel in that sum cancel in the signature too.
 
 **Tests.** `liars_that_also_poison_cost_one_timeout_each`, in `signer/tests/duties/poisoned_sessions.rs`, fails without the fix. `a_bad_partial_signature_is_found_before_all_have_answered` tests the check.
-The original cases are in the same file, and are ignored for their length. They now take 7.3 s and 19.4 s, with 21 sessions. Liars that only stall take 19.5 s in the second case.
+The original cases are in the same file. They now take 7.3 s and 19.4 s, with 21 sessions. Liars that only stall take 19.5 s in the second case.
 
 **Cost.** Nothing while no session stalls. After a stall, the next session waits for the check, which is about three multiplications for each input. That is not measured on real processes.
 
