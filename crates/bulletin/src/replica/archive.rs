@@ -1,8 +1,8 @@
 //! The whole log on disk: `blocks`, its records' frames end to end, and `index`, where each one ends.
 //!
 //! Frames are synced before the index names them. So what lies beyond the index may be torn by a power cut, but it may
-//! also be the last copy of a log whose index is lost. It is kept as far as certificates prove it, and the rest is cut
-//! off and fetched again.
+//! also be the last copy of a log whose index is lost. It is kept as far as certificates prove it, and the rest is set
+//! aside and fetched again.
 
 use std::{
     fs::File,
@@ -49,9 +49,29 @@ impl Archive {
         archive.index.set_len(end.height * INDEX_ENTRY_BYTES)?;
         archive.index.sync_all()?;
         let end = archive.index_what_is_proven(end, genesis, verifier)?;
-        archive.blocks.set_len(end.offset)?;
+        archive.set_aside(end.offset, folder)?;
         service::sync_folder(folder)?;
         Ok((archive, end))
+    }
+
+    /// Moves all that follows `offset` to a file of its own. Sound blocks may lie there, behind one that is damaged.
+    fn set_aside(&self, offset: u64, folder: &Path) -> io::Result<()> {
+        if self.blocks.metadata()?.len() > offset {
+            let path = folder.join(format!("unproven-from-{offset}-at-{}", service::now_us()));
+            let (mut tail, mut copy) = (&self.blocks, File::create_new(&path)?);
+            tail.seek(SeekFrom::Start(offset))?;
+            if let Err(error) = io::copy(&mut tail, &mut copy).and_then(|_| copy.sync_all()) {
+                // Or each start on a full disk would leave another part.
+                let _ = std::fs::remove_file(&path);
+                return Err(io::Error::new(
+                    error.kind(),
+                    format!("cannot write {}: {error}", path.display()),
+                ));
+            }
+            service::sync_folder(folder)?;
+            tracing::info!(file = %path.display(), "set aside what nothing proves; delete it once the replica is ready");
+        }
+        self.blocks.set_len(offset)
     }
 
     /// The end of the index, short of any entry that was torn.

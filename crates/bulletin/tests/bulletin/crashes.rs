@@ -121,6 +121,26 @@ async fn a_replica_that_has_lost_its_index_keeps_every_block_that_is_proven() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sound_blocks_behind_a_damaged_one_outlive_a_lost_index() {
+    let (mut net, load) = started(1).await;
+    let folder = net.data_dir(0).join("log");
+    let [blocks, index] = ["blocks", "index"].map(|name| folder.join(name));
+    until("10 blocks on disk", || fs::metadata(&index).unwrap().len() >= 10 * 8).await;
+    net.kill(0);
+    drop(load);
+    let mut stored = fs::read(&blocks).unwrap();
+    stored[..4].fill(0xff);
+    fs::write(&blocks, &stored).unwrap();
+    fs::remove_file(&index).unwrap();
+
+    net.start(0);
+    until_voting(&net, 0, 2).await;
+    net.kill(0);
+    let mut files = fs::read_dir(folder).unwrap().map(|file| fs::read(file.unwrap().path()).unwrap());
+    assert!(files.any(|bytes| bytes == stored), "sound blocks were destroyed");
+}
+
 /// The second kill comes while they are still recovering from the first.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn all_are_killed_again_as_soon_as_they_vote() {
