@@ -23,12 +23,12 @@ use std::{
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::{DecodeExt, Encode, ReadExt};
 use commonware_consensus::{
     Viewable,
     simplex::{
         scheme::ed25519::Scheme,
-        types::{Artifact, Vote},
+        types::{Artifact, Proposal, Vote},
     },
 };
 use commonware_cryptography::{certificate::Verifier as _, ed25519::PublicKey, sha256::Digest};
@@ -60,8 +60,9 @@ pub(super) struct Past {
     tapped: Tapped,
 }
 
-/// The last notarization that each peer has sent. It is checked only if a testimony is wanted.
-type Tapped = Arc<Mutex<BTreeMap<PublicKey, Bytes>>>;
+/// The newest notarization that each peer has sent, with its view. It is checked only if a testimony is wanted, so a liar
+/// can spoil its own, but no other's.
+type Tapped = Arc<Mutex<BTreeMap<PublicKey, (u64, Bytes)>>>;
 
 impl Past {
     /// Takes in a mark that is known to be valid.
@@ -132,7 +133,7 @@ impl Past {
     pub fn keep_tapped(&self, verifier: &Verifier) {
         // It holds the lock throughout, so that no other testimony goes out without these.
         let mut tapped = lock(&self.tapped);
-        tapped.values().filter_map(|mark| verifier.mark(mark)).for_each(|mark| self.keep(mark));
+        tapped.values().filter_map(|(_, mark)| verifier.mark(mark)).for_each(|mark| self.keep(mark));
         tapped.clear();
     }
 }
@@ -189,18 +190,29 @@ pub(super) struct Tap<R> {
     tapped: Tapped,
 }
 
+const NOTARIZATION: u8 = 0;
+
+/// A peer also sends old notarizations, such as one that it has only just fetched.
+fn note(tapped: &Tapped, sender: &PublicKey, message: &[u8]) {
+    let [NOTARIZATION, rest @ ..] = message else { return };
+    if rest.len() > MAX_CERTIFICATE_BYTES {
+        return;
+    }
+    let message = Bytes::copy_from_slice(message);
+    let Ok(proposal) = Proposal::<Digest>::read(&mut message.slice(1..)) else { return };
+    let (view, mut tapped) = (proposal.view().get(), lock(tapped));
+    if tapped.get(sender).is_none_or(|(newest, _)| *newest < view) {
+        tapped.insert(sender.clone(), (view, message));
+    }
+}
+
 impl<R: Receiver<PublicKey = PublicKey>> Receiver for Tap<R> {
     type Error = R::Error;
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
-        const NOTARIZATION: u8 = 0;
         let (sender, message) = self.inner.recv().await?;
-        if let bytes @ [NOTARIZATION, rest @ ..] = message.as_ref()
-            && rest.len() <= MAX_CERTIFICATE_BYTES
-        {
-            lock(&self.tapped).insert(sender.clone(), Bytes::copy_from_slice(bytes));
-        }
+        note(&self.tapped, &sender, message.as_ref());
         Ok((sender, message))
     }
 
@@ -262,5 +274,28 @@ impl<S: CheckedSender> CheckedSender for Gate<S> {
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let message = message.into().coalesce();
         if self.stops(&message) { Unreliable::new(Feedback::Ok) } else { self.inner.send(message, priority) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_consensus::types::{Epoch, Round, View};
+    use commonware_cryptography::Signer;
+
+    use super::*;
+    use crate::ReplicaKey;
+
+    #[test]
+    fn a_late_notarization_of_an_older_view_hides_no_newer_one() {
+        let (tapped, peer) = (Tapped::default(), ReplicaKey::from_bytes([1; 32]).signer().public_key());
+        let notarization = |view| {
+            let proposal =
+                Proposal::new(Round::new(Epoch::zero(), View::new(view)), View::new(0), Digest([0; 32]));
+            [&[NOTARIZATION][..], &proposal.encode(), b"signatures"].concat()
+        };
+        for view in [7, 300, 9] {
+            note(&tapped, &peer, &notarization(view));
+        }
+        assert_eq!(lock(&tapped)[&peer].1, notarization(300));
     }
 }
