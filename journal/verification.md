@@ -381,3 +381,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `98236cc` | The original cases of bugs 10 and 11 on real processes: three small rises in a handover, 30 pinned payouts, the same with a partition and no pin, and the gift of dust | All passed, and left 70,192,000 sat of 87,500,000, twice 12,166,280 of 12,500,000, and 169,946 more than before. The first script now watches a sweep with three outputs, which got both children. All 30 pins were taken, and 30 children were planned in each mode |
 | `98236cc` | Those of bugs 1, 9, 13, 15 and 18: restored replicas (old disks, empty disks, and replicas alone), a cut from the ledger, a small rise under a move, a floor of 600 sat/vB and its control at 400, and a cut-off gateway | All passed, and each script staged its fault. The key activated at tip 41 with grace announced up to 23, and both deposits were credited. The withdrawal at 600 sat/vB was not accepted, and that at 400 was paid |
 | `98236cc` | Eight power cuts of ext4 images under load, seed 109: five of all nodes, two of all replicas and one of three nodes | All came back within 11 s, and 292 withdrawals were paid once and in order. The control, in which `fsync` does nothing, **failed** as it should |
+| `3c1e8c4` | The check of promises after the reviews' fixes, `storm`, seed 114, on a debug build. The recorder of this and the next was at most 0.8 s late | Nothing was broken |
+| `3c1e8c4` | The same, `market`, seed 115 | **Broke** R1: a wiped replica voted but never became ready. That is new, and is [bug 53](bugs/53-a-rebuilt-replica-is-never-ready.md). It also **broke** M12 and so R8: over six handovers, with fees rising to 253 and then to 500 sat/vB, the reserve fell to −0.18 BTC (bug 10) |

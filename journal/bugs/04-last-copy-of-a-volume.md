@@ -21,4 +21,4 @@ The health request of the wire protocol has a challenge, and its answer a signat
 
 **Review.** By reading, no f liars can make a replica ready, prune or leave too early, and a replica votes only once it has the current volume from its first block. They can only make it wait, and `prune` with the archive ends that wait without their help.
 Two waits had no remedy in the runbook's steps. Rebuilt replicas that nobody prunes stop vouching for the pruned volumes, so the third of four stays unready with no liar at all. And a volume that is lost everywhere holds up `may-leave` for ever,
-and readiness too beside one silent or lying replica. The runbook now covers both; neither was run. The older tests changed only for the new signatures of `prune` and `archive`.
+and readiness too beside one silent or lying replica. The runbook now covers both; neither was run. The first has since shown on real processes, and is [bug 53](53-a-rebuilt-replica-is-never-ready.md). The older tests changed only for the new signatures of `prune` and `archive`.

@@ -271,6 +271,39 @@ async fn a_new_disk_is_not_ready_and_prunes_nothing_while_the_only_copy_is_out_o
     assert!(index.metadata().unwrap().len() / 8 >= end.position().0);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it waits for a volume that every replica has pruned")]
+async fn known_bug_53_a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruning() {
+    let site = Site::new();
+    let founder = site.start_replica();
+    site.make_key(&site.founder).await;
+    let spares = ["b2", "b3", "b4", "b5"].map(|name| Spare::start(&site, name));
+    let end = site.move_to(&spares.each_ref()).await;
+    site.fill().await;
+    let first_volume = |spare: &Spare| site.path(&spare.card.name).join("first-volume");
+    // All four prune volume 0, and the founder leaves.
+    for spare in &spares {
+        spare.has_copied(&site, &end).await;
+        spare.await_readiness(true).await;
+        eventually(|| site.snapshots(&spare.card.name).iter().any(|it| it.position > end.position())).await;
+        fs::write(first_volume(spare), "1").unwrap();
+        spare.await_first_kept(&site, 1).await;
+        fs::remove_dir_all(site.path(&spare.card.name).join("bulletin/log")).unwrap();
+    }
+    stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
+    // Three forget that in turn, as they would with a new disk.
+    let [b2, b3, b4, _] = &spares;
+    for spare in [b4, b3, b2] {
+        fs::remove_file(first_volume(spare)).unwrap();
+        spare.await_first_kept(&site, 0).await;
+    }
+
+    site.fill().await;
+    sleep(Duration::from_secs(2)).await;
+    let ready = timeout(Duration::from_secs(3), b2.await_readiness(true)).await;
+    assert!(ready.is_ok(), "it waits for a volume that every replica has pruned");
+}
+
 /// A federation whose founding replica has left, and been stopped. Gives the one that is left, which is also the mirror.
 async fn after_the_founder() -> (Site, Spare, Arc<State>) {
     let site = Site::new();
