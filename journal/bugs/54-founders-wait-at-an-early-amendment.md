@@ -1,0 +1,17 @@
+# 54. Founders waited for a dead replica at an early amendment
+
+**Status:** fixed
+
+**How it showed.** The short `bench decade` of CI stood still in its first rotation, in four runs of four. It founds a federation, kills one replica, and carries an amendment, all within two seconds on a fast host.
+The other three replicas then waited for the dead one, although none of them had ever been down.
+
+**Cause.** The fix of [bug 1](01-old-disks-fork-the-log.md). A replica voted at once in a new volume only if the clocks showed that it had started two seconds before the volume opened. Otherwise it needed witnesses, and here there were none.
+
+**Fix.** At a founding the others testify that the volume has no block yet, so no later volume can be older than that run of the replica. Such a founder now needs no margin. The clocks must still not contradict it, so that
+false testimony about an old volume cannot let an empty disk vote in today's. An override makes nobody a founder.
+
+**Tests.** `founders_open_the_next_volume_beside_a_dead_one_however_soon_it_comes`.
+
+**Cost.** None.
+
+**What failed.** Nothing. A pause in the benchmark would have hidden it.
