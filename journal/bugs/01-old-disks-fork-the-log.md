@@ -32,7 +32,7 @@ notarization had not reached when it testified, votes late. If the two are wiped
 **Review.** The two arguments above hold. The review found a fork with no liar and a good disk: a replica's disk hung before its vote to finalize, its testimony left that block out, and it completed the certificate after two old disks had replaced the block.
 A mark now takes in the notarizations that peers send, whatever the engine does. Both tests `a_disk_that_hangs_under_…` forked without that, and one still did when the mark went by the engine's own reports. The time that is handed to the next release now ignores a clock that was behind
 at the start, which was found by reading. No way was found, by reading, for a liar or a stranger's certificate to hold up one restart, or to cause a panic. The seven replaced tests, the check of U2 and the note on L5 are as strict as the new rule allows: the override only founds the log, or follows a new assertion that the replicas wait.
-A second reader, by reading only, found no panic, but two narrow gaps: the mark took each peer's last notarization and not its newest, so a late one of an older view could hide the block that a hung replica may yet finalize. It now takes the newest (`a_late_notarization_of_an_older_view_hides_no_newer_one`; no fork was staged, and nobody has reviewed that change). And a mark may now name a block that no honest disk holds yet, so if its honest voters crash just then, a liar that withholds it can make the log wait for an override.
+A second reader, by reading only, found no panic, but two narrow gaps: the mark took each peer's last notarization and not its newest, so a late one of an older view could hide the block that a hung replica may yet finalize. It now takes the newest (`a_late_notarization_of_an_older_view_hides_no_newer_one`; no fork was staged. A third reader found, by reading only, that the parse matches the engine's encoding, and that a peer can neither panic it nor hide another's mark). And a mark may now name a block that no honest disk holds yet, so if its honest voters crash just then, a liar that withholds it can make the log wait for an override.
 
 **Still open.** A confirmed block can still be replaced if every replica that voted for it loses it, or if a liar helps a replica with an old disk while the block's other voter is down, and no running signer or gateway speaks up in time.
 So can one whose last vote is cast only after two of its voters have lost theirs, which no test shows. A liar can also make the log wait for an override, by withholding a block whose honest voters crashed before they had stored it; no test shows that either.

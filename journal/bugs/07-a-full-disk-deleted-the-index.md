@@ -19,4 +19,5 @@ We read every other place where a node deletes or truncates a file. None acts on
 (`a_replica_that_has_lost_its_index_keeps_every_block_that_is_proven`). That checks every certificate before the replica answers, which is unmeasured for a long log. And one stray file among the gateway's tables made the store call itself unrecoverable, so a sound index was deleted.
 No list of errors can be sure, so an index is now only set aside, and takes up its space until its operator deletes it (`an_index_that_is_taken_for_damaged_is_set_aside_and_never_deleted`). Both tests fail without their fixes.
 A second reader, by reading only, found no panic, and nothing unproven that gets indexed. But if the index is lost and one record is damaged, all the sound blocks after that record were still cut off.
-They are now moved to a file of their own (`sound_blocks_behind_a_damaged_one_outlive_a_lost_index`), so a crash can leave a small such file. Nobody has reviewed that change.
+They are now moved to a file of their own (`sound_blocks_behind_a_damaged_one_outlive_a_lost_index`), so a crash can leave a small such file. A third reader found, by reading only, that this loses nothing and does not disturb pruning.
+It has a cost: the end is copied before it is cut off, so a replica with a torn write does not start while its disk is full, and one with early damage and no index needs room for its log twice.

@@ -44,6 +44,8 @@ We could not run the four full-size seeds, so the new rule leaves them out until
 **Review.** A second reader finds the history checker after a halt, chaos's count of refusals and the API fuzzer's second answer all stricter than before, with no limit or seed changed. The check of promise B12 had to bear a null address
 from a gateway that is not caught up (bug 18), but it bore a named one too. It now demands the null, and six recorded runs keep that.
 A second reader confirmed by reading that B12 is only stricter, and that the gateway names an address only when it is caught up.
+A third found, also by reading only, that the later changes to U2, B12, M14 and the falsifications are each as strict or stricter, and that `known_bug_40_idle_connections_…` is as strict as before it bore a dropped connection.
+M14 still excuses `fees_too_high` for the rest of a run once fees have passed the cap.
 
 **Still open.** Our fault tests still excuse some of the open bugs, so they pass where a real federation could fail. Two of the excuses have expected failures of their own, and the others are shown by their bugs':
 `known_bug_48_a_run_fails_if_one_honest_request_is_refused`, `known_bug_48_operators_may_leave_before_a_deep_reorganisation`.

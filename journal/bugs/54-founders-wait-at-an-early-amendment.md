@@ -15,3 +15,6 @@ false testimony about an old volume cannot let an empty disk vote in today's. An
 **Cost.** None.
 
 **What failed.** Nothing. A pause in the benchmark would have hidden it.
+
+**Review.** A second reader, by reading only, found no new fork. A false founding takes one of the cases that bug 1 leaves open, or witnesses that used the override, and then matters only to a replica whose clock puts its start within two seconds of the next volume's opening.
+Nor can the test stall by chance: the first block's `2f + 1` voters are all founders, so `f + 1` of them outlive `f` deaths, and are witnesses for the rest.
