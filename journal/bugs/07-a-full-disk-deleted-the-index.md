@@ -11,7 +11,7 @@ We read every other place where a node deletes or truncates a file. None acts on
 
 **Tests.** `an_index_that_cannot_be_opened_just_now_is_kept` and `a_snapshot_that_cannot_be_read_is_kept`. `an_index_that_has_lost_any_one_file_or_its_contents_is_still_opened` guards the other side. The original case, with one `fsync` failed by `strace`, now keeps its index and its withdrawal. The first two fail with the fix taken out.
 
-**Cost.** A lasting I/O error now stops the node until its operator mends the disk or empties the folder.
+**Cost.** A lasting I/O error now stops the node until its operator mends the disk or empties the folder. A replica with a torn write needs room for a copy of it before it can start.
 
 **What failed.** The trial listed the errors that may pass, and took all others for damage. We list the damage instead, so that an error that nobody thought of deletes nothing.
 

@@ -8,9 +8,9 @@ The other three replicas then waited for the dead one, although none of them had
 **Cause.** The fix of [bug 1](01-old-disks-fork-the-log.md). A replica voted at once in a new volume only if the clocks showed that it had started two seconds before the volume opened. Otherwise it needed witnesses, and here there were none.
 
 **Fix.** At a founding the others testify that the volume has no block yet, so no later volume can be older than that run of the replica. Such a founder now needs no margin. The clocks must still not contradict it, so that
-false testimony about an old volume cannot let an empty disk vote in today's. An override makes nobody a founder.
+false testimony about an old volume cannot let an empty disk vote in today's. A replica that was overridden is no founder.
 
-**Tests.** `founders_open_the_next_volume_beside_a_dead_one_however_soon_it_comes`.
+**Tests.** `founders_open_the_next_volume_beside_a_dead_one_however_soon_it_comes` fails without the fix, and passed 24 runs of 24 with it. The benchmark passed twice with the seed that had failed, on a debug build.
 
 **Cost.** None.
 

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 52, 19 are fixed, 23 are partly fixed, and 10 are open. The [README](../../README.md#known-issues) says what is left of the last two kinds, the worst first.
+Of 54, 20 are fixed, 23 are partly fixed, and 11 are open. The [README](../../README.md#known-issues) says what is left of the last two kinds, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -58,3 +58,5 @@ The costs here are summaries, and most have not been measured.
 | 50 | [A link to the release, and three smaller faults in operating](50-smaller-faults-in-operating.md) | partly fixed | Nothing. |
 | 51 | [A deposit to an old address after its operators have left](51-a-deposit-after-the-operators-left.md) | open |  |
 | 52 | [Coins freeze, or a history is forged, when an assumption fails](52-when-an-assumption-fails.md) | open |  |
+| 53 | [A rebuilt replica is never ready once the others have forgotten their pruning](53-a-rebuilt-replica-is-never-ready.md) | open |  |
+| 54 | [Founders waited for a dead replica at an early amendment](54-founders-wait-at-an-early-amendment.md) | fixed | Nothing. |
