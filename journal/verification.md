@@ -383,3 +383,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `98236cc` | Eight power cuts of ext4 images under load, seed 109: five of all nodes, two of all replicas and one of three nodes | All came back within 11 s, and 292 withdrawals were paid once and in order. The control, in which `fsync` does nothing, **failed** as it should |
 | `3c1e8c4` | The check of promises after the reviews' fixes, `storm`, seed 114, on a debug build. The recorder of this and the next was at most 0.8 s late | Nothing was broken |
 | `3c1e8c4` | The same, `market`, seed 115 | **Broke** R1: a wiped replica voted but never became ready. That is new, and is [bug 53](bugs/53-a-rebuilt-replica-is-never-ready.md). It also **broke** M12 and so R8: over six handovers, with fees rising to 253 and then to 500 sat/vB, the reserve fell to −0.18 BTC (bug 10) |
+| `5c12100` | Every step of `.ci/run`, going on after failures, on a busy host | **Two failed:** the recording of the rules, which had not been made anew yet, and the short decade, which found [bug 54](bugs/54-founders-wait-at-an-early-amendment.md). The four chaos runs at full size accepted every request |
+| `41728f2` | `.ci/run`, whole, with dependencies already built | All passed, in 31 minutes |

@@ -14,8 +14,8 @@ so background work takes at most three times as long as it would at ordinary pri
 **Tests.** `no_thread_of_any_node_can_be_starved_by_ordinary_work` reads the policy and nice value of every thread of every node in a running federation.
 It fails without the fix. In the original case the epoch now retires 17 s after the activation.
 
-**Cost.** A payout no longer takes the processor from a sweep at once, so on a host that the sweep fills, payouts wait longer. That is not measured on a quiet host.
-[Going from nice 19 to the idle class](../21-nonces-and-priorities.md#nice-19-or-the-idle-class) had cut the worst p99 from about 290 to 200 ms, and this gives back more than that.
+**Cost.** A payout no longer takes the processor from a sweep at once, so on a host that the sweep fills, payouts wait longer. With all the fixes up to `41728f2`, the worst p99 of the default benchmark went from 127–153 to 177–202 ms ([the runs](README.md#what-the-fixes-cost-together)); we did not isolate this fix's part.
+[Going from nice 19 to the idle class](../21-nonces-and-priorities.md#nice-19-or-the-idle-class) had cut the worst p99 from about 290 to 200 ms.
 
 **What failed.** A trial kept the idle class, and moved sweeps to the urgent threads once a job had taken 5 s. It left the ledger starving, put sweeps in the
 payouts' queue, and could not help a job that was already running.

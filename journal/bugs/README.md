@@ -60,3 +60,16 @@ The costs here are summaries, and most have not been measured.
 | 52 | [Coins freeze, or a history is forged, when an assumption fails](52-when-an-assumption-fails.md) | open |  |
 | 53 | [A rebuilt replica is never ready once the others have forgotten their pruning](53-a-rebuilt-replica-is-never-ready.md) | open |  |
 | 54 | [Founders waited for a dead replica at an early amendment](54-founders-wait-at-an-early-amendment.md) | fixed | Nothing. |
+
+## What the fixes cost together
+
+We timed `custody bench handover --seed 1` at `d894cfd` and at `41728f2` in turn, on an otherwise idle machine with 32 vCPUs and without AVX-512 IFMA. No run refused a request or broke a promise.
+The machine shared its physical host, and the second run of `41728f2` lost the most time to that.
+
+| | `d894cfd` | `41728f2` |
+|---|---|---|
+| wait p99 in the worst 5 s (ms) | 127, 153, 152 | 177, 180, 202 |
+| longest wait (ms) | 147, 162, 159 | 219, 180, 203 |
+| key generation (s) | 0.32, 0.33, 0.36 | 0.38, 0.35, 0.33 |
+| sweep (s) | 3.5, 3.4, 3.7 | 3.0, 3.3, 3.0 |
+| whole handover (s) | 18.5, 15.5, 16.6 | 20.2, 20.4, 19.8 |
