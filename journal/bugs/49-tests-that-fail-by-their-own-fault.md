@@ -18,6 +18,7 @@
 | thin-links seeds 710120 and 700154, at one commit each | In the first, ceremonies abort again and again at 250 kbit/s, as in the row above. In the second, settlement waits for a restarted member, and it needs 224 s to catch up. Most likely the others' reports fill its link, since they repeat the unsettled blocks twice a second | Open. Both pass on later code, by chance |
 | the history checker, with profiles laid over one another | After a rewind, it judges a deposit by a grace window that was fixed after the deposit was credited | Open. No profile of the project has shown it |
 | chaos `braked` 9101 and `hostile` 9201; one wait of 12 s in [a control](../30-greedy-parties.md#with-the-smaller-budget) | Not known. The first two ran on a saturated disk, and the third left no logs | Open |
+| the check of promises, A14, in `storm` with `--leave`, seed 116 | It takes the bookmark of a gateway to be the highest that its `status` ever gave. One that never caught up gave none, and its true `archived` answers were held against an earlier bookmark | Open. Each answer should be judged by the bookmark that the gateway then ran from, and that change needs a second reader |
 | two races "in the tests' own timing" | Not known. The journal never named the tests, nor does the commit that noted them (`a5b84ee`) | Open |
 
 **Fix.** See the last column.
