@@ -391,3 +391,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `41728f2` | The same, `storm`, seed 119 | Nothing was broken. The log stood still for at most 18 s |
 | `41728f2` | The same, `amnesia`, seed 120 | Nothing was broken. The log stood still for at most 20 s, and the longest wait was 37 s, 27 of them in outages |
 | `41728f2` | The same, `calm` for 40 s, seed 121, with `--tamper` | Nothing was broken, and each of the 63 checks noticed its falsifications. L3 had no evidence |
+| `41728f2` | The demo and `cargo test --workspace`, on two cores, with the builds made beforehand | All passed. Our own limit of 21 minutes stopped the tests at the signer's, so the remaining targets ran in a second command |
