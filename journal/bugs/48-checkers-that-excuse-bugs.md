@@ -49,3 +49,11 @@ M14 still excuses `fees_too_high` for the rest of a run once fees have passed th
 
 **Still open.** Our fault tests still excuse some of the open bugs, so they pass where a real federation could fail. Two of the excuses have expected failures of their own, and the others are shown by their bugs':
 `known_bug_48_a_run_fails_if_one_honest_request_is_refused`, `known_bug_48_operators_may_leave_before_a_deep_reorganisation`.
+
+**Eased by the fixes.** A last reader judged the 15 test files that had lost the most lines by `41728f2`, and found six looser. The higher fee in `federation/tests/federation/costs.rs` is forced by bug 10. These five are still to be mended:
+
+- `federation/tests/federation/prices.rs`: the whale's final wait grew from 2 s to 31 s, and the reader found no rule that forces it.
+- `lab/outside/promises/deposits.py`: the check of the grace window now passes with no read of `/v1/epochs` after an activation.
+- `lab/simulator/src/play/signers.rs`: a signed bait is excused if any branch of a fork planned it, whichever branch the signer followed.
+- `follower/tests/follower/volumes.rs`: a spare dies at least 3 s later than it did. Bug 1's rule forced that, and bug 54's fix may have made it needless.
+- `bulletin/tests/bulletin/volumes.rs`: an override stays in force beyond the founding that needs it.
