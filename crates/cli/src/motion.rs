@@ -229,22 +229,22 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
     };
     match command {
         Command::New { action, out, valid_for } => {
-            let log = Log::open(federation).await?;
+            let log = Log::open_at_present(federation).await?;
             save(&log, Proposal::new(log.state(), action.resolve(log.state()).await?, valid_for)?, &out)
         }
         Command::Fetch { id, out } => {
-            let log = Log::open(federation).await?;
+            let log = Log::open_at_present(federation).await?;
             let (_, open) =
                 log.state().open_motions().find(|open| *open.0 == id).context("no such motion is open")?;
             save(&log, Proposal::of(log.state(), open.motion.clone()), &out)
         }
         Command::Show { motion } => {
-            let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open(federation).await?);
+            let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
             proposal.check_basis(log.state())?;
             format.print(&Review::of(log.state(), &proposal.motion))
         }
         Command::Check { motion, ledger } => {
-            let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open(federation).await?);
+            let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
             proposal.check_basis(log.state())?;
             let mut checks = motion::preflight(&log, &proposal.motion).await;
             if let Action::Abandon { txid } = proposal.motion.action {
@@ -256,7 +256,7 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
         Command::Submit { approvals } => {
             let votes =
                 approvals.iter().map(|path| Approval::read(path, &ours)).collect::<Result<Vec<_>>>()?;
-            format.print(&motion::submit(&mut Log::open(federation).await?, &votes).await?)
+            format.print(&motion::submit(&mut Log::open_at_present(federation).await?, &votes).await?)
         }
         Command::Approve { .. } => unreachable!("it runs offline"),
     }

@@ -22,6 +22,10 @@ pub enum Error {
     #[error("the bulletin does not answer, or its log stands still")]
     Unreachable,
     #[error(
+        "cannot tell whether this is the present: that takes the word of {needed} replicas that vote, and {reached} gave it"
+    )]
+    Unproven { reached: usize, needed: usize },
+    #[error(
         "wrong genesis file: its id is {0}, and the replicas that it names serve another federation. Or they have pruned its start, and it needs a bookmark or the archive beside it"
     )]
     Foreign(Digest),

@@ -22,6 +22,7 @@ mod follower;
 mod genesis;
 mod machine;
 mod open;
+mod present;
 mod reader;
 mod release;
 pub mod replica;

@@ -85,7 +85,7 @@ impl Federation {
         Ok(bulletin::block_at(self.cluster_of(volume), position.since(volume.base)).await?.hash)
     }
 
-    /// How far the log goes now. If the newest known volume has ended, this takes a replay to find the current one.
+    /// About how far the log goes now, which [may fall short](crate::Follower::reach_present). If the newest known volume has ended, this takes a replay to find the current one.
     pub async fn live_position(&self) -> Result<Position, Error> {
         let ask = async {
             loop {

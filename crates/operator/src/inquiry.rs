@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::Result;
 use bitcoin::OutPoint;
 use federation::{Event, Key, Planned, Position, RequestId, Sequence, withdrawals::MAX_CLOCK_LEAD_MS};
-use follower::{Federation, Follower, Options};
+use follower::{Federation, Follower, Options, Update};
 use serde::Serialize;
 
 use crate::log::next_update;
@@ -26,24 +26,41 @@ pub struct Finding {
 /// Replays the log until the request is paid, refused or expired, or else up to the present.
 pub async fn find(federation: &Federation, account: Key, id: RequestId) -> Result<Finding> {
     let mut follower = start_before(federation, id).await?;
-    let (mut found, mut unpaid) = (Finding::default(), None);
+    let mut found = Finding::default();
     loop {
         let update = next_update(&mut follower).await?;
-        for event in update.events {
-            if let (Event::Planned { transaction }, Some(sequence)) = (&event, unpaid) {
-                found.output = found.output.or(output_of(transaction, sequence));
-            } else if event.decided().is_some_and(|request| (request.account, request.id) == (account, id)) {
-                unpaid = if let Event::Accepted { sequence, .. } = event { Some(sequence) } else { None };
-                found.decision = Some(event);
-            }
-        }
-        found.position = update.state.position();
-        found.expired = found.decision.is_none() && id.expired(update.state.now(), update.state.params());
-        let is_final =
-            found.expired || found.output.is_some() || found.decision.is_some() && unpaid.is_none();
-        if is_final || update.caught_up {
+        let caught_up = update.caught_up;
+        found.take(update, account, id);
+        if found.is_final() {
             return Ok(found);
         }
+        if caught_up {
+            follower.reach_present(|update| found.take(update, account, id)).await?;
+            return Ok(found);
+        }
+    }
+}
+
+impl Finding {
+    fn take(&mut self, Update { state, events, .. }: Update, account: Key, id: RequestId) {
+        for event in events {
+            if let (Event::Planned { transaction }, Some(sequence)) = (&event, self.sequence()) {
+                self.output = self.output.or(output_of(transaction, sequence));
+            } else if event.decided().is_some_and(|request| (request.account, request.id) == (account, id)) {
+                self.decision = Some(event);
+            }
+        }
+        self.position = state.position();
+        self.expired = self.decision.is_none() && id.expired(state.now(), state.params());
+    }
+
+    /// Its number, if it was accepted as a withdrawal.
+    fn sequence(&self) -> Option<Sequence> {
+        if let Some(Event::Accepted { sequence, .. }) = self.decision { Some(sequence) } else { None }
+    }
+
+    fn is_final(&self) -> bool {
+        self.expired || self.output.is_some() || self.decision.is_some() && self.sequence().is_none()
     }
 }
 

@@ -20,7 +20,14 @@ pub struct Log {
 }
 
 impl Log {
-    /// Reads the log up to the present.
+    /// Reads all of the log that was final when this was called. That takes `n − f` replicas within reach.
+    pub async fn open_at_present(federation: Federation) -> Result<Self> {
+        let mut log = Self::open(federation).await?;
+        log.read_to_present(&mut Vec::new()).await?;
+        Ok(log)
+    }
+
+    /// Reads the log as far as `f + 1` replicas have it, which may be a few blocks short of the present.
     pub async fn open(federation: Federation) -> Result<Self> {
         let follower = Follower::start(&federation, Options::default()).await?;
         let mut log = Self { state: follower.state(), federation, follower };
@@ -56,6 +63,13 @@ impl Log {
             events.extend(self.read_block().await?);
         }
         Ok(events)
+    }
+
+    /// Reads on to the present, and adds the events on the way, also if it then fails.
+    pub(crate) async fn read_to_present(&mut self, events: &mut Vec<Event>) -> Result<()> {
+        let reached = self.follower.reach_present(|update| events.extend(update.events)).await;
+        self.state = self.follower.state();
+        Ok(reached?)
     }
 
     async fn read_block(&mut self) -> Result<Vec<Event>> {

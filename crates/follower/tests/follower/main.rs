@@ -13,6 +13,7 @@ mod forger;
 mod forks;
 mod late_answers;
 mod member;
+mod present;
 mod restart;
 mod site;
 mod upgrades;

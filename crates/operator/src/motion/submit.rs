@@ -31,12 +31,13 @@ pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
         }
         // Another custodian's approval may carry the motion meanwhile, and the replicas then refuse ours.
         let appended = log.append(vote.bytes.clone()).await?;
-        let position = match appended {
-            Ok(position) => position,
-            // After an upgrade this release may not find the head, but it has seen the volume end.
-            Err(_) => log.head().await.unwrap_or_else(|_| log.federation().volume().base),
-        };
-        for event in log.read_to(position).await? {
+        let mut events = Vec::new();
+        match appended {
+            Ok(position) => events = log.read_to(position).await?,
+            // After an upgrade this release cannot reach the present, but it reads to the volume's end.
+            Err(_) => drop(log.read_to_present(&mut events).await),
+        }
+        for event in events {
             match event {
                 Event::MotionApproved { motion, approvals: count, .. } if motion == id => approvals = count,
                 Event::MotionCarried { motion } if motion == id => {

@@ -11,7 +11,12 @@ use crate::patiently;
 /// A follower whose state is the present one.
 pub(super) async fn caught_up(federation: &Federation) -> Result<Follower> {
     let mut follower = Follower::start(federation, follower::Options::default()).await?;
-    until(&mut follower, "the log to answer", |update| update.caught_up).await?;
+    patiently("the log to answer", async {
+        // The log may have yet to begin.
+        while !follower.next().await?.caught_up {}
+        Ok(follower.reach_present(drop).await?)
+    })
+    .await?;
     Ok(follower)
 }
 
