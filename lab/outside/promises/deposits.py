@@ -49,7 +49,9 @@ def check_grace(facts, old, new):
         backed = tips[: max(0, len(tips) - len(committee["members"]) + committee["threshold"])][-1:]
         settled = [event["height"] for event in facts.happened("block_settled") if event["position"] < step["position"]]
         yield "grace", [step["last_grace_height"] - blocks] == backed and max(settled, default=0) <= before, step
-    for read in (row["body"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= start):
+    reads = [row["body"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= start]
+    yield "grace", bool(reads), ("no gateway has shown this window", old)
+    for read in reads:
         due = [step["last_grace_height"] for step in steps if step["position"] <= read["position"]][-1]
         yield "grace", read["items"][old["epoch"]]["last_grace_height"] == due, read
 

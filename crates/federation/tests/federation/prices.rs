@@ -248,9 +248,10 @@ fn a_whale_who_leaves_only_crumbs_raises_no_small_price_and_no_price_above_its_b
         assert_eq!(withdraw(&mut world, 500_000), small.fee);
         world.wait(2_000);
         assert!(matches!(ask(&mut world, 3_000_000, Some(large.max_fee)), Event::Accepted { .. }));
-        world.wait(31_000);
-        let inputs = world.planned().rfind(|planned| planned.is_payout()).unwrap().inputs.len();
-        assert!(waits || inputs > 70, "the attack did not take place");
+        world.wait(2_000);
+        let payout = world.planned().rfind(|planned| planned.is_payout()).unwrap();
+        assert_eq!(payout.payments.last().unwrap().amount, sats(3_000_000));
+        assert!(waits || payout.inputs.len() > 70, "the attack did not take place");
     }
 }
 

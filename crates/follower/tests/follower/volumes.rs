@@ -117,8 +117,6 @@ async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
     site.start_replica();
     site.make_key(&site.founder).await;
     let spares = ["b2", "b3", "b4", "b5", "b6"].map(|name| Spare::start(&site, name));
-    eventually(|| spares.iter().all(|spare| TcpStream::connect(&spare.card.client_address).is_ok())).await;
-    let spares_started = tokio::time::Instant::now();
     let mut follower = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
     let writer = follower.writer(LINGER);
     tokio::spawn(async move { while follower.next().await.is_ok() {} });
@@ -135,8 +133,6 @@ async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
         let [b2, b3, b4, b5, b6] = &spares;
         site.move_to(&[b2, b3, b4, b5]).await;
         site.amend(|it| _ = it.params.insert("log_bytes_per_s".into(), 4_000_000)).await;
-        // A volume opens beside a dead replica only with others that ran well before it, by twice the clocks' skew.
-        tokio::time::sleep_until(spares_started + Duration::from_secs(3)).await;
         // One of the old replicas is down, and so is one of the new.
         b3.stop().await;
         site.move_to(&[b6, b3, b4, b5]).await;
