@@ -6,7 +6,7 @@ use federation::{Event, Key};
 use follower::anchor::{Guard, Step};
 use harness::history::NonceUse;
 use signer::{
-    Action, Input, Job, Lane, Signer, Subject,
+    Action, Input, Job, Lane, Reply, Signer, Subject,
     ledger::Question,
     misbehave::{Evidence, Liar},
 };
@@ -20,6 +20,7 @@ use crate::{
         agenda::Due,
         faults::Place,
         links::End,
+        log::Block,
         signers::{Host, HostId, Pid, Process, Signers},
     },
 };
@@ -112,17 +113,33 @@ impl World {
         let (actions, junk) = match &mut process.liar {
             None => (process.signer.step(local, inputs), Vec::new()),
             Some(liar) => {
+                let answered_from: Vec<_> = inputs
+                    .iter()
+                    .filter_map(|input| match input {
+                        Input::Reply(link, Reply::Answer(..)) => self.findings.signed_from.get(link).copied(),
+                        _ => None,
+                    })
+                    .collect();
                 let deeds = liar.step(&mut process.signer, local, inputs, &mut self.rng);
-                let is_planned = |subject: Subject| {
-                    let blocks = self.log.branches.iter().flat_map(|branch| &branch.blocks);
-                    let mut events = blocks.flat_map(|block| &block.record.events);
-                    events.any(|it| matches!(it, Event::Planned { transaction } if Subject::Transaction(transaction.number, transaction.txid) == subject))
-                };
-                self.findings.signed_without_mandate |=
-                    deeds.baits.iter().any(|bait| bait.is_signed && !bait.renumbered.is_some_and(is_planned));
+                // A fork's other branch may plan the same transaction under another number. That is a mandate only for
+                // a signer that had read it there.
+                for bait in deeds.baits.iter().filter(|bait| bait.is_signed) {
+                    let had_mandate = |&(signer, branch, position): &(Member, usize, usize)| {
+                        signer == self.people.member(&bait.peer)
+                            && bait
+                                .renumbered
+                                .is_some_and(|it| plans(&self.log.branches[branch].blocks[..=position], it))
+                    };
+                    self.findings.signed_without_mandate |= !answered_from.iter().any(had_mandate);
+                }
                 (deeds.actions, deeds.junk)
             }
         };
+        for action in actions.iter().filter(|_| self.faults.forked_at.is_some()) {
+            if let Action::Reply(link, Reply::Answer(_, Ok(_))) = action {
+                self.findings.signed_from.insert(*link, (member, branch, process.position));
+            }
+        }
         self.findings.signed_without_mandate |=
             actions.iter().any(|action| proves_one_of(&process.activated, action));
         let wake_at = self.now + (process.signer.wake_at() - local).div_f64(speed);
@@ -268,6 +285,15 @@ fn question_bytes(question: &Question) -> usize {
         Question::Mempool(txids) => 32 * txids.len(),
         Question::Tip { .. } | Question::Block { .. } => 0,
     }
+}
+
+fn plans(blocks: &[Arc<Block>], subject: Subject) -> bool {
+    blocks.iter().flat_map(|block| &block.record.events).any(|event| match event {
+        Event::Planned { transaction } => {
+            Subject::Transaction(transaction.number, transaction.txid) == subject
+        }
+        _ => false,
+    })
 }
 
 /// Whether this signs the proving message of one of these keys.

@@ -3,11 +3,11 @@
 use bitcoin::Txid;
 use federation::Height;
 use harness::history::{NonceUse, Sighting};
-use signer::misbehave::Lie;
+use signer::{LinkId, misbehave::Lie};
 use std::collections::BTreeMap;
 
 use crate::{
-    scenario::{Fault, Phase},
+    scenario::{Fault, Member, Phase},
     time::Time,
 };
 
@@ -17,6 +17,8 @@ pub(crate) struct Findings {
     pub failures: Vec<String>,
     pub nonce_uses: Vec<NonceUse>,
     pub signed_without_mandate: bool,
+    /// On a forked log: who last sent a signature over each link, its branch, and how far it had read that.
+    pub signed_from: BTreeMap<LinkId, (Member, usize, usize)>,
     pub sightings: Vec<Sighting>,
     /// When the ledger had which tip.
     pub tips: Vec<(u64, Height)>,
