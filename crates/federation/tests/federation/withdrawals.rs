@@ -131,6 +131,28 @@ fn fedimint_233_unsettled_change_funds_nothing_but_is_worth_a_short_wait() {
     assert_eq!(refusal(world.ask(&unlucky)), Refusal::InsufficientLiquidity);
 }
 
+#[test]
+#[should_panic(expected = "a solvent vault refuses a request that its own outage has held up")]
+fn known_bug_55_an_outage_does_not_use_up_a_requests_patience() {
+    let mut world = World::funded(Params::default(), &[190_000]);
+    world.unsigned.insert(Epoch(0));
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+    world.wait(11_000);
+    let request = world.request(10_000);
+    assert_eq!(deferral(world.ask(&request)), Deferral::Overloaded);
+    world.wait(20_000);
+    world.unsigned.clear();
+    world.advance(1);
+    assert_eq!(world.state.deferral(), None);
+    let answer = world.ask(&request);
+    world.settle();
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }), "the vault could not have paid");
+    assert!(
+        !matches!(answer, Some(Event::Refused { reason: Refusal::InsufficientLiquidity, .. })),
+        "a solvent vault refuses a request that its own outage has held up"
+    );
+}
+
 /// A withdrawal could be both refunded and paid.
 #[test]
 fn sbtc_1374_a_dead_payout_stops_acceptance_and_may_be_passed_but_is_never_refunded() {
