@@ -2,7 +2,7 @@
 //!
 //! A run passes if the history keeps every promise, the audit passes, no node stops by itself, no withdrawal waits
 //! two minutes from its scheduled send, and once the faults have ended every handover completes, every request is
-//! decided and every node is ready again.
+//! decided and every node is ready again. No request may be refused, but for the excuses in `report`.
 //! On a hostile ledger it must also keep the guarantees of [`hostile`].
 //! The greedy profile has no script: its parties attack throughout, and every honest request must be accepted.
 //! A seed fixes the faults, the liars and the load. It cannot fix the system's timing.
@@ -238,10 +238,7 @@ impl World {
             report.failures.extend(failures);
         }
         report.judge(&history);
-        // No run at full size has been held to this yet: see journal/bugs/48-checkers-that-excuse-bugs.md.
-        if devnet.names(Role::Signer).len() < 64 {
-            report.failures.extend(report.too_few_accepted());
-        }
+        report.failures.extend(report.too_few_accepted());
         if plan.profile == FaultProfile::Braked {
             report.failures.extend(brake::missed(&history));
         }

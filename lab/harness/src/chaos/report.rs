@@ -1,8 +1,8 @@
 //! What a run found, and what in its history fails it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use federation::{Epoch, Event, Position};
+use federation::{Epoch, Event, Params, Position, withdrawals::Refusal};
 use serde::Serialize;
 
 use super::{
@@ -48,6 +48,10 @@ pub struct Report {
     pub sent: usize,
     /// Those of them that were accepted.
     pub accepted: usize,
+    /// Those that were refused because prices had risen above what they allowed, or their accounts had left.
+    pub outpriced: usize,
+    /// Those that were refused for lack of coins once they were older than `liquidity_patience_ms`.
+    pub out_of_patience: usize,
     /// Answers by which a gateway said that it had no room for another undecided request.
     pub busy: usize,
     /// The longest wait of an accepted request, from the scheduled send to the ledger.
@@ -85,8 +89,9 @@ impl Report {
 
     /// The load asks only for what its accounts can pay. A federation that refused it all would keep P1 to P5.
     pub(super) fn too_few_accepted(&self) -> Option<String> {
-        let Self { accepted, sent, .. } = self;
-        (2 * accepted <= *sent).then(|| format!("only {accepted} of {sent} requests were accepted"))
+        let Self { accepted, sent, outpriced, out_of_patience, .. } = *self;
+        (accepted + outpriced + out_of_patience < sent || 2 * accepted <= sent)
+            .then(|| format!("only {accepted} of {sent} requests were accepted"))
     }
 
     fn count(&mut self, history: &History) {
@@ -97,6 +102,17 @@ impl Report {
         let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted(_));
         self.accepted = history.exchanges.iter().filter(|it| it.answers.iter().any(is_accepted)).count();
         self.sent = history.exchanges.len();
+        let params = &history.genesis.charter.params;
+        let excuses = history.events().filter_map(|(block, event)| {
+            let Event::Refused { request, reason, .. } = event else { return None };
+            let age_ms = (block.time_us / 1_000).saturating_sub(request.id.time().0);
+            Some(((request.account, request.id), Excuse::of(*reason, age_ms, params)?))
+        });
+        let excuses: HashMap<_, _> = excuses.collect();
+        [self.outpriced, self.out_of_patience] = [Excuse::Outpriced, Excuse::OutOfPatience].map(|excuse| {
+            let requests = history.exchanges.iter().map(|it| (it.request.account, it.request.id));
+            requests.filter(|request| excuses.get(request) == Some(&excuse)).count()
+        });
         let answers = history.exchanges.iter().flat_map(|exchange| &exchange.answers);
         self.busy = answers.filter(|it| matches!(it, Answer::Undecided(code) if code == "busy")).count();
         self.nonces_traced = history.nonce_uses.len();
@@ -104,6 +120,29 @@ impl Report {
         self.baits = history.baits.len();
         let waits = history.waits().into_iter().filter(|wait| wait.sequence.is_some());
         self.wait_max_ms = waits.map(|wait| wait.wait_ms).fold(0.0, f64::max);
+    }
+}
+
+/// The only reasons for which the load's requests may be refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Excuse {
+    /// The load signs for a quote, and sets aside the price at its start. The market may then rise twentyfold.
+    Outpriced,
+    /// An outage or a pause can use up a request's patience. See journal/bugs/55-refused-after-an-outage.md.
+    OutOfPatience,
+}
+
+impl Excuse {
+    fn of(reason: Refusal, age_ms: u64, params: &Params) -> Option<Self> {
+        match reason {
+            Refusal::FeeTooLow | Refusal::InsufficientBalance | Refusal::NotAvailable => {
+                (params.fee_cover_percent > 0).then_some(Self::Outpriced)
+            }
+            Refusal::InsufficientLiquidity => {
+                (age_ms >= params.liquidity_patience_ms).then_some(Self::OutOfPatience)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -118,11 +157,22 @@ mod tests {
     #[test]
     fn a_run_fails_unless_most_of_its_requests_are_accepted() {
         assert!(passes(100, 100) && !passes(50, 100) && !passes(0, 100) && !passes(0, 0));
+        let excused =
+            |accepted| Report { accepted, outpriced: 100 - accepted, sent: 100, ..Report::default() };
+        assert!(excused(51).too_few_accepted().is_none() && excused(50).too_few_accepted().is_some());
     }
 
     #[test]
-    #[should_panic(expected = "chaos bears the refusal of an honest request")]
-    fn known_bug_48_a_run_fails_if_one_honest_request_is_refused() {
+    fn a_run_fails_if_one_honest_request_is_refused() {
         assert!(!passes(99, 100), "chaos bears the refusal of an honest request");
+    }
+
+    #[test]
+    fn with_flat_fees_nothing_excuses_the_refusal_of_a_young_request() {
+        let excuse = |reason, age_ms| Excuse::of(reason, age_ms, &Params::default());
+        for reason in [Refusal::InsufficientLiquidity, Refusal::FeeTooLow, Refusal::ReserveLow] {
+            assert_eq!(excuse(reason, 19_999), None);
+        }
+        assert_eq!(excuse(Refusal::InsufficientLiquidity, 20_000), Some(Excuse::OutOfPatience));
     }
 }
