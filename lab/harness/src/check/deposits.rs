@@ -22,8 +22,20 @@ enum Fate {
 /// An activated key's address. Places count the log's events, which are finer than its positions.
 struct Window {
     opened: usize,
+    /// Where the next key was activated, and so the last height was first given.
+    replaced: usize,
     last_height: Option<Height>,
     retired: usize,
+}
+
+impl Window {
+    /// Whether a deposit at this height, which was decided at this place, came too late.
+    fn is_late(&self, height: Height, place: usize, is_rewound: bool) -> bool {
+        // After a rewind, an activation can give a last height below a deposit that was credited while the key was active.
+        let last_height = self.last_height.filter(|_| !is_rewound || self.replaced < place);
+        // An epoch retires inside its window only if custodians have rewound the chain.
+        last_height.is_some_and(|last| height > last) || self.retired < place
+    }
 }
 
 /// What the log says became of a deposit.
@@ -87,7 +99,7 @@ fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) ->
             }
             Event::Activated { epoch, group_key, last_grace_height } => {
                 if let Some(old) = scripts.last().and_then(|script| log.windows.get_mut(script)) {
-                    old.last_height = *last_grace_height;
+                    (old.replaced, old.last_height) = (place, *last_grace_height);
                     let least = lowest_proven_tip(history, block.position) + params.grace_blocks;
                     if last_grace_height.is_none_or(|last| last < least) {
                         found.push(format!(
@@ -99,7 +111,7 @@ fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) ->
                 scripts.push(group_key.script());
                 log.windows.insert(
                     group_key.script(),
-                    Window { opened: place, last_height: None, retired: usize::MAX },
+                    Window { opened: place, replaced: usize::MAX, last_height: None, retired: usize::MAX },
                 );
             }
             Event::GraceExtended { epoch, last_grace_height } => {
@@ -247,15 +259,11 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
                     found.push(format!("deposit {coin} in block {height} is neither credited nor held"));
                     continue;
                 };
-                let decided_at = if log.rewound.contains(&coin) { claim.deposit.height } else { height };
-                let due = fate(
-                    transaction,
-                    vout,
-                    decided_at,
-                    claim.place,
-                    window,
-                    terms.at(claim.position).min_deposit,
-                );
+                let is_rewound = log.rewound.contains(&coin);
+                let decided_at = if is_rewound { claim.deposit.height } else { height };
+                let open = window.filter(|window| window.opened < claim.place);
+                let is_late = open.map(|window| window.is_late(decided_at, claim.place, is_rewound));
+                let due = fate(transaction, vout, is_late, terms.at(claim.position).min_deposit);
                 if log.own.contains(&coin) {
                     found.push(format!("our own output {coin} is taken for a deposit"));
                 } else if (claim.fate, claim.deposit.amount, claim.deposit.height)
@@ -279,23 +287,13 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
     }
 }
 
-fn fate(
-    transaction: &Transaction,
-    vout: usize,
-    height: Height,
-    place: usize,
-    window: Option<&Window>,
-    least: Amount,
-) -> Fate {
-    if transaction.is_coinbase() {
-        return Fate::Held(HoldReason::Coinbase);
-    }
-    let Some(window) = window.filter(|window| window.opened < place) else {
-        return Fate::Held(HoldReason::Early);
-    };
-    // An epoch retires inside its window only if custodians have rewound the chain.
-    if window.last_height.is_some_and(|last| height > last) || window.retired < place {
-        return Fate::Held(HoldReason::Late);
+/// `is_late` is `None` if the key had not been activated.
+fn fate(transaction: &Transaction, vout: usize, is_late: Option<bool>, least: Amount) -> Fate {
+    match is_late {
+        _ if transaction.is_coinbase() => return Fate::Held(HoldReason::Coinbase),
+        None => return Fate::Held(HoldReason::Early),
+        Some(true) => return Fate::Held(HoldReason::Late),
+        Some(false) => {}
     }
     let has_one_memo = transaction.output.iter().filter_map(memo).count() == 1;
     match transaction.output[if has_one_memo { 0 } else { vout + 1 }..].iter().find_map(memo) {
@@ -336,5 +334,18 @@ fn check_listings(history: &History, log: &Log, found: &mut Vec<String>) {
         {
             found.push(format!("a gateway does not list deposit {}", claim.deposit.outpoint));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_rewound_deposit_from_before_the_activation_may_lie_above_its_window() {
+        let window = Window { opened: 0, replaced: 100, last_height: Some(Height(20)), retired: 200 };
+        assert!(!window.is_late(Height(21), 99, true));
+        assert!(window.is_late(Height(21), 99, false) && window.is_late(Height(21), 101, true));
+        assert!(!window.is_late(Height(20), 101, true) && window.is_late(Height(20), 201, true));
     }
 }
