@@ -11,7 +11,7 @@ use rand::{
 use signer::misbehave::Lie;
 
 use crate::{
-    scenario::{Climate, Fault, Phase, pick},
+    scenario::{Climate, DEEPEST_REWIND, Fault, Phase, pick},
     time::{NEVER, Time, ms},
     world::{
         World,
@@ -81,8 +81,11 @@ impl World {
             Fault::LogClockSkew => self.faults.log_skew = (until, self.rng.gen_range(-5_000..=5_000)),
             Fault::Fork => self.fork(),
             Fault::Reorg | Fault::DeepReorg => {
-                let blocks =
-                    self.rng.gen_range(if fault == Fault::Reorg { 1..depth } else { depth..depth + 6 });
+                let blocks = self.rng.gen_range(if fault == Fault::Reorg {
+                    1..depth
+                } else {
+                    depth..depth + DEEPEST_REWIND
+                });
                 self.reorganise(blocks, &[]);
             }
             Fault::LostMempool => {

@@ -12,7 +12,7 @@ use harness::load::{Order, Profile, Schedule, quoted};
 use rand::{Rng, seq::IteratorRandom};
 
 use crate::{
-    scenario::Member,
+    scenario::{Fault, Member},
     time::ms,
     world::{World, agenda::Due, faults::Place},
 };
@@ -229,13 +229,25 @@ impl World {
 
     fn dismiss_operators(&mut self, state: &State) {
         let to_come = &self.scenario.committees[state.epochs().count()..];
+        // `may-leave` also waits for these. Where no reorganisation is deep, the run must do without them.
+        let needs =
+            if self.scenario.reorganises_behind_leavers { state.needs_of_retired_keys() } else { Vec::new() };
         let is_needed = |member: Member| {
-            state.is_serving(&self.people.operators[member].card.identity)
+            let identity = &self.people.operators[member].card.identity;
+            state.is_serving(identity)
+                || needs
+                    .iter()
+                    .filter_map(|(epoch, _)| state.epoch(*epoch))
+                    .any(|it| it.committee.member(identity).is_some())
                 || to_come.iter().any(|lineup| lineup.members.contains(&member))
         };
         let hosts = self.signers.hosts.iter().enumerate();
         let idle = hosts.filter(|(_, host)| host.in_service && !is_needed(host.member));
-        for host in idle.map(|(id, _)| id).collect::<Vec<_>>() {
+        let idle: Vec<_> = idle.map(|(id, _)| id).collect();
+        if self.scenario.reorganises_behind_leavers && !idle.is_empty() {
+            self.after(Duration::ZERO, Due::Strike(Fault::DeepReorg));
+        }
+        for host in idle {
             self.note(format_args!("host {host} is no longer needed"));
             self.switch_off(host);
         }
