@@ -5,10 +5,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulletin::{Cluster, ReplicaInfo, Voter};
-use federation::State;
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{sleep, timeout};
+use bulletin::{Cluster, Voter};
+use federation::{Position, State, Volume};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Error, Federation, Follower, Options, Update,
@@ -18,51 +20,79 @@ use crate::{
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
-impl Follower {
-    /// Reads on until its state has all that was final when this was called. `see` gets each update on the way.
-    pub async fn reach_present(&mut self, mut see: impl FnMut(Update)) -> Result<(), Error> {
-        loop {
-            let update = patiently(self.next()).await??;
-            let caught_up = update.caught_up;
-            see(update);
-            if caught_up && self.reach_votes(&mut see).await? {
-                return Ok(());
-            }
-        }
-    }
+/// Tells a reader when it has all that was final when this was made.
+#[derive(Default)]
+pub(crate) struct Present(Option<Poll>);
 
-    /// Reads on to the highest votes of `n − f` replicas. It gives false if the volume ends before that.
-    async fn reach_votes(&mut self, see: &mut impl FnMut(Update)) -> Result<bool, Error> {
-        let volume = Arc::clone(self.state().volume());
-        let cluster = self.federation().cluster_of(&volume);
-        let needed = cluster.replicas.len() - cluster.max_faulty();
-        let mut questions: FuturesUnordered<_> =
-            cluster.replicas.iter().map(|replica| highest_vote(&cluster, replica)).collect();
-        let (mut votes, mut heard_enough_by) = (Vec::new(), std::pin::pin!(sleep(PATIENCE)));
-        while self.state().volume().number == volume.number {
-            let height = self.state().position().since(volume.base);
-            let reached = votes.iter().filter(|&&vote| vote <= height).count();
-            if reached >= needed {
-                return Ok(true);
-            }
-            tokio::select! {
-                Some(vote) = questions.next() => votes.push(vote),
-                update = self.next() => see(update?),
-                () = &mut heard_enough_by => return Err(Error::Unproven { reached, needed }),
-            }
+/// One question to each replica of one volume.
+struct Poll {
+    volume: u64,
+    began: Instant,
+    needed: usize,
+    questions: JoinSet<u64>,
+    votes: Vec<u64>,
+}
+
+impl Present {
+    /// To be asked after each block, with the volume that the next one belongs to. It asks the replicas only once the
+    /// reader has caught up, and fails if too few of them have answered some time after that.
+    pub fn is_reached(
+        &mut self,
+        federation: &Federation,
+        (volume, position): (&Volume, Position),
+        caught_up: bool,
+    ) -> Result<bool, Error> {
+        self.0.take_if(|poll| poll.volume != volume.number);
+        if self.0.is_none() && caught_up {
+            self.0 = Some(Poll::start(volume.number, &federation.cluster_of(volume)));
         }
-        Ok(false)
+        let Some(poll) = &mut self.0 else { return Ok(false) };
+        poll.votes.extend(std::iter::from_fn(|| poll.questions.try_join_next()).flatten());
+        let reached = poll.votes.iter().filter(|&&vote| vote <= position.since(volume.base)).count();
+        if reached < poll.needed && poll.began.elapsed() > PATIENCE {
+            return Err(Error::Unproven { reached, needed: poll.needed });
+        }
+        Ok(reached >= poll.needed)
+    }
+}
+
+impl Poll {
+    fn start(volume: u64, cluster: &Cluster) -> Self {
+        let count = cluster.replicas.len();
+        let questions = (0..count).map(|replica| highest_vote(cluster.clone(), replica)).collect();
+        Self {
+            volume,
+            began: Instant::now(),
+            needed: count - cluster.max_faulty(),
+            questions,
+            votes: Vec::new(),
+        }
     }
 }
 
 /// Asks until the replica names one.
-async fn highest_vote(cluster: &Cluster, replica: &ReplicaInfo) -> u64 {
-    let mut voter = Voter::new(cluster, replica);
+async fn highest_vote(cluster: Cluster, replica: usize) -> u64 {
+    let mut voter = Voter::new(&cluster, &cluster.replicas[replica]);
     loop {
         if let Ok(Ok(Some(height))) = timeout(ANSWER_TIMEOUT, voter.highest_vote()).await {
             return height.get();
         }
         sleep(ASK_AGAIN_AFTER).await;
+    }
+}
+
+impl Follower {
+    /// Reads on until its state has all that was final when this was called. `see` gets each update on the way.
+    pub async fn reach_present(&mut self, mut see: impl FnMut(Update)) -> Result<(), Error> {
+        let mut present = Present::default();
+        loop {
+            let update = patiently(self.next()).await??;
+            let (state, caught_up) = (Arc::clone(&update.state), update.caught_up);
+            see(update);
+            if present.is_reached(self.federation(), (state.volume(), state.position()), caught_up)? {
+                return Ok(());
+            }
+        }
     }
 }
 

@@ -90,8 +90,8 @@ fn framed(frame: &[u8]) -> Vec<u8> {
     [&(frame.len() as u32).to_be_bytes(), frame].concat()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_current_state_has_what_was_final_although_the_heads_lack_it() {
+/// A site whose heads lack the position that is given with it, at which an entry has just been confirmed.
+async fn confirmed_beyond_the_heads() -> (Site, service::Ports, Position) {
     let (site, ports) = (Site::new(), service::free_ports(3).unwrap());
     let cluster = site.federation.cluster();
     let laggard = Arc::new(Laggard {
@@ -111,6 +111,19 @@ async fn the_current_state_has_what_was_final_although_the_heads_lack_it() {
     site.state_at(Position(height(&old) + 3)).await;
     laggard.old.set((old, hash)).unwrap();
     let confirmed = Position(patiently(site.writer.append(site.request(&site.depositor))).await.unwrap());
+    (site, ports, confirmed)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_current_state_has_what_was_final_although_the_heads_lack_it() {
+    let (site, _ports, confirmed) = confirmed_beyond_the_heads().await;
     let position = site.federation.current_state().await.unwrap().position();
     assert!(position >= confirmed, "{position} was given as the present, after {confirmed} was confirmed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_an_export() {
+    let (site, _ports, confirmed) = confirmed_beyond_the_heads().await;
+    let exported = site.federation.export(None, &site.path("export")).await.unwrap();
+    assert!(exported.growing && exported.position >= confirmed, "{exported:?} lacks {confirmed}");
 }
