@@ -26,8 +26,24 @@ pub(crate) fn unanimous<T, G: PartialEq>(answers: Vec<Result<T>>, gist: impl Fn(
     Ok(answers)
 }
 
-/// Asks until some gateways have an answer, and those are the same by `gist`. An answer stands until its gateway gives
-/// another, so a liar cannot wait for an honest one to miss a round.
+/// Asks until one round's answers are [`unanimous`].
+pub(crate) async fn until_unanimous<T, G: PartialEq>(
+    gateways: &Client,
+    patience: Duration,
+    ask: impl AsyncFn(&Client) -> Result<T>,
+    gist: impl Fn(&T) -> G,
+) -> Result<Vec<T>> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match unanimous(ask_each(gateways, &ask).await, &gist) {
+            Err(_) if Instant::now() + ASK_EVERY < deadline => sleep(ASK_EVERY).await,
+            answers => return answers,
+        }
+    }
+}
+
+/// For what is proven. Asks until some gateways have an answer, and those are the same by `gist`. An answer stands
+/// until its gateway gives another, so a liar cannot wait for an honest one to miss a round.
 pub(crate) async fn unopposed<T, G: PartialEq>(
     gateways: &Client,
     patience: Duration,

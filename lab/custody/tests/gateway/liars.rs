@@ -147,8 +147,7 @@ async fn follow_takes_no_liars_word_while_the_honest_gateway_has_no_answer() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a liar's balance is shown")]
-async fn known_bug_22_no_liars_balance_is_shown_while_the_honest_gateway_catches_up() {
+async fn no_liars_balance_is_shown_while_the_honest_gateway_catches_up() {
     let (depositor, liar) = (Depositor::new(), gateway("accounts", json!({"balance": 9})).await);
     let honest = gateway("accounts", problem(503, "catching_up", "")).await;
     let (succeeded, _) = depositor.run(&format!("balance {}", depositor.account), &[&liar, &honest]).await;
@@ -225,6 +224,6 @@ async fn without_the_genesis_file_no_liar_shows_its_own_address_or_a_false_balan
         (format!("balance {}", depositor.account), gateway("accounts", json!({"balance": 9})).await);
     let (succeeded, said) = depositor.run(&balance, &[&liar, &honest]).await;
     assert!(!succeeded && said.contains("contradict"), "{said}");
-    let lagging = gateway("accounts", problem(503, "catching_up", "")).await;
+    let lagging = changing_gateway("accounts", vec![problem(503, "catching_up", ""), json!({})]).await;
     assert_eq!(depositor.run(&balance, &[&lagging, &honest]).await, (true, "7000\n".into()));
 }
