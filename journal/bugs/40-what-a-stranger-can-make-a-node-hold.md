@@ -15,10 +15,12 @@
 A gateway's long answers now share 64 MiB until they are read, and those whose clients have been idle longest give way (`gateway/src/http/unread.rs`, with its test).
 In two runs of the original case the gateway then reached 217 and 271 MiB, and each of the last 750 connections cost 3 and 76 KiB, where it had cost 339. Each connection still has its own buffers, up to `max_connections`.
 
-The client now decodes no proof with more votes or reports, or longer ones, than a log can hold (`Proof::from_bytes`). For the long sheet, it is left to forget at most 10,000 accepted marks a block,
-and to close a full sheet early. That changes the sheets' format, so it must come before any release.
+The client now decodes no proof with more votes or reports, or longer ones, than a log can hold (`Proof::from_bytes`).
 
-**Tests.** `a_proof_with_more_than_a_log_can_hold_is_turned_down_before_it_fills_the_memory`, which we did not run on the old code. In the original case the two false proofs now cost 0.3 s each, where one took 14 s,
+A sheet is now cut into pages of 1,024 marks, and a proof holds one page and the list of them, which takes 53 kB for a million marks. That changes the sheets' format, and the gateway builds its index anew.
+We did not spread the expiries over many blocks, as first planned, since their proofs would then come late.
+
+**Tests.** `paid_requests_cannot_be_saved_up_to_swell_one_sheet` failed before the pages, and `no_page_but_its_own_proves_anything_of_a_request` covers the lie that they make possible. `a_proof_with_more_than_a_log_can_hold_is_turned_down_before_it_fills_the_memory`, which we did not run on the old code. In the original case the two false proofs now cost 0.3 s each, where one took 14 s,
 and the command peaked at 275 and 404 MiB, since it still reads an answer of up to 64 MiB in hex. For the open parts, see below.
 
 **Cost.** While others hold that budget, a client that stalls in the middle of a long answer loses it, and must ask again.
@@ -28,5 +30,3 @@ can cut that client off, again and again. That is the cost above: it gets an err
 
 **Still open.** A stranger who can reach the replicas' peer ports can keep them from linking up again after a restart, so keep those ports private
 (`known_bug_40_idle_connections_from_one_stranger_leave_room_for_the_replicas`).
-Someone who pays for 300,000 transfers can make another request's proof too long for a client on a link of 20 Mbit/s, and with 1.53 million for any client
-(`known_bug_40_paid_requests_cannot_be_saved_up_to_swell_one_sheet`).

@@ -69,14 +69,17 @@ class Reader(io.BytesIO):
             return {"sequence": self.number(), "fee": self.number()}
         return {"reason": self.number(), "price": self.many(self.number)}
 
-    def contents(self):
+    def outline(self):
+        return self.many(lambda: (self.read(22), self.read(32)))
+
+    def page(self):
         decided = dict(self.many(lambda: (self.read(22), (self.read(32), self.fate()))))
         _expired_from, _expired_before, _forgotten = self.number(), self.number(), self.many(lambda: self.read(22))
         return decided
 
 
 def verify(genesis, proof):
-    """The newest header, and the decisions of the last sheet."""
+    """The newest header, and the decisions on one page of the last sheet."""
     federation, reader = hashlib.sha256(genesis).digest(), Reader(bytes.fromhex(proof))
     trusted = [tomllib.loads(genesis.decode())["committee"]]
 
@@ -99,8 +102,10 @@ def verify(genesis, proof):
     for header, encoded in reader.many(lambda: reader.raw(reader.header)):
         assert tagged("custody/sheet/v1", encoded) in last["links"]
         last = header
-    for decided, encoded in reader.many(lambda: reader.raw(reader.contents)):
-        assert tagged("custody/contents/v1", encoded) == last["contents"]
+    for outline, encoded in reader.many(lambda: reader.raw(reader.outline)):
+        assert tagged("custody/outline/v1", encoded) == last["contents"]
+        decided, encoded = reader.raw(reader.page)
+        assert tagged("custody/page/v1", encoded) in [digest for _first, digest in outline]
         return newest, decided
     return newest, {}
 

@@ -1,6 +1,5 @@
 """A gateway's proof, checked by the four steps of docs/protocol.md with nothing but the genesis file."""
 
-from functools import partial
 from types import SimpleNamespace
 
 from bitcoin import Reader, sha256, tagged, verifies
@@ -40,10 +39,18 @@ def fate(reader):
     return {"code": REASONS[reader.leb128()]} | {"price": price for price in many(reader, Reader.leb128)}
 
 
-def contents(reader):
+def page(reader):
     decided = dict(many(reader, lambda _: (reader.take(22), (reader.take(32), fate(reader)))))
     expired = range(reader.leb128(), reader.leb128())
     return SimpleNamespace(decided=decided, expired=expired, forgotten=many(reader, lambda _: reader.take(22)))
+
+
+def contents(reader):
+    """A page with its sheet's outline, and the bytes of that outline."""
+    outline, encoded = with_bytes(lambda _: many(reader, lambda _: (reader.take(22), reader.take(32))), reader)
+    given, page_bytes = with_bytes(page, reader)
+    given.outline, given.hash = outline, tagged("custody/page/v1", page_bytes)
+    return given, encoded
 
 
 def verify(text, federation, founders):
@@ -63,10 +70,10 @@ def verify(text, federation, founders):
             trusted.append(committee)
     reports = many(reader, lambda _: (seal(reader), *with_bytes(report, reader)))
     headers = [header(reader), *many(reader, header)]
-    given, encoded = next(iter(many(reader, partial(with_bytes, contents))), (None, None))
+    given, encoded = next(iter(many(reader, contents)), (None, None))
     naming = [(b"\6" + statement, it) for it, said, statement in reports if said["sheet"] == headers[0].hash[:16]]
     is_linked = all(earlier.hash in later.links for later, earlier in zip(headers, headers[1:]))
-    is_named = not given or tagged("custody/contents/v1", encoded) == headers[-1].contents
+    is_named = not given or tagged("custody/outline/v1", encoded) == headers[-1].contents
     return (headers, given) if reader.done() and is_vouched("identity", naming) and is_linked and is_named else None
 
 
@@ -76,6 +83,8 @@ def fate_of(request, federation, sheet):
     amounts = [request[field].to_bytes(8) for field in ("amount", "max_fee") if field in request]
     signed = federation + account + id + b"".join(amounts) + bytes.fromhex(request["script"])
     mark = id[:6] + sha256(id + account)[:16]
+    if [digest for first, digest in sheet.outline if first <= mark][-1:] != [sheet.hash]:
+        return None
     if mark in sheet.decided:
         message, decision = sheet.decided[mark]
         return decision if message == tagged(f"ledgerline/withdrawal/v{len(amounts)}", signed) else "never"

@@ -8,19 +8,28 @@ use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Request, Timestamp};
+use crate::{Key, Request, RequestId, Timestamp};
 
 /// Refusals are free, and millions can be made to expire at once. A block forgets this many, which is more than it can add.
 const MAX_REFUSALS_FORGOTTEN: usize = 10_000;
 
-/// The time is big-endian, so marks sort by it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Mark {
+/// A request's short name. The time is big-endian, so marks sort by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
     time: [u8; 6],
     hash: [u8; 16],
 }
 
 impl Mark {
+    /// The mark of this account's request with this id.
+    pub fn new(account: &Key, id: RequestId) -> Self {
+        let hash = Sha256::new().chain_update(id.as_bytes()).chain_update(account.0).finalize();
+        Self {
+            time: *id.as_bytes().first_chunk().expect("an id starts with its time"),
+            hash: *hash.first_chunk().expect("a hash has 32 bytes"),
+        }
+    }
+
     fn time(&self) -> Timestamp {
         Timestamp(self.time.iter().fold(0, |ms, byte| ms << 8 | u64::from(*byte)))
     }
@@ -33,11 +42,7 @@ pub(crate) struct Decided {
 }
 
 pub(crate) fn mark(request: &Request) -> Mark {
-    let hash = Sha256::new().chain_update(request.id.as_bytes()).chain_update(request.account.0).finalize();
-    Mark {
-        time: *request.id.as_bytes().first_chunk().expect("an id starts with its time"),
-        hash: *hash.first_chunk().expect("a hash has 32 bytes"),
-    }
+    Mark::new(&request.account, request.id)
 }
 
 impl Decided {

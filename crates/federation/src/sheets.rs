@@ -5,6 +5,8 @@
 //! name a sheet in the reports that they post anyway, until a threshold has. So nobody signs or posts anything more,
 //! however many depositors ask.
 //!
+//! Anyone who pays can make a sheet as long as it likes. So a sheet is cut into **pages**, and a proof holds only one.
+//!
 //! Sheets outlive releases, so their encoding must never change.
 
 use std::{ops::Range, sync::Arc};
@@ -13,16 +15,16 @@ use bitcoin::Amount;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use crate::decided::Mark;
 use crate::{
-    Digest, Event, Key, Position, Request, Sequence, State, Timestamp,
-    decided::{Mark, mark},
-    entry::Seal,
-    reasons::Refusal,
-    settlement::Report,
+    Digest, Event, Key, Position, Request, Sequence, State, Timestamp, decided::mark, entry::Seal,
+    reasons::Refusal, settlement::Report,
 };
 
 /// How long a sheet is open. A proof waits for that, and then for the members' next reports.
 const SHEET_MS: u64 = 5_000;
+/// A page is then under 100 kB, and each million marks add 53 kB to the [`Outline`].
+const MARKS_PER_PAGE: usize = 1_024;
 /// A sheet links to the latest earlier one whose number is a multiple of each of these. Ten years are under 150 links.
 const STRIDES: [u64; 6] = [1, 1 << 4, 1 << 8, 1 << 12, 1 << 16, 1 << 20];
 /// A longer report does not count, or liars could swell every proof.
@@ -44,7 +46,7 @@ pub struct Header {
     pub time: Timestamp,
     /// The key in the deposit address then.
     pub active: Option<Key>,
-    /// The hash of its [`Contents`].
+    /// The hash of its [`Outline`].
     pub contents: Digest,
     /// The hashes of earlier sheets, one for each stride.
     pub links: [Digest; STRIDES.len()],
@@ -67,9 +69,9 @@ impl Header {
     }
 }
 
-/// What became of requests while one sheet was open.
+/// What became of requests while one sheet was open, for one range of marks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Contents {
+pub struct Page {
     /// Each decided request's mark, and the message that its account signed.
     decided: Vec<(Mark, Digest, Fate)>,
     /// Requests with these times in their ids have expired.
@@ -92,13 +94,31 @@ pub enum Fate {
     Expired,
 }
 
-impl Contents {
+impl Page {
     pub(crate) fn hash(&self) -> Digest {
-        Digest::of("custody/contents/v1", self)
+        Digest::of("custody/page/v1", self)
     }
 
-    /// The fate of a request, if this sheet shows it.
-    pub(crate) fn fate(&self, federation: &Digest, request: &Request) -> Option<Fate> {
+    /// Cuts a sheet's contents into pages, and gives each with the least mark that belongs on it.
+    fn cut(mut self) -> Vec<(Mark, Self)> {
+        self.decided.sort_by_key(|(mark, ..)| *mark);
+        self.forgotten.sort();
+        let mut marks: Vec<_> =
+            self.decided.iter().map(|(mark, ..)| mark).chain(&self.forgotten).copied().collect();
+        marks.sort();
+        marks.dedup();
+        let mut pages = Vec::new();
+        for &first in marks.iter().step_by(MARKS_PER_PAGE).skip(1).rev() {
+            let decided = self.decided.split_off(self.decided.partition_point(|(mark, ..)| *mark < first));
+            let forgotten = self.forgotten.split_off(self.forgotten.partition_point(|mark| *mark < first));
+            pages.push((first, Self { decided, expired: self.expired.clone(), forgotten }));
+        }
+        pages.push((Mark::default(), self));
+        pages.reverse();
+        pages
+    }
+
+    fn fate(&self, federation: &Digest, request: &Request) -> Option<Fate> {
         let mark = mark(request);
         match self.decided.iter().find(|(decided, ..)| *decided == mark) {
             Some((_, message, fate)) if *message == request.message(federation) => Some(*fate),
@@ -109,12 +129,56 @@ impl Contents {
     }
 }
 
+/// A sheet's pages in their order: the least mark that belongs on each, and its hash.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outline(Vec<(Mark, Digest)>);
+
+impl Outline {
+    /// The outline of these pages, each of which comes with its least mark.
+    pub fn of(pages: &[(Mark, Page)]) -> Self {
+        Self(pages.iter().map(|(first, page)| (*first, page.hash())).collect())
+    }
+
+    /// What a header names it by.
+    pub fn hash(&self) -> Digest {
+        Digest::of("custody/outline/v1", self)
+    }
+
+    /// The number of the page on which this mark belongs.
+    pub fn page_of(&self, mark: Mark) -> usize {
+        self.0.iter().rposition(|(first, _)| *first <= mark).unwrap_or(0)
+    }
+}
+
+/// What a proof shows of a sheet's contents.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the types say it")]
+pub struct Contents {
+    pub outline: Outline,
+    pub page: Page,
+}
+
+impl Contents {
+    /// Whether the page is one of this sheet's.
+    pub(crate) fn are_of(&self, sheet: &Header) -> bool {
+        let page = self.page.hash();
+        self.outline.hash() == sheet.contents && self.outline.0.iter().any(|(_, listed)| *listed == page)
+    }
+
+    /// The fate of a request, if the page shows it. Any page but the request's own would show it as expired.
+    pub(crate) fn fate(&self, federation: &Digest, request: &Request) -> Option<Fate> {
+        let (_, due) = self.outline.0.get(self.outline.page_of(mark(request)))?;
+        self.page.fate(federation, request).filter(|_| *due == self.page.hash())
+    }
+}
+
 /// A closed sheet.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the types say it")]
 pub struct Sheet {
     pub header: Header,
-    pub contents: Contents,
+    pub outline: Outline,
+    pub pages: Vec<Page>,
 }
 
 /// A sheet, and the reports that name it, by their authors.
@@ -191,20 +255,44 @@ impl State {
     fn close_sheet(&mut self, block: Digest) {
         let (position, time, active) = (self.position, self.now, self.active().map(|it| it.group_key));
         let Sheets { decided, expired, forgotten, last, wanted, .. } = &mut self.sheets;
-        let contents = Contents {
+        let whole = Page {
             decided: std::mem::take(decided).into_iter().collect(),
             expired: std::mem::replace(expired, expired.end..expired.end),
             forgotten: std::mem::take(forgotten).into_iter().collect(),
         };
+        let pages = whole.cut();
+        let (outline, pages) = (Outline::of(&pages), pages.into_iter().map(|(_, page)| page).collect());
         let (mut number, mut links) = (0, [self.id; STRIDES.len()]);
         if let Some(Sheet { header: last, .. }) = last.as_deref() {
             let link = |i: usize| if last.number % STRIDES[i] == 0 { last.hash() } else { last.links[i] };
             (number, links) = (last.number + 1, std::array::from_fn(link));
         }
-        let header = Header { number, position, block, time, active, contents: contents.hash(), links };
+        let header = Header { number, position, block, time, active, contents: outline.hash(), links };
         if wanted.is_none() && active.is_some() {
             *wanted = Some((header.name(), Vouched { header: header.clone(), reports: OrdMap::new() }));
         }
-        *last = Some(Arc::new(Sheet { header, contents }));
+        *last = Some(Arc::new(Sheet { header, outline, pages }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RequestId;
+
+    #[test]
+    fn each_mark_is_on_the_page_that_the_outline_gives_and_no_page_is_long() {
+        let marks: Vec<_> = (0..5_000u64)
+            .map(|it| Mark::new(&Key(Digest::of("", &it).0), RequestId::new(Timestamp(it % 3), [0; 10])))
+            .collect();
+        let decided = marks[..3_000].iter().map(|mark| (*mark, Digest([0; 32]), Fate::Displaced)).collect();
+        let pages = Page { decided, forgotten: marks[2_000..].into(), ..Page::default() }.cut();
+        let outline = Outline::of(&pages);
+        for (index, mark) in marks.iter().enumerate() {
+            let (_, page) = &pages[outline.page_of(*mark)];
+            assert_eq!(page.decided.iter().any(|it| it.0 == *mark), index < 3_000);
+            assert_eq!(page.forgotten.contains(mark), index >= 2_000);
+            assert!(page.decided.len().max(page.forgotten.len()) <= MARKS_PER_PAGE);
+        }
     }
 }

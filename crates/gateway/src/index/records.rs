@@ -48,14 +48,16 @@ pub(super) enum Table {
     AccountTransfers,
     /// A sheet's number → its header
     SheetHeaders,
-    /// A sheet's number → its contents
-    SheetContents,
+    /// A sheet's number → its outline
+    SheetOutlines,
     /// The position that closed a sheet → its number
     SheetsByPosition,
     /// The time before which all has expired by a sheet's end → its number
     SheetsByExpiry,
     /// account ‖ the number of the event that decided one of its withdrawals → the same number
     AccountDecisions,
+    /// A sheet's number ‖ the number of one of its pages → that page
+    SheetPages,
 }
 
 impl Table {

@@ -2,7 +2,7 @@
 
 use federation::{
     Position, Timestamp,
-    sheets::{Contents, Header, Sheet},
+    sheets::{Contents, Header, Mark, Outline, Sheet},
 };
 
 use super::{
@@ -12,14 +12,17 @@ use super::{
 
 impl Index {
     /// Keeps a sheet. Call it before its block is added, so that no crash leaves the block without it.
-    pub fn add_sheet(&self, Sheet { header, contents }: &Sheet) -> Result<(), Error> {
+    pub fn add_sheet(&self, Sheet { header, outline, pages }: &Sheet) -> Result<(), Error> {
         let (mut batch, number) = (self.database.batch(), header.number);
         let mut put = |table: Table, key, record| batch.insert(&self.keyspace, table.numbered(key), record);
         put(Table::SheetHeaders, number, encode(header));
-        put(Table::SheetContents, number, encode(contents));
+        put(Table::SheetOutlines, number, encode(outline));
         put(Table::SheetsByPosition, header.position.0, encode(&number));
-        if !contents.expired.is_empty() {
-            put(Table::SheetsByExpiry, contents.expired.end.0, encode(&number));
+        if let Some(page) = pages.first().filter(|page| !page.expired.is_empty()) {
+            put(Table::SheetsByExpiry, page.expired.end.0, encode(&number));
+        }
+        for (index, page) in pages.iter().enumerate() {
+            batch.insert(&self.keyspace, page_key(number, index), encode(page));
         }
         Ok(batch.commit()?)
     }
@@ -30,8 +33,11 @@ impl Snapshot {
         self.get(&Table::SheetHeaders.numbered(number)).as_deref().map(decode)
     }
 
-    pub fn sheet_contents(&self, number: u64) -> Option<Contents> {
-        self.get(&Table::SheetContents.numbered(number)).as_deref().map(decode)
+    /// What a proof about this mark shows of a sheet.
+    pub fn sheet_contents(&self, number: u64, mark: Mark) -> Option<Contents> {
+        let outline: Outline = decode(&self.get(&Table::SheetOutlines.numbered(number))?);
+        let page = decode(&self.get(&page_key(number, outline.page_of(mark)))?);
+        Some(Contents { outline, page })
     }
 
     /// The sheet with this block's decisions.
@@ -47,4 +53,8 @@ impl Snapshot {
     fn sheet_after(&self, table: Table, key: u64) -> Option<u64> {
         self.scan(table.key(&[]), Some(table.numbered(key)), false).next().map(|(_, number)| decode(&number))
     }
+}
+
+fn page_key(sheet: u64, page: usize) -> Vec<u8> {
+    Table::SheetPages.key(&[&sheet.to_be_bytes(), &(page as u64).to_be_bytes()])
 }
