@@ -1,21 +1,19 @@
 # 26. The keys of a past or aborted committee forge proofs
 
-**Status:** partly fixed
+**Status:** partly fixed, and the rest given up
 
-**How it showed.** With three of four identity keys of the retired founders, or of a committee whose ceremony was aborted, or with the founders' custodian keys, a gateway had `account deposit --genesis` show its own address, even beside an honest gateway. The same keys proved that a paid request had expired. SECURITY.md told leavers to destroy the keys that `may-leave` and the runbook told them to keep.
+**How it showed.** With three of four keys of the retired founders, of their custodians, or of a committee whose ceremony was aborted, a gateway had `account deposit --genesis` show its own address, even beside an honest gateway. The same keys proved that a paid request had expired.
 
-**Cause.** A proof may come from any committee that was ever voted for, and the client believed the quickest.
+**Cause.** A proof could come from any committee that was ever voted for, and the client believed the quickest.
 
-**Fix.** The client [hears every gateway](20-follow-calls-a-paid-request-refused.md), and believes no proof that another contradicts. Leavers are told one thing: destroy the custodian key, and keep the signer's key file offline, since late deposits need it.
+**Fix.** A sheet now names the vote for the active committee, and the newest ceremony that has ended. Whoever knows that **incumbent** believes only it and its successors (`Proof::check_against`). The client holds each proof against the newest one that it has seen proven, which it keeps beside the genesis file, and against the one that each gateway proves now (`operator/src/trust.rs`). So an honest gateway exposes a forgery before it has a proof of the request. A liar without keys can show only a true incumbent, which fresh proofs pass. No proof is believed against another's. Leavers are told one thing about their keys.
 
-The genesis file alone cannot suffice against liars only. Take a moment at which the old committee served, and let its keys continue that history differently: to a client that has seen nothing since genesis, the two histories are alike in every respect. A limit on a committee's age does not help, as its custodians can backdate a chain of invented successors. What is left to try is a recent anchor: the client saves the newest committee that it has seen proven, and accepts only that one and its successors.
+**Tests.** `whoever_knows_the_incumbent_believes_no_retired_aborted_or_invented_committee` and `a_true_proof_passes_against_every_incumbent_that_was_ever_proven`. On real processes, `lies_with_old_keys` in `lab/custody/tests/gateway/proofs.rs` forges an address and an expiry with the founders' keys. Both work on a client that knows only the genesis file. The expiry fails beside a gateway with no proof yet, and both fail once the client has seen the new committee. An old true proof beside an honest gateway used to leave that test without an address, and it now demands the right one.
 
-**Tests.** `a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_genesis_file` now ends with two proofs that pass and differ. We did not run that step on the old code, where the quicker gateway won. `a_liar_cannot_wait_for_an_honest_gateway_to_miss_a_round` covers a hole in our first fix, which forgot a contradiction at the next round. In the original case, with its forged reports brought up to date, no forgery is believed beside the honest gateway; with no honest gateway the thief's address is still shown.
+**Cost.** A header is 33 bytes longer, which changes the format. Each command asks every gateway one more question, so a silent one adds 5 s. The client writes a file, and only warns if it cannot. A forger can still withhold an answer, by showing an invented committee. If it is the only gateway, the client remembers that one, and refuses true proofs until the file is deleted.
 
-**Cost.** A forger can leave a depositor without an answer. So can any liar, for `--max-age` after a handover, by repeating the last proof of the old address.
+**What failed.** The trial fix told the committee from a proof's signers. That is ambiguous when two committees share a threshold, and could pin a client to an aborted one.
 
-**What failed.** The trial fix also compared which committees vouch at each gateway, to cover a request whose true proof is not there yet. By reading, it passes a forgery when two committees share a threshold of members, and its stricter form lets a liar with no keys block honest proofs. We left it out.
+**Review.** The incumbent has had no second reader yet.
 
-**Review.** By reading, a proof stands until its gateway gives another, and an acceptance is never shown against a proven refusal. A liar's hold on `deposit` after a handover ends with `--max-age`, and shows no false address.
-
-**Still open.** Whoever gathers a threshold of a past committee's keys can forge a deposit address or a request's fate, for a depositor none of whose gateways proves the truth at that moment. An honest gateway has no proof of a request until up to 10 s after its decision (`known_bug_26_the_keys_of_a_retired_committee_prove_no_address`).
+**Still open.** If none of a depositor's honest gateways answers, a threshold of a past committee's keys can forge its proofs, unless it has already seen that committee replaced (`known_bug_26_the_keys_of_a_retired_committee_prove_no_address`). No fix is possible. Let those keys continue the history from a moment at which they served: all that the client has ever received is then just as in a true world where that happened, and where it must believe them. A limit on a committee's age fails, since its custodians can invent a chain of backdated successors. To wait for every gateway would let one dead gateway block all proofs, and would not help among liars only.

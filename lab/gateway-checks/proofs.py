@@ -61,7 +61,8 @@ class Reader(io.BytesIO):
 
     def header(self):
         _number, _position, _block, time_ms = self.number(), self.number(), self.read(32), self.number()
-        active, contents = self.many(lambda: self.read(32)), self.read(32)
+        active, _motion, _ceremony = self.many(lambda: self.read(32)), self.read(32), self.number()
+        contents = self.read(32)
         return {"time_ms": time_ms, "active": active, "contents": contents, "links": [self.read(32) for _ in range(6)]}
 
     def fate(self):

@@ -28,6 +28,7 @@ def vote(reader):
 def header(reader):
     start, sheet = reader.at, SimpleNamespace(number=reader.leb128(), position=reader.leb128(), block=reader.take(32))
     sheet.time, sheet.active = reader.leb128(), reader.take(32 * reader.leb128()).hex()
+    sheet.motion, sheet.ceremony = reader.take(32), reader.leb128()
     sheet.contents, sheet.links = reader.take(32), [reader.take(32) for _ in range(6)]
     sheet.hash = tagged("custody/sheet/v1", reader.data[start : reader.at])
     return sheet

@@ -1,19 +1,18 @@
 //! `custody account`: a depositor's commands.
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bitcoin::{Address, address::NetworkUnchecked};
 use clap::builder::RangedU64ValueParser;
 use federation::settlement::Memo;
-use federation::{Amount, Genesis, Key};
+use federation::{Amount, Key};
 use gateway::api::{AccountName, Recipient, SignedRequest, WithdrawalStatus};
 use keys::AnyKeys;
 use operator::depositor::{self, Order};
 use operator::instructions::Instructions;
-use operator::proven;
+use operator::{proven, trust::Trust};
 
 use crate::keys::{NewFile, print_public};
 use crate::options::{Gateways, PassphraseFile, payee};
@@ -36,7 +35,8 @@ pub struct Args {
     #[command(flatten)]
     gateways: Gateways,
     /// The federation's genesis file. With it, a deposit address and a request's fate are believed only with a proof.
-    /// Without it, they are believed only if every gateway says the same.
+    /// Without it, they are believed only if every gateway says the same. The newest committee that has been proven is
+    /// kept beside it, and no earlier one is believed again.
     #[arg(long, value_name = "FILE", global = true)]
     genesis: Option<PathBuf>,
     /// How long to keep trying while a request is undecided, or a proof is missing.
@@ -133,12 +133,12 @@ fn amount() -> RangedU64ValueParser {
 pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Args) -> Result<()> {
     service::harden();
     let gateway = gateways.client();
-    let genesis = genesis.as_deref().map(read_genesis).transpose()?;
+    let trust = genesis.as_deref().map(Trust::load).transpose()?;
     let send =
-        async |request: &SignedRequest| depositor::send(&gateway, genesis.as_ref(), request, patience).await;
+        async |request: &SignedRequest| depositor::send(&gateway, trust.as_ref(), request, patience).await;
     let pay = async |to: Box<dyn Recipient>, amount, Signing { max_fee, request, key }| {
         let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
-        let order = Order { to, amount, max_fee, federation: genesis.as_ref().map(|it| it.id) };
+        let order = Order { to, amount, max_fee, federation: trust.as_ref().map(|it| it.genesis.id) };
         let tell = |quote: &_| eprintln!("{}", depositor::describe_price(quote));
         let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
         let receipt = send(&request).await?;
@@ -149,13 +149,13 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             Command::New(file) => print_public(&AnyKeys::Account(file.create(passphrase.path())?), format),
             Command::Deposit { account, max_age, .. } => {
                 let memo = account.map_or(Memo::Reserve, Memo::Account);
-                let Some(genesis) = &genesis else {
+                let Some(trust) = &trust else {
                     eprintln!(
                         "This address is the gateways' word. Check it with `--genesis` before you pay."
                     );
                     return format.print(&Instructions::fetch(&gateway, memo).await?);
                 };
-                format.print(&proven::instructions(&gateway, genesis, memo, max_age, patience).await?)
+                format.print(&proven::instructions(&gateway, trust, memo, max_age, patience).await?)
             }
             Command::Balance { account } => {
                 let answer = depositor::balance(&gateway, &account.0).await?;
@@ -194,10 +194,4 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             }
         }
     })
-}
-
-/// A depositor needs nothing that lies beside the file.
-fn read_genesis(file: &Path) -> Result<Arc<Genesis>> {
-    let read = || anyhow::Ok(Genesis::parse(&std::fs::read_to_string(file)?)?);
-    read().map(Arc::new).with_context(|| format!("{} is not a usable genesis file", file.display()))
 }

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::decided::Mark;
 use crate::{
-    Digest, Event, Key, Position, Request, Sequence, State, Timestamp, decided::mark, entry::Seal,
-    reasons::Refusal, settlement::Report,
+    CeremonyId, Digest, Event, Key, Position, Request, Sequence, State, Timestamp, decided::mark,
+    entry::Seal, reasons::Refusal, settlement::Report,
 };
 
 /// How long a sheet is open. A proof waits for that, and then for the members' next reports.
@@ -46,10 +46,22 @@ pub struct Header {
     pub time: Timestamp,
     /// The key in the deposit address then.
     pub active: Option<Key>,
+    /// Who was in charge then.
+    pub term: Term,
     /// The hash of its [`Outline`].
     pub contents: Digest,
     /// The hashes of earlier sheets, one for each stride.
     pub links: [Digest; STRIDES.len()],
+}
+
+/// Which committee is active, and which votes are past. It lets a depositor [stop trusting](crate::proof::Incumbent) all
+/// others: an aborted committee's vote looks like any, and a threshold of one committee may be one of the next as well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// The id of the motion that chose the active committee. For the founders, it is the federation's.
+    pub motion: Digest,
+    /// The newest ceremony that has ended, or 0. A motion from before it can choose no further committee.
+    pub ceremony: CeremonyId,
 }
 
 impl Header {
@@ -252,7 +264,18 @@ impl State {
         }
     }
 
+    fn term(&self) -> Term {
+        let mut motions = self.motions.rotations.iter().rev().map(|vote| &vote.motion);
+        let chosen = self.active().and_then(|active| motions.find(|it| it.ceremony + 1 == active.ceremony));
+        let running = u64::from(self.running_ceremony().is_some());
+        Term {
+            motion: chosen.map_or(self.id, |motion| motion.id()),
+            ceremony: CeremonyId(self.newest_ceremony().id.0.saturating_sub(running)),
+        }
+    }
+
     fn close_sheet(&mut self, block: Digest) {
+        let term = self.term();
         let (position, time, active) = (self.position, self.now, self.active().map(|it| it.group_key));
         let Sheets { decided, expired, forgotten, last, wanted, .. } = &mut self.sheets;
         let whole = Page {
@@ -267,7 +290,7 @@ impl State {
             let link = |i: usize| if last.number % STRIDES[i] == 0 { last.hash() } else { last.links[i] };
             (number, links) = (last.number + 1, std::array::from_fn(link));
         }
-        let header = Header { number, position, block, time, active, contents: outline.hash(), links };
+        let header = Header { number, position, block, time, active, term, contents: outline.hash(), links };
         if wanted.is_none() && active.is_some() {
             *wanted = Some((header.name(), Vouched { header: header.clone(), reports: OrdMap::new() }));
         }

@@ -18,6 +18,12 @@ pub enum Readers {
     Anyone = 0o644,
 }
 
+impl Readers {
+    pub(crate) fn permissions(self) -> fs::Permissions {
+        fs::Permissions::from_mode(self as u32)
+    }
+}
+
 /// Reads a file that should be `what`, such as "a member's card".
 pub fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let problem = |error: toml::de::Error| error.message().trim().replace('\n', "; ");
@@ -48,7 +54,7 @@ pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
         let folder = service::folder_of(path);
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(bytes)?;
-        draft.as_file().set_permissions(fs::Permissions::from_mode(readers as u32))?;
+        draft.as_file().set_permissions(readers.permissions())?;
         draft.as_file().sync_all()?;
         draft.persist_noclobber(path)?;
         service::sync_folder(folder)

@@ -27,6 +27,7 @@ pub mod rehearsal;
 pub mod renewal;
 pub mod reserves;
 pub mod status;
+pub mod trust;
 mod words;
 
 pub use words::cover;

@@ -14,15 +14,21 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use federation::{Key, proof::Proof};
+use federation::{
+    Digest, Key, Statement, Timestamp,
+    proof::Proof,
+    settlement::Report,
+    sheets::{Contents, Header, Mark, Outline, Page},
+};
 use gateway::{
     Client,
     api::{AccountName, EncodedProof, SignedRequest, Status},
 };
 use harness::{Options, PATIENCE, Rotation, devnet::Amendment};
-use keys::{AccountKey, KeyFile, Passphrase, WorkFactor};
+use keys::{AccountKey, KeyFile, Passphrase, SignerKeys, WorkFactor};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use threshold::Secret;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bank::*;
@@ -46,6 +52,12 @@ enum Lie {
     OwnAddressInProof,
     /// Repeats what was true before the handover.
     OldAddress,
+    /// Has the founders' keys, and proves with them its own address, and that every request has expired.
+    OldKeys,
+    /// The same, and its proofs of requests name today's committee.
+    OldKeysInDisguise,
+    /// Is honest, and has no proof of a request yet.
+    NotYet,
 }
 
 struct Liar {
@@ -53,6 +65,33 @@ struct Liar {
     own: (Key, String),
     accepted: SignedRequest,
     old: OnceLock<(Status, EncodedProof)>,
+    /// A true proof from after the handover.
+    new: OnceLock<EncodedProof>,
+    founders: (Digest, Vec<Secret>),
+}
+
+impl Liar {
+    fn forge(&self, lie: Lie) -> EncodedProof {
+        let model = match lie {
+            Lie::OldKeys => self.old.get().unwrap().1.clone(),
+            _ => self.new.get().unwrap().clone(),
+        };
+        let (proof, mut page) = (Proof::from_bytes(&model.proof).unwrap(), Page::default());
+        page.expired = Timestamp(0)..Timestamp(u64::MAX);
+        let outline = Outline::of(&[(Mark::default(), page.clone())]);
+        let (active, time) = (Some(self.own.0), Timestamp(service::now_ms()));
+        let newest = Header { active, time, contents: outline.hash(), ..proof.newest.clone() };
+        let report = Report { sheet: newest.hash().0.first_chunk().copied(), ..proof.reports[0].1.clone() };
+        let sign = |founder| {
+            let entry =
+                Statement::Report(report.clone()).seal_on(&self.founders.0, &Default::default(), founder);
+            let seal = postcard::from_bytes(&[&entry[1..33], &[64], &entry[33..97], &[0]].concat()).unwrap();
+            Arc::new((seal, report.clone()))
+        };
+        let (reports, contents) =
+            (self.founders.1.iter().map(sign).collect(), Some(Contents { outline, page }));
+        EncodedProof { proof: Proof { reports, newest, contents, ..proof }.to_bytes(), ..model }
+    }
 }
 
 type Shared = State<Arc<Liar>>;
@@ -79,7 +118,7 @@ async fn submit(
 async fn status(State(liar): Shared, Path(lie): Path<Lie>) -> Json<Status> {
     let status = liar.honest.status().await.unwrap();
     Json(match lie {
-        Lie::OwnAddress | Lie::OwnAddressInProof => {
+        Lie::OwnAddress | Lie::OwnAddressInProof | Lie::OldKeys | Lie::OldKeysInDisguise => {
             Status { deposit_address: Some(liar.own.1.clone()), ..status }
         }
         Lie::OldAddress => liar.old.get().unwrap().0.clone(),
@@ -91,14 +130,18 @@ async fn quote() -> Json<Value> {
     Json(json!({"position": 1, "fee": 0, "max_fee": 100_000}))
 }
 
-async fn prove_address(State(liar): Shared, Path(lie): Path<Lie>) -> Json<EncodedProof> {
-    let mut answer = liar.old.get().unwrap().1.clone();
+async fn prove_address(State(liar): Shared, Path(lie): Path<Lie>) -> Result<Json<EncodedProof>, StatusCode> {
+    let mut answer = match lie {
+        Lie::OldKeys | Lie::OldKeysInDisguise => liar.forge(Lie::OldKeys),
+        Lie::NotYet => liar.new.get().unwrap().clone(),
+        _ => liar.old.get().ok_or(StatusCode::NOT_FOUND)?.1.clone(),
+    };
     if lie == Lie::OwnAddressInProof {
         let mut proof = Proof::from_bytes(&answer.proof).unwrap();
         proof.newest.active = Some(liar.own.0);
         answer.proof = proof.to_bytes();
     }
-    Json(answer)
+    Ok(Json(answer))
 }
 
 async fn prove_request(
@@ -106,7 +149,8 @@ async fn prove_request(
     Path((lie, account, id)): Path<(Lie, Key, federation::RequestId)>,
 ) -> Result<Json<EncodedProof>, StatusCode> {
     let request = match lie {
-        Lie::RefusesAndHides => return Err(StatusCode::NOT_FOUND),
+        Lie::RefusesAndHides | Lie::NotYet => return Err(StatusCode::NOT_FOUND),
+        Lie::OldKeys | Lie::OldKeysInDisguise => return Ok(Json(liar.forge(lie))),
         Lie::KeepsAndBorrows => liar.accepted.clone(),
         _ => SignedRequest { account, id, ..liar.accepted.clone() },
     };
@@ -132,6 +176,12 @@ impl Depositor {
             true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
             false => Err(String::from_utf8_lossy(&output.stderr).lines().last().unwrap().into()),
         }
+    }
+
+    fn forget_the_committee(&self) {
+        let files = std::fs::read_dir(&self.folder).unwrap().map(|file| file.unwrap());
+        let remembered = files.filter(|file| file.file_name().to_string_lossy().starts_with("committee-"));
+        remembered.for_each(|file| std::fs::remove_file(file.path()).unwrap());
     }
 
     async fn check(&self, line: &str) -> Result<Value, String> {
@@ -161,7 +211,12 @@ async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_g
     let (honest, accepted, own) = (bank.gateways[0].clone(), bank.request(0, 10_000), depositors.account(2));
     assert_eq!(verdict(&bank.ask(0, &accepted).await), "200");
     let own = (own, bank.recorder.state().address(&own).to_string());
-    let liar = Arc::new(Liar { honest, own, accepted, old: OnceLock::new() });
+    let unlock = |name| {
+        let folder = bank.devnet.dir().join(name);
+        SignerKeys::unlock(folder.join("node.key"), Some(&folder.join("passphrase"))).unwrap().identity
+    };
+    let founders = (*bank.recorder.state().id(), ["s1", "s2", "s3"].map(unlock).into());
+    let liar = Arc::new(Liar { honest, own, accepted, old: OnceLock::new(), new: OnceLock::new(), founders });
     let routes = Router::new()
         .route("/{lie}/v1/withdrawals", post(submit))
         .route("/{lie}/v1/transfers", post(submit))
@@ -185,7 +240,37 @@ async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_g
     let honest = &depositor.bank.devnet.manifest().gateways[1];
     let receipt = depositor.check(&format!("follow w-hidden --until accepted --gateway {honest}")).await;
     assert_eq!(receipt.unwrap()["proven"], true);
+    lies_with_old_keys(&depositor, &liar).await;
     depositor.bank.close(2).await
+}
+
+/// The founders have been replaced, and the request in `w-hidden` has been paid.
+async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
+    let honest = &depositor.bank.devnet.manifest().gateways[1];
+    let gateway = &depositor.bank.gateways[1];
+    liar.new.set(eventually("a proof", async || gateway.proof(None).await.ok()).await.unwrap()).unwrap();
+    let deposit = async |gateways: &str, patience| {
+        depositor.check(&format!("deposit --reserve --patience {patience} --gateway {gateways}")).await
+    };
+    let follow = async |gateways: &str, patience| {
+        depositor
+            .check(&format!("follow w-hidden --until accepted --patience {patience} --gateway {gateways}"))
+            .await
+    };
+    for forger in ["lies/OldKeys", "lies/OldKeysInDisguise"] {
+        // The attack takes place: it works on a depositor who knows only the genesis file, and asks nobody else.
+        depositor.forget_the_committee();
+        assert_eq!(deposit(forger, "2min").await.unwrap()["address"], liar.own.1);
+        assert_fails(follow(forger, "2min").await, "nothing was paid");
+
+        depositor.forget_the_committee();
+        assert_fails(follow(&format!("{forger},lies/NotYet"), "1s").await, "it may yet be paid");
+        assert_eq!(follow(&format!("{forger},{honest}"), "2min").await.unwrap()["proven"], true);
+
+        // It now remembers today's committee, and needs no honest gateway to see through the forger.
+        assert_fails(deposit(forger, "1s").await, "no deposit address is proven");
+        assert_fails(follow(forger, "1s").await, "keys that have been replaced");
+    }
 }
 
 async fn lies_about_requests(depositor: &Depositor, pay: &str, name: &str) {
@@ -251,7 +336,7 @@ async fn lies_about_addresses(depositor: &Depositor, liar: &Liar) {
     let active = state.address(&state.active().unwrap().group_key).to_string();
     assert_eq!(depositor.check(&one_is_honest).await.unwrap()["address"], active);
 
-    // A proof that passes, as a forged one would, is not believed against another gateway's.
+    // The old proof passes against the genesis file, but not against the committee that has been seen since.
     let two_proofs = deposit(&format!("lies/OldAddress,{}", devnet.manifest().gateways[1]));
-    assert_fails(depositor.check(&format!("{two_proofs} --max-age 1h --patience 5s")).await, "contradict");
+    assert_eq!(depositor.check(&format!("{two_proofs} --max-age 1h")).await.unwrap()["address"], active);
 }

@@ -1,0 +1,99 @@
+//! Whose signatures a depositor believes.
+//!
+//! The keys of a past committee can forge a proof that passes against the genesis file. So a proof must also
+//! [pass](Proof::check_against) against the newest committee that this machine has seen proven, and against the one that
+//! each gateway proves today. An honest gateway can show that long before it has a proof of a request. A liar without such
+//! keys can show only a true committee, against which every fresh proof passes.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use federation::Genesis;
+use federation::proof::{Incumbent, Proof};
+use gateway::{Client, api::SignedRequest};
+use tokio::task::spawn_blocking;
+
+use crate::{canvass::ask_each, files};
+
+const HEADING: &str =
+    "# The newest committee that `custody account` has seen proven. It believes no earlier one.\n\n";
+
+/// The genesis file, and the committees that are known to have come later.
+#[derive(Clone)]
+pub struct Trust {
+    /// The federation.
+    pub genesis: Arc<Genesis>,
+    file: PathBuf,
+    remembered: Incumbent,
+    shown: Vec<Incumbent>,
+}
+
+impl Trust {
+    /// Reads a genesis file, and the committee that is remembered beside it. It needs no other file.
+    pub fn load(genesis_file: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(Genesis::parse(&std::fs::read_to_string(genesis_file)?)?);
+        let genesis =
+            read().with_context(|| format!("{} is not a usable genesis file", genesis_file.display()))?;
+        let file = genesis_file.with_file_name(format!("committee-{:.16}.toml", genesis.id.to_string()));
+        let remembered = recall(&file, &genesis)?;
+        Ok(Self { genesis: Arc::new(genesis), file, remembered, shown: Vec::new() })
+    }
+
+    /// Asks every gateway which committee is active.
+    pub(crate) async fn refresh(&self, gateways: &Client) -> Arc<Self> {
+        let ask = async |gateway: &Client| {
+            let genesis = Arc::clone(&self.genesis);
+            examine(gateway, None, move |proof| Ok(proof.incumbent(&genesis)?)).await
+        };
+        let shown = ask_each(gateways, ask).await.into_iter().flatten().collect();
+        Arc::new(Self { shown, ..self.clone() })
+    }
+
+    /// Fails unless, for each committee that we know of, the proof is signed by that one or by a successor. If it names a
+    /// newer one, that is remembered.
+    pub(crate) fn accept(&self, proof: &Proof) -> Result<()> {
+        let check = |incumbent| proof.check_against(&self.genesis.id, incumbent);
+        check(&self.remembered).with_context(|| format!("going by {}", self.file.display()))?;
+        let mut others = self.shown.iter().filter(|it| **it != self.remembered);
+        others.try_for_each(check).context("the gateways contradict each other about the committee")?;
+        if proof.newest.term.ceremony > self.remembered.term.ceremony
+            && let Err(error) = self.remember(&proof.incumbent(&self.genesis)?)
+        {
+            eprintln!("Today's committee is not remembered in {}: {error:#}", self.file.display());
+        }
+        Ok(())
+    }
+
+    fn remember(&self, incumbent: &Incumbent) -> Result<()> {
+        // Another command may have written it meanwhile.
+        if incumbent.term.ceremony <= recall(&self.file, &self.genesis)?.term.ceremony {
+            return Ok(());
+        }
+        let folder = service::folder_of(&self.file);
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        write!(draft, "{HEADING}{}", toml::to_string(incumbent)?)?;
+        draft.as_file().set_permissions(files::Readers::Anyone.permissions())?;
+        draft.as_file().sync_all()?;
+        draft.persist(&self.file)?;
+        Ok(service::sync_folder(folder)?)
+    }
+}
+
+fn recall(file: &Path, genesis: &Genesis) -> Result<Incumbent> {
+    match file.try_exists()? {
+        true => files::read(file, "a remembered committee"),
+        false => Ok(Incumbent::founders(genesis)),
+    }
+}
+
+/// Fetches a proof, and judges it on another thread, so that a liar's long one holds up no other gateway's.
+pub(crate) async fn examine<T: Send + 'static>(
+    gateway: &Client,
+    request: Option<&SignedRequest>,
+    judge: impl FnOnce(Proof) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let bytes = gateway.proof(request).await?.proof;
+    spawn_blocking(move || judge(Proof::from_bytes(&bytes)?)).await?
+}
