@@ -6,10 +6,10 @@
 
 **Cause.** The runbook guarded only the link's folder. `watch` drew the newest epoch, whichever was asked for. A live audit first asks for a head that is growing. Opening the phase of proving excludes all who have not dealt, for the same reason as the deadline does.
 
-**Fix.** The runbook copies the release into root's folder, and `watch` says what it waits for. Left to try: the audit takes the highest certified head, as `log export` does, and says that it may be old; and a dealer that is left out before its deadline is not listed at all.
+**Fix.** The runbook copies the release into root's folder, and `watch` says what it waits for. A live audit that gets no block for 20 s, and has all that any replica proves, reports on that with a warning and `may_be_old`. Left to try: a dealer that is left out before its deadline is not listed at all.
 
-**Tests.** `whoever_can_write_a_downloaded_release_cannot_change_what_the_nodes_run` runs the runbook's blocks, and `watch_says_that_an_epoch_has_not_been_proposed` the command. We did not run them on the old code.
+**Tests.** `whoever_can_write_a_downloaded_release_cannot_change_what_the_nodes_run` runs the runbook's blocks, and `watch_says_that_an_epoch_has_not_been_proposed` the command. We did not run them on the old code. `a_live_audit_checks_what_there_is_while_the_log_stands_still` failed before its fix.
 
-**Cost.** None, but for the disk that the copies take.
+**Cost.** None, but for the disk that the copies take. An audit can now pass while the log stands still, so a script that wants the present must read `may_be_old`.
 
-**Still open.** While the log stands still, audit an export of it, since a live `audit` fails. A ceremony can list an honest but slow dealer as `silent`, which changes nothing but could mislead custodians (`known_bug_50_a_live_audit_checks_what_there_is_while_the_log_stands_still`, `known_bug_50_a_dealer_that_the_ceremony_did_not_wait_for_is_not_listed_as_silent`).
+**Still open.** A ceremony can list an honest but slow dealer as `silent`, which changes nothing but could mislead custodians (`known_bug_50_a_dealer_that_the_ceremony_did_not_wait_for_is_not_listed_as_silent`).

@@ -51,6 +51,8 @@ pub struct Report {
     pub continued_from: Position,
     /// The last block that was applied.
     pub position: Position,
+    /// Whether a live audit found the log standing still. Replicas that did not answer may then have more of it.
+    pub may_be_old: bool,
     /// Every activated epoch, as the gateway shows it.
     pub epochs: Vec<EpochView>,
     /// What the log holds.
@@ -62,7 +64,7 @@ pub struct Report {
     pub state: State,
 }
 
-/// Audits the live log, as far as it goes now.
+/// Audits the live log, as far as it goes now. If it stands still, that is as far as any replica proves.
 ///
 /// With a `progress` file the audit goes on from the last one that was sound, and saves its own end there if it is too.
 /// It also does that before it fails with [`Error::Rules`], so that the next release can take over.
@@ -71,7 +73,12 @@ pub async fn live(federation: &Federation, progress: Option<&Path>) -> Result<Re
     if !progress.as_ref().is_some_and(|path| path.exists()) {
         federation.check_replicas().await?;
     }
-    let audit = move || audit(&federation, progress.as_deref(), |auditor| read_live(&federation, auditor));
+    let audit = move || {
+        let mut may_be_old = false;
+        let read = |auditor: &mut Auditor| read_live(&federation, auditor, &mut may_be_old);
+        let report = audit(&federation, progress.as_deref(), read)?;
+        Ok(Report { may_be_old, ..report })
+    };
     tokio::task::spawn_blocking(audit).await.unwrap_or(Err(Error::Stopped))
 }
 
@@ -137,6 +144,7 @@ fn audit(
         differing: state.dissenters().map(|card| card.name.clone()).collect(),
         continued_from,
         position: state.position(),
+        may_be_old: false,
         epochs: EpochView::all(state),
         counts: auditor.counts(),
         books: state.books(),
@@ -151,12 +159,15 @@ fn save(auditor: &Auditor, path: &Path) -> Result<(), Error> {
     drafts.publish(&draft)
 }
 
-fn read_live(federation: &Federation, auditor: &mut Auditor) -> Result<(), Stop> {
+fn read_live(federation: &Federation, auditor: &mut Auditor, may_be_old: &mut bool) -> Result<(), Stop> {
     let state = auditor.state();
     let mut reader = Reader::after(federation, state, auditor.hash());
     loop {
-        let (mut run, mut next) =
-            (Run::default(), Some(Handle::current().block_on(patiently(reader.next()))?));
+        let Ok(first) = Handle::current().block_on(patiently(reader.next())) else {
+            *may_be_old = Handle::current().block_on(federation.ends_at(auditor.state().position()));
+            return if *may_be_old { Ok(()) } else { Err(Error::Unreachable.into()) };
+        };
+        let (mut run, mut next) = (Run::default(), Some(first));
         while let Some(Ok(block)) = next.take_if(|next| next.is_ok()) {
             run.push(block);
             next = if run.is_full() || reader.is_caught_up() { None } else { reader.next().now_or_never() };

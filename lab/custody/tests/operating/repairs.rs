@@ -402,8 +402,7 @@ async fn a_signer_starts_under_a_changed_passphrase_that_systemd_hands_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a live audit checks nothing while the log stands still")]
-async fn known_bug_50_a_live_audit_checks_what_there_is_while_the_log_stands_still() {
+async fn a_live_audit_checks_what_there_is_while_the_log_stands_still() {
     let mut founders = Founders::found_without_money().await;
     founders.operators[CAROL].hot.kill("bulletin").await;
     founders.operators[DAVE].hot.kill("bulletin").await;
@@ -411,4 +410,5 @@ async fn known_bug_50_a_live_audit_checks_what_there_is_while_the_log_stands_sti
     alice.await_json("log export --genesis genesis.toml --out evidence.log", "/growing", false).await;
     let report = alice.run("custody audit --genesis genesis.toml || true").await;
     assert!(report.contains(" 0 withdrawals"), "a live audit checks nothing while the log stands still");
+    assert!(report.contains("this may be old") && report.contains("Passed"), "{report}");
 }
