@@ -74,3 +74,21 @@ async fn the_first_volume_is_archived_and_pruned_and_nodes_that_lack_it_come_bac
     founders.assert_pays().await;
     founders.alice().step("end-volume").await;
 }
+
+#[tokio::test]
+async fn commands_find_the_data_of_a_node_that_the_shipped_unit_runs() {
+    let mut founders = Founders::found_without_money().await;
+    let bob = &mut founders.operators[BOB];
+    eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
+    bob.hot.kill("bulletin").await;
+    bob.hot.run("mv bulletin-data state").await;
+    // The second start finds the link that the first has made.
+    for _ in 0..2 {
+        bob.hot.start_by_the_unit("bulletin");
+        eventually("Bob's replica", async || bob.replica_is_ready().await.then_some(())).await;
+        assert!(service::DataDir::is_locked(bob.hot.file("state")));
+        assert!(bob.hot.step("restore-replica").await.contains("a node is running on it"));
+        assert!(bob.hot.step("prune").await.contains("pruned: 0"));
+        bob.hot.kill("bulletin").await;
+    }
+}

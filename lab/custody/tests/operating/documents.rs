@@ -52,8 +52,7 @@ fn every_alert_has_a_test_and_links_to_the_runbook_entry_that_names_it() {
 }
 
 #[test]
-#[should_panic(expected = "only the node sees this setting")]
-fn known_bug_42_the_shipped_unit_sets_nothing_that_commands_cannot_read_in_the_configuration() {
+fn the_shipped_unit_sets_nothing_that_commands_cannot_read_in_the_configuration() {
     let unit = include_str!("../../../../deploy/systemd/custody@.service");
     let setting = unit.lines().find(|line| line.starts_with("Environment=CUSTODY_"));
     assert_eq!(setting, None, "only the node sees this setting");

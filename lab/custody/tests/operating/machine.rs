@@ -152,8 +152,28 @@ impl Machine {
     }
 
     pub fn start(&mut self, role: &'static str) {
+        self.start_by(role, &format!("exec custody {role} --config {role}.toml"));
+    }
+
+    /// Runs the commands of the shipped unit, in its environment. This folder stands for `/etc/custody/ROLE`, and `state` in
+    /// it for `/var/lib/custody/ROLE`.
+    pub fn start_by_the_unit(&mut self, role: &'static str) {
+        let unit = include_str!("../../../../deploy/systemd/custody@.service")
+            .replace("/usr/local/bin/", "")
+            .replace("config.toml", "%i.toml")
+            .replace("/etc/custody/%i", "$PWD")
+            .replace("/var/lib/custody/%i", "$PWD/state")
+            .replace("%i", role);
+        let keys = [("Environment=", "export"), ("ExecStartPre=+", ""), ("ExecStart=", "exec")];
+        let lines = keys.iter().flat_map(|(key, word)| {
+            unit.lines().filter_map(move |line| Some(format!("{word} {}\n", line.strip_prefix(key)?)))
+        });
+        self.start_by(role, &lines.collect::<String>());
+    }
+
+    fn start_by(&mut self, role: &'static str, script: &str) {
         let log = File::options().create(true).append(true).open(self.file(&format!("{role}.log"))).unwrap();
-        let mut command = self.shell(&format!("exec custody {role} --config {role}.toml"));
+        let mut command = self.shell(script);
         self.nodes.insert(role, command.stderr(log).spawn().unwrap());
     }
 
