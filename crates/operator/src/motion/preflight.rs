@@ -143,7 +143,7 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
 fn check_release(state: &State, rules: Rules, installed: Option<Rules>) -> Result<()> {
     ensure!(
         rules == state.rules() || installed == Some(rules),
-        "it has no `{}` on its path",
+        "it has no `{}` on its path that runs and has those rules",
         rules.release()
     );
     Ok(())

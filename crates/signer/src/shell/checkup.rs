@@ -70,7 +70,8 @@ pub(crate) async fn answer(mut socket: TcpStream, health: Health, identity: &Sec
     let mut question = [0; 33];
     socket.read_exact(&mut question).await?;
     let [_, challenge @ ..] = question;
-    let health = Health { next_release: follower::next_release(), ..health };
+    let next_release = tokio::task::spawn_blocking(follower::next_release).await?;
+    let health = Health { next_release, ..health };
     let signature = identity.sign(&health.message(&challenge).0);
     socket.write_all(&postcard::to_stdvec(&(health, signature)).map_err(io::Error::other)?).await
 }
