@@ -21,7 +21,7 @@ Reads need `n − f` replicas within the gateway's reach, where requests need `f
 It also took 100 to 430 ms a read, and left operators without their lists while the log stood still. `a_lost_replica_returns_at_another_address` left its gateway with two replicas of four in reach, which cannot prove the present.
 It now restarts the gateway with the new address, as the runbook says. The outside checker's clause `address` now demands a null address of a status that is not caught up, and the same as before of any other.
 
-**Review of the proof.** It was attacked by reading, with a liar, restarts and the end of a volume. It held but for one gap: a replica with an old disk named the height of its own proposal in a view that was over, which may be below its earlier votes. It now names none. That took two such replicas to do harm, and no test stages it. No way was found to keep reads at 503 while the log grows and `n − f` honest replicas vote and are in reach.
+**Review of the proof.** It was attacked by reading, with a liar, restarts and the end of a volume. It held but for one gap: a replica with an old disk named the height of its own proposal in a view that was over, which may be below its earlier votes. It now names none. That took two such replicas to do harm. `a_wiped_replica_does_not_name_its_own_proposal_in_a_view_that_is_over` stages one, and fails without that change. No way was found to keep reads at 503 while the log grows and `n − f` honest replicas vote and are in reach.
 
 **Review.** (The gateway's side.) A `settled` withdrawal counted as a final fact, so a gateway that was cut off could deny that it had become an orphan. It now waits for the present too, and the first test above fails without that.
 `a_lost_replica_returns_at_another_address` had become weaker, since nothing was paid before the gateway's restart. It again has a withdrawal accepted and settled through the gateway that reaches only two replicas, and then demands that this one gives no quote.
