@@ -7,6 +7,7 @@ use crate::founders::{FIRST_BALANCE, Founders, RECIPIENT};
 use crate::machine::labelled;
 
 const BOB: usize = 1;
+const CAROL: usize = 2;
 const DAVE: usize = 3;
 const ERIN: usize = 4;
 
@@ -52,6 +53,35 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     founders.assert_pays().await;
     founders.alice().step("evidence").await;
     assert!(founders.alice().step("try-release").await.contains(&format!("(rules {})", federation::RULES)));
+}
+
+/// The runbook's remedy, by operators who have kept only what it tells them to keep.
+#[tokio::test]
+async fn a_late_deposit_is_released_once_leavers_start_their_signers_from_their_key_files() {
+    let mut founders = Founders::found().await;
+    let old_instructions = founders.depositor.step("deposit").await;
+    bring_in_erin(&mut founders).await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.operators[0].hot.set("EPOCH", 1).step("watch-rotation").await;
+    founders.operators[DAVE].hot.retry("may-stop-signer").await;
+    for operator in &mut founders.operators[CAROL..=DAVE] {
+        operator.hot.kill("signer").await;
+        operator.hot.run("rm -r signer-data signer.toml").await;
+    }
+    founders.operators[DAVE].cold.run("rm custodian.key").await;
+
+    let late = founders.pay(&old_instructions, 70_000).await;
+    founders.alice().await_json("list held", "/items/0/releasable", false).await;
+    founders.alice().await_json("list transactions", "/items/0/purpose", "move").await;
+
+    founders.operators[DAVE].configure_signer().await;
+    founders.operators[DAVE].hot.start("signer");
+    founders.alice().await_json("list held", "/items/0/releasable", true).await;
+    founders.operators[0].hot.set("DEPOSIT", late).step("propose-release").await;
+    founders.vote([0, BOB, ERIN]).await;
+    founders.alice().await_json("list held", "/items", serde_json::json!([])).await;
+    let balance = founders.depositor.json(&format!("account balance {}", founders.account)).await;
+    assert!(balance["balance"].as_u64() > Some(FIRST_BALANCE), "{balance}");
 }
 
 async fn mistype_the_account(Founders { depositor, account, .. }: &Founders) {
