@@ -1,6 +1,6 @@
 # 03. Two replicas that run twice fork the log
 
-**Status:** open
+**Status:** given up
 
 **How it showed.** Two of four replicas each ran twice, and the network split. Each side had a quorum, and two gateways accepted 15 and 16 million sat from an account of 20 million. When the split healed, the nodes halted.
 
@@ -11,7 +11,7 @@ runs can rejoin properly before the split. To refuse a replica's second run whil
 SECURITY.md now counts such a replica among the `f`.
 
 **Tests.** The expected failure below first checks that a reader of one side halts when it is shown the other. `a_reader_halts_on_conflicting_certificates` and `another_branch_is_never_signed_for_by_replay_or_by_snapshot` show that
-readers halt and that a signer signs nothing for another branch. `an_equivocating_leader_forks_nothing` shows that one replica that runs twice does no harm.
+readers halt and that a signer signs nothing for another branch, and `a_gateway_that_returns_too_late_halts_before_it_answers` that a gateway never takes it for the present. `an_equivocating_leader_forks_nothing` shows that one replica that runs twice does no harm.
 
 **Cost.** None.
 

@@ -1,7 +1,7 @@
 //! The bulletin's log, applied to the state machine. Signers, gateways and replicas each run a [`Follower`].
 //!
 //! ```text
-//! replicas ─► reader ─► open ─► apply ─► anchor ─► Update ─► the node's duties
+//! replicas ─► reader ─► open ─► apply ─► anchor, certificate ─► Update ─► the node's duties
 //!                                          └─► snapshots ─► disk, and a checkpoint on the log
 //! ```
 //!
@@ -12,6 +12,7 @@
 pub mod anchor;
 mod archive;
 pub mod audit;
+mod certificates;
 mod config;
 mod dissent;
 mod drafts;

@@ -6,7 +6,7 @@ use bulletin::{Block, Fork, Hash};
 use federation::{Position, State, Volume};
 use tokio::{runtime::Handle, sync::watch};
 
-use crate::{Error, Federation, archive::Archived};
+use crate::{Error, Federation, archive::Archived, certificates::Kept};
 
 /// Reads one volume at a time. It cannot tell where one ends, so its caller must say after each block, with
 /// [`Self::turn_to`], which volume its state is in.
@@ -112,6 +112,11 @@ impl Reader {
     /// See [`bulletin::Progress::is_caught_up`].
     pub fn is_caught_up(&self) -> bool {
         self.sight.borrow().is_caught_up()
+    }
+
+    /// A certificate that covers every block of this volume that the replicas have delivered.
+    pub(crate) fn proof(&self) -> Option<Kept> {
+        Some(Kept { volume: self.volume.number, block: self.blocks.progress().proof()? })
     }
 
     pub(crate) fn sight(&self) -> watch::Receiver<Sight> {

@@ -57,6 +57,8 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
     let anchor = anchored(&site).await;
     drop(replica);
     let _replica = site.corrupt_replica("another");
+    // The signer's certificate would keep it from starting that history.
+    patiently(bulletin::block_at(site.federation.cluster(), 1)).await.unwrap();
     let forks_there = |error| matches!(error, Some(Error::Fork(fork)) if fork.ours == anchor.hash);
 
     assert!(forks_there(until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.err()));

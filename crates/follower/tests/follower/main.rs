@@ -7,6 +7,7 @@ mod anchor;
 mod archive;
 mod assumptions;
 mod audit;
+mod certificates;
 mod charges;
 mod dissent;
 mod forger;
