@@ -1,21 +1,19 @@
 # 53. A rebuilt replica is never ready once the others have forgotten their pruning
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** The check of promises, `market`, seed 115, broke R1. Replicas had pruned with the archive in reach. Two of today's four then came back from disks that were older than their pruning, and a third was wiped.
-That one caught up and voted within seconds, but was not ready a minute after the last fault. Its log said that it waited for finished volumes, two of which none of today's replicas had. Nobody lied, and nothing was lost.
+That one caught up and voted within seconds, but was not ready a minute after the last fault. It waited for finished volumes that none of today's replicas had. Nobody lied, and nothing was lost.
 
-**Cause.** The fix of [bug 4](04-last-copy-of-a-volume.md). A replica that lacks a volume is ready only if f + 1 others say that they have pruned it, or all the others say that they lack it. A replica's word that it has pruned is one file on its disk,
-which an old or empty disk takes back. One that is excused by the others does not write that down. So the witnesses dwindle, and with between 1 and f left, neither condition can ever hold. The excuse is kept only in memory, so by reading the code the other two would be unready after their next restart too.
+**Cause.** The fix of [bug 4](04-last-copy-of-a-volume.md). A replica that lacked a volume was ready only if f + 1 others said that they had pruned it, or all the others said that they lacked it. With some of each, neither held, although there was no copy to wait for.
 
-**Fix.** Left to try: a replica that hears f + 1 others say that they have pruned a volume which it lacks records that on its disk, and says it from then on. That still fails if too many disks go back at once. A statement on the log that a volume is archived would outlive any disk.
-Until then the operator prunes that replica with the archive in reach, as the runbook says; we did not run that. We keep the fix of bug 4, which lost history for good.
+**Fix.** The wait is there so that the next disk to be replaced does not hold the last copy. So a replica now waits only while another has the volume or is silent, unless f + 1 have pruned it.
+A liar gains nothing: to say "pruned" now has the effect that "lacking" had. `prune` and `may-leave` ask for as much as before.
 
-**Tests.** `known_bug_53_a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruning`. When only one other has forgotten, the replica becomes ready.
+**Tests.** `a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruning`, which was the expected failure, and the cases `pll` and `plw` of `neither_silence_nor_one_liar_excuses_a_copy`.
 
-**Cost.** None, since nothing has changed.
+**Cost.** None.
 
-**What failed.** No fix has been tried. The review of bug 4 foresaw this wait for replicas that are rebuilt and never pruned, and gave it a step in the runbook. A restore from an old disk brings it about too.
+**What failed.** We weighed having replicas write down the others' word that a volume is pruned. That would still fail when many disks go back at once, and this rule needs no memory.
 
-**Still open.** A replica with a new disk votes but never says that it is ready, if at most f of the others remember having pruned a volume that none of them has. Its operator must prune it with the archive in reach.
-`known_bug_53_a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruning`.
+**Still open.** Nothing. A replica still waits for a silent one that may have the last copy, as bug 4 requires, until that answers or its own operator prunes the volume.

@@ -97,9 +97,10 @@ impl Census {
         self.count(|it| volume < it.first_kept) > self.max_faulty
     }
 
-    /// Whether the next disk to be replaced could hold the last copy of the volume, unless the asker has one.
+    /// Whether the next disk to be replaced could hold the last copy of the volume, unless the asker has one. It cannot if every
+    /// replica says that it has none, whether or not they remember pruning it.
     fn needs_a_copy(&self, volume: u64) -> bool {
-        !self.is_archived(volume) && self.count(|it| it.lacks(volume)) < self.answers.len()
+        !self.is_archived(volume) && self.count(|it| !it.whole.contains(&volume)) < self.answers.len()
     }
 
     /// Whether all but f of the replicas have the volume, or have pruned it. Those that have been removed may then go.
@@ -159,10 +160,10 @@ mod tests {
 
     #[test]
     fn neither_silence_nor_one_liar_excuses_a_copy() {
-        for others in ["wll", "sll", "sss", "pww", "pls"] {
+        for others in ["wll", "sll", "sss", "pww", "pls", "plw"] {
             assert!(census(others).needs_a_copy(0), "{others}");
         }
-        for others in ["ppw", "pps", "lll"] {
+        for others in ["ppw", "pps", "lll", "pll"] {
             assert!(!census(others).needs_a_copy(0), "{others}");
         }
         assert!(!census("lllp").is_archived(0));

@@ -268,8 +268,7 @@ async fn a_new_disk_is_not_ready_and_prunes_nothing_while_the_only_copy_is_out_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it waits for a volume that every replica has pruned")]
-async fn known_bug_53_a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruning() {
+async fn a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruning() {
     let site = Site::new();
     let founder = site.start_replica();
     site.make_key(&site.founder).await;
