@@ -2,22 +2,23 @@
 
 **Status:** partly fixed
 
-**How it showed.** It had only been argued. Three tests now run it. The key of a replica that has left certifies another volume 0, and a new replica copies and serves that. With no honest mirror in reach, a command takes that volume
+**How it showed.** Three tests run it. The key of a replica that has left certifies another volume 0, and a new replica copies and serves that. With no honest mirror in reach, a command takes that volume
 for the present. And a request counts on both logs of a genesis file that was started twice.
 
-**Cause.** A copy is believed on its certificates alone, block by block from the first. A node that has only the genesis file cannot know that its replicas have left. A request is bound to the federation's id, and to no block.
+**Cause.** A copy was believed on its certificates alone. A node that has only the genesis file cannot know that its replicas have left. A request is bound to the federation's id, and to no block.
 
-**Fix.** A finished copy is now compared with the block that the next volume names. A false one does not count toward readiness or `may-leave`, and the replica's log tells its operator to delete it.
-Left to try: serve no finished volume before that comparison, and on a mismatch delete the copy and take it again from today's replicas only. The second attack needs a recent anchor from outside, which a bookmark is. The third needs requests
-that name a block of their log, which changes what every client signs.
+**Fix.** A replica serves a finished volume, and counts it as held, only once its copy ends with the block that the next volume names. It sets a false or disputed copy aside, and has one source at a time deliver another until it has the true one
+(`bulletin/src/replica/retake.rs`). Its operator no longer has to delete anything.
 
-**Tests.** `a_false_copy_of_a_volume_does_not_count_as_a_copy`, which failed with the comparison switched off, and the three below.
+**Tests.** `a_new_replica_serves_no_false_copy_of_a_volume`, which was the expected failure, `a_false_copy_is_replaced_by_the_true_one_while_the_forger_still_runs` and `a_false_copy_of_a_volume_does_not_count_as_a_copy`.
 
-**Cost.** One more read of the disk for each finished volume at a start.
+**Cost.** A part of a finished volume is no longer served. Under attack, a replica downloads a volume several times.
 
-**What failed.** Nothing more was attempted.
+**What failed.** No rule can stop the second attack. A node with only the genesis file, which reaches only the founders' keys, sees byte for byte what it would see if they had never left, and must go on in that case. Only
+a later fact from outside tells it more: a bookmark, or one honest mirror. The same holds for a replica that was itself one of a volume's, has a new disk, and has no block of the next volume yet: it must serve what it has, so that the others can reach the end.
 
-**Review.** By reading, a false copy counts for nothing. The price is that former keys and one lying mirror can keep a new replica unready, by serving it the false copy after each deletion, until its operator prunes that volume with the archive in reach.
+No rule of the log can stop the third, since the two logs begin alike and neither sees the other. It takes a quorum of the replicas' keys, run twice, as in [bug 3](03-replicas-that-run-twice.md). A request could name a recent block, but every client would then
+have to read the log before it signs, and sign another message. That is a new interface, and we did not build it. To name only the first block would fail once the disks are copied after it.
 
-**Still open.** Whoever holds the keys of former replicas can make a new replica serve a false copy of their volume, and can pass that volume off as the present to a node with no later bookmark. A request counts on both logs of a genesis file
-that was started twice. `known_bug_47_a_new_replica_serves_no_false_copy_of_a_volume`, `known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present`, `known_bug_47_a_request_counts_on_one_log_only_if_a_genesis_file_is_started_twice`.
+**Still open.** Whoever holds the keys of former replicas can pass their volume off as the present to a node with no later bookmark and no honest mirror. A request counts on both logs of a genesis file
+that was started twice. `known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present`, `known_bug_47_a_request_counts_on_one_log_only_if_a_genesis_file_is_started_twice`.

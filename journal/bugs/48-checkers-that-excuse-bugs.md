@@ -22,7 +22,7 @@ The rest go with the fixes of their bugs.
 | X2: a second rise holds up a retirement. The histories lower fees at their end, and their miner takes any transaction that has a child | 14 |
 | X3: a handover may overdraw the reserve | 10 |
 | X5: an amendment stops the log for up to 3.5 s | no bug. It misses a target of speed, and H6 still holds |
-| X6: former replicas' keys can forge a copy, or the present | 47 |
+| X6: former replicas' keys can pass the past off as the present. A forged copy is no longer served | 47, which shows why no rule can prevent that |
 | X7: twelve blocks of patience, the cost of a pin, and low bids in a small vault | 10 and 15 |
 | X8: a flood on a gateway's link keeps it from catching up | 40 for what a stranger can make it hold, and 18 for its answers meanwhile. No rule can empty a full link |
 | X10: the greedy profile lowers `min_ready` | 36 |

@@ -43,31 +43,19 @@ impl Holdings {
 
 /// Where a running replica's own holdings come from.
 pub(super) struct Stock {
-    federation: Federation,
     kept: watch::Receiver<Vec<bulletin::Volume>>,
     /// It must be set as soon as the replica has started.
     pub status: OnceLock<Status>,
 }
 
 impl Stock {
-    pub fn new(federation: &Federation, kept: watch::Receiver<Vec<bulletin::Volume>>) -> Self {
-        Self { federation: federation.clone(), kept, status: OnceLock::new() }
+    pub fn new(kept: watch::Receiver<Vec<bulletin::Volume>>) -> Self {
+        Self { kept, status: OnceLock::new() }
     }
 
     pub fn holdings(&self) -> Holdings {
-        let (first_kept, whole, _) = self.sort();
-        Holdings { first_kept, whole }
-    }
-
-    /// The first volume that it keeps, its true copies from there on, and its false ones. The keys of former replicas can certify
-    /// another past, but not one that ends with the block that the next volume names.
-    fn sort(&self) -> (u64, BTreeSet<u64>, BTreeSet<u64>) {
         let first_kept = self.kept.borrow().first().map_or(0, |volume| volume.number);
-        let (ends, volumes) =
-            (self.status.wait().whole_volumes().split_off(&first_kept), self.federation.volumes());
-        let is_true = |volume: &u64| volumes[*volume as usize + 1].parent.0 == ends[volume];
-        let (whole, false_ones) = ends.keys().copied().partition(is_true);
-        (first_kept, whole, false_ones)
+        Holdings { first_kept, whole: self.status.wait().whole_volumes().split_off(&first_kept) }
     }
 }
 
@@ -116,7 +104,7 @@ pub(super) async fn keep_excusing(
     own: &Stock,
     excused: &watch::Sender<BTreeSet<u64>>,
 ) -> Infallible {
-    let (mut archived, mut awaited, mut known_false) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+    let (mut archived, mut awaited) = (BTreeSet::new(), Vec::new());
     loop {
         let lacking: BTreeSet<_> = own.holdings().lacking(federation.volume().number).collect();
         if lacking.is_subset(&archived) {
@@ -134,12 +122,6 @@ pub(super) async fn keep_excusing(
                 );
             }
             awaited = volumes;
-            for volume in own.sort().2.into_iter().filter(|volume| known_false.insert(*volume)) {
-                tracing::error!(
-                    volume,
-                    "the copy of this volume is false, so the keys of its replicas have leaked; stop this replica, delete that volume's folder, and start it again"
-                );
-            }
         }
         sleep(ASK_EVERY).await;
     }

@@ -358,8 +358,9 @@ async fn former_replicas_that_certify_another_past_stop_no_new_replica() {
     assert!(!b3.running.is_finished());
 }
 
-/// A new replica has copied all of volume 0 from the founder's key, which has made another. Gives the true first block too.
-async fn with_a_false_copy() -> (Site, Spare, bulletin::Hash) {
+/// A new replica has copied all of volume 0 from the founder's key, which has made another. Gives the true first block too,
+/// and the forger.
+async fn with_a_false_copy() -> (Site, Spare, bulletin::Hash, bulletin::Replica) {
     let (site, b2, state) = after_the_founder().await;
     let first = patiently(bulletin::block_at(site.federation.cluster_of(&site.federation.volumes()[0]), 1))
         .await
@@ -371,28 +372,44 @@ async fn with_a_false_copy() -> (Site, Spare, bulletin::Hash) {
     // The honest replica lets go of volume 0 for now, so that the forger is the only one to answer.
     fs::write(site.path("b2/first-volume"), "1").unwrap();
     b2.await_first_kept(&site, 1).await;
-    let _forger = start_another_past(&site).await;
+    let forger = start_another_past(&site).await;
     let b3 = Spare::start(&site, "b3");
-    b3.has_copied(&site, &state).await;
+    // The false copy may already have been set aside.
+    let is_in = |folder| {
+        let index = site.path("b3/bulletin").join(folder).join("index");
+        index.metadata().is_ok_and(|it| it.len() / 8 >= state.volume().base.0)
+    };
+    eventually(|| is_in("log") || is_in("log.disputed")).await;
     // By now it also has a certificate for the last block, and has said what it holds.
     sleep(Duration::from_secs(1)).await;
-    (site, b3, first.hash)
+    (site, b3, first.hash, forger)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_false_copy_of_a_volume_does_not_count_as_a_copy() {
-    let (site, b3, _) = with_a_false_copy().await;
+    let (site, b3, ..) = with_a_false_copy().await;
     assert_eq!(Holdings::of(&site.federation.cluster(), &b3.info()).await, Some(Holdings::default()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it serves a false copy")]
-async fn known_bug_47_a_new_replica_serves_no_false_copy_of_a_volume() {
-    let (site, b3, first) = with_a_false_copy().await;
+async fn a_new_replica_serves_no_false_copy_of_a_volume() {
+    let (site, b3, first, forger) = with_a_false_copy().await;
+    drop(forger);
     let past = site.federation.cluster_of(&site.federation.volumes()[0]);
     let from_b3 = Cluster { mirrors: vec![b3.card.client_address.clone()], ..past };
     let served = timeout(Duration::from_secs(30), bulletin::block_at(from_b3, 1)).await;
     assert!(!served.is_ok_and(|block| block.unwrap().hash != first), "it serves a false copy");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_copy_is_replaced_by_the_true_one_while_the_forger_still_runs() {
+    let (site, b3, first, _forger) = with_a_false_copy().await;
+    fs::remove_file(site.path("b2/first-volume")).unwrap();
+    let mut from_b3 = site.federation.cluster_of(&site.federation.volumes()[0]);
+    from_b3.replicas[0].client_address.clone_from(&b3.card.client_address);
+    from_b3.mirrors.clear();
+    assert_eq!(patiently(bulletin::block_at(from_b3, 1)).await.unwrap().hash, first);
+    b3.await_readiness(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
