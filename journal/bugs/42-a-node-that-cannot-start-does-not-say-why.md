@@ -1,6 +1,6 @@
 # 42. A node that could not start did not say why
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** There were three faults.
 - A node that was started twice hung in silence, for as long as any process of the same name on the host was dying. That also failed a test on busy hosts.
@@ -12,11 +12,12 @@ The panic comes from the consensus library, which unwraps the errors of its own 
 
 **Fix.** A node now waits only for a dying process that has that very lock file or socket open. It says so, names the process, and gives up after two minutes with an error that the runbook lists.
 The unit no longer sets `data_dir`. It makes the default one a link to its state folder, so commands find what the node finds. A configuration that names another folder must be changed back.
-It is left to have a replica name its folder and exit with 1 when the engine fails.
+When the engine fails or panics, a replica names the engine's folder and exits with 1, and the runbook has the remedy. It does not empty that folder by itself, since its votes may be the last trace of a final block.
 
 **Tests.** `only_a_dying_process_that_holds_the_folder_or_the_port_is_waited_for` uses real processes that have lost their main thread, and fails without the fix.
 In both original cases the second node now refuses after 5 s.
 `commands_find_the_data_of_a_node_that_the_shipped_unit_runs` starts a replica by the unit's own lines, though not under systemd, and runs both commands beside it.
+`a_replica_with_a_damaged_file_recovers_or_names_its_folder` was an expected failure, and now checks the exit code and the remedy too.
 
 **Cost.** A refusal takes 0.2 s longer. A predecessor that needs over two minutes to die now fails the start, which the unit repeats.
 
@@ -25,5 +26,3 @@ The new test replaces three that fed made-up statuses to the old code. It checks
 
 **Review.** The new test had dropped two checks of the old ones: a refusal beside a dying stranger logs nothing, and no other error is waited out. Both are back.
 The wait needs to read the dying process's open files. If another user owns it, or its last thread is already ending, the start fails as "in use", and the unit repeats it.
-
-**Still open.** A damaged file in the engine's folder can panic a replica at every start, until its data folder is emptied (`known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder`).

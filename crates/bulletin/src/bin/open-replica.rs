@@ -46,6 +46,7 @@ impl Admission for ByPrefix {
 
 fn main() -> Result<(), Box<dyn Error>> {
     service::logging::init();
+    service::exit_on_panic();
     let file = std::env::args_os().nth(1).ok_or("usage: open-replica FILE")?;
     let Setup { mut config, cluster, key, clock_skew_ms } = serde_json::from_slice(&std::fs::read(file)?)?;
     CLOCK_SKEW_MS.store(clock_skew_ms, Ordering::Relaxed);

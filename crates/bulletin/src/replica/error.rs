@@ -25,6 +25,9 @@ pub enum ReplicaError {
     /// More than `f` replicas are faulty.
     #[error(transparent)]
     Fork(#[from] Fork),
+    /// The engine has failed. The text names its folder.
+    #[error("{0}")]
+    Engine(String),
     /// The engine has logged why.
     #[error("the consensus engine has stopped")]
     EngineStopped,

@@ -9,8 +9,9 @@ use tokio::{
 };
 
 use crate::{
-    load::{Load, until, until_voting},
+    load::{Load, eventually, until, until_voting},
     testnet::Testnet,
+    witnesses::append,
 };
 
 async fn start(net: &mut Testnet) -> Load {
@@ -60,8 +61,7 @@ async fn names_whose_lookups_never_end_hold_up_no_entry() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the replica neither recovers nor names its folder")]
-async fn known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder() {
+async fn a_replica_with_a_damaged_file_recovers_or_names_its_folder() {
     let mut net = Testnet::new(1);
     drop(start(&mut net).await);
     net.kill(0);
@@ -77,6 +77,12 @@ async fn known_bug_42_a_replica_with_a_damaged_file_recovers_or_names_its_folder
     let names_its_folder = || net.log(0).contains(net.data_dir(0).to_str().unwrap());
     until("the replica to speak", || has_panicked() || has_recovered() || names_its_folder()).await;
     assert!(!has_panicked(), "the replica neither recovers nor names its folder");
+    assert_eq!(eventually("it to exit", net.exit_code(0)).await, Some(1));
+
+    // The runbook's remedy.
+    fs::rename(net.data_dir(0).join("engine"), net.path("damaged")).unwrap();
+    net.start(0);
+    append(&net.cluster).await;
 }
 
 /// A connection that is accepted and dropped at once can already fail in `connect`.

@@ -137,6 +137,14 @@ impl Testnet {
         process.wait().unwrap();
     }
 
+    /// Waits for a replica to end by itself, and gives its exit code.
+    pub async fn exit_code(&mut self, index: usize) -> Option<i32> {
+        while self.processes[index].as_mut().unwrap().try_wait().unwrap().is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        self.processes[index].take().unwrap().wait().unwrap().code()
+    }
+
     /// Stops every replica at one moment, and then kills them.
     pub fn kill_all(&mut self) {
         let running = self.running();
