@@ -1,7 +1,13 @@
 //! Accidents on the replicas' hosts.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use bulletin::{Admission, AdmitAll, Admitted, Refusal, Replica, ReplicaKey};
 use tokio::{
     io::AsyncReadExt,
     net::{TcpSocket, TcpStream},
@@ -10,7 +16,7 @@ use tokio::{
 
 use crate::{
     load::{Load, eventually, until, until_voting},
-    testnet::Testnet,
+    testnet::{Setup, Testnet},
     witnesses::append,
 };
 
@@ -94,24 +100,65 @@ fn unless_dropped(connected: std::io::Result<TcpStream>) -> Option<TcpStream> {
     }
 }
 
-/// The engine has room for 64 handshakes, and gives each 2 s.
+async fn call_from(address: [u8; 4], port: SocketAddr) -> Option<TcpStream> {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((address, 0).into()).unwrap();
+    unless_dropped(socket.connect(port).await)
+}
+
+/// Whether the replica closes a call that was made at this time, before the 2 s that it gives to any handshake.
+async fn is_turned_away(call: Option<TcpStream>, called: Instant) -> bool {
+    let Some(mut call) = call else { return true };
+    timeout(Duration::from_secs(1), call.read_u8()).await.is_ok() && called.elapsed() < Duration::from_secs(2)
+}
+
+/// There is room for 64 strangers' handshakes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a stranger has filled the peer port")]
-async fn known_bug_40_idle_connections_from_one_stranger_leave_room_for_the_replicas() {
+async fn idle_connections_from_one_stranger_leave_room_for_the_replicas() {
     let mut net = Testnet::new(1);
     drop(start(&mut net).await);
     let port = net.cluster.replicas[0].peer_address.parse().unwrap();
     for _ in 0..10 {
         let mut idle = Vec::new();
         for _ in 0..64 {
-            let stranger = TcpSocket::new_v4().unwrap();
-            stranger.bind(([127, 9, 9, 9], 0).into()).unwrap();
-            idle.extend(unless_dropped(stranger.connect(port).await));
+            idle.extend(call_from([127, 9, 9, 9], port).await);
         }
-        let is_turned_away = match unless_dropped(TcpStream::connect(port).await) {
-            Some(mut call) => timeout(Duration::from_secs(1), call.read_u8()).await.is_ok(),
-            None => true,
-        };
-        assert!(!is_turned_away, "a stranger has filled the peer port");
+        let (called, call) = (Instant::now(), call_from([127, 0, 0, 1], port).await);
+        assert!(!is_turned_away(call, called).await, "a stranger has filled the peer port");
     }
+}
+
+struct KnowsLocalhost;
+
+impl Admission for KnowsLocalhost {
+    fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
+        AdmitAll.admit(entry)
+    }
+
+    fn knows(&self, address: IpAddr) -> bool {
+        address == Ipv4Addr::LOCALHOST
+    }
+
+    fn urgent(&self) -> bool {
+        false
+    }
+}
+
+/// The crowd is in the replica's own subnet, and calls both before and after it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crowd_of_strangers_ends_no_handshake_from_a_known_address() {
+    let net = Testnet::new(1);
+    let Setup { config, cluster, key, .. } = net.setups[0].clone();
+    let _replica =
+        Replica::start(config, cluster, ReplicaKey::from_bytes(key), Arc::new(KnowsLocalhost)).unwrap();
+    append(&net.cluster).await;
+    let (port, mut idle) = (net.cluster.replicas[0].peer_address.parse().unwrap(), Vec::new());
+    for host in 2..150 {
+        idle.extend(call_from([127, 0, 0, host], port).await);
+    }
+    let (called, call) = (Instant::now(), call_from([127, 0, 0, 1], port).await);
+    for host in 150..250 {
+        idle.extend(call_from([127, 0, 0, host], port).await);
+    }
+    assert!(!is_turned_away(call, called).await, "a crowd has filled the peer port");
 }

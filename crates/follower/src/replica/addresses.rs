@@ -31,7 +31,8 @@ pub(super) async fn keep_current(
     loop {
         let volume = federation.volume();
         let replicas = federation.cluster_of(&volume).replicas;
-        let mut hosts: BTreeSet<_> = replicas.into_iter().map(|it| it.client_address).collect();
+        let mut hosts: BTreeSet<_> =
+            replicas.into_iter().flat_map(|it| [it.client_address, it.peer_address]).collect();
         if let Some(state) = &*states.borrow() {
             let members = state.serving_committees().flat_map(|committee| &committee.members);
             hosts.extend(members.map(|card| card.endpoint.clone()));
