@@ -52,6 +52,9 @@ class Bucket:
         taken = sum(window[account] for window in self.windows)
         return min(self.params.outflow_limit // 4, max(0, self.left() - taken) // 2)
 
+    def amend(self, params):
+        self.drawn, self.drawn_at, self.params = min(self.drawn_now(), params.outflow_limit), self.uptime, params
+
     def draw(self, account, amount):
         self.drawn, self.drawn_at = self.drawn_now() + amount, self.uptime
         self.windows[1][account] += amount
@@ -76,7 +79,8 @@ def check_room(facts):
         # Room only shrinks within a block, so what did not fit during it does not fit at its end.
         for request in (event["request"] for event in limited[position]):
             yield "limited", bucket.room(request["account"]) < request["amount"], (position, request)
-        bucket.params = facts.params_at(position + 1)
+        if facts.volume_at(position + 1) != facts.volume_at(position):
+            bucket.amend(facts.params_at(position + 1))
         for read in reads[position]:
             due = {"outflow_room": bucket.room(read["account"])} if "account" in read else {"outflow_left": bucket.left()}
             yield "gauges", due.items() <= read.items(), (due, read)
@@ -97,10 +101,10 @@ def replay_votes(facts):
                 taken_at[vote.author] = position
                 was.add(len(votes) > tolerated)
         if position in activations:
-            committee, was_paused = facts.committee(facts.ceremony_of(activations[position])), len(votes) > tolerated
+            committee, margin = facts.committee(facts.ceremony_of(activations[position])), len(votes) - tolerated
             names = {card["identity"]: card["name"] for card in committee["members"]}
             tolerated, votes = len(names) - committee["threshold"], votes & names.keys()
-            if was_paused and len(votes) <= tolerated:
+            if margin > 0 and len(votes) - tolerated < margin:
                 votes = set(names)
         states[position] = SimpleNamespace(names={names[each] for each in votes}, paused=len(votes) > tolerated, was=was)
     return states

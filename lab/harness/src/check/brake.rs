@@ -18,6 +18,12 @@ pub(super) fn check_limit(history: &History, terms: &Terms) -> Vec<String> {
     let (mut found, mut taken) = (Vec::new(), HashMap::<Key, Vec<(Uptime, f64)>>::new());
     let (mut drawn, mut drawn_at, mut slack) = (0.0_f64, Uptime(0), 1.0);
     for (&LogBlock { position, uptime, .. }, event) in history.events() {
+        if let Event::VolumeOpened { .. } = event {
+            let (old, new) = (terms.at(position), terms.at(position + 1));
+            let refill = old.outflow_limit.to_sat() as f64 * uptime.since(drawn_at) as f64;
+            let lacking = (drawn - refill / (old.outflow_window_s * 1_000) as f64).max(0.0);
+            (drawn, drawn_at, slack) = (lacking.min(new.outflow_limit.to_sat() as f64), uptime, slack + 1.0);
+        }
         let (Event::Accepted { request, .. }
         | Event::Deferred { request, reason: Deferral::Limited }
         | Event::Refused { request, reason: Refusal::OverLimit, .. }) = event
@@ -64,8 +70,10 @@ struct Pause<'a> {
     votes: HashSet<Key>,
     /// Where each member's vote last changed.
     changed: HashMap<Key, Position>,
-    /// Where the last activation found the federation paused.
+    /// Where the last activation was, if it would have brought a pause nearer to its end.
     handed_over: Option<Position>,
+    /// The members that it has yet to give a vote.
+    owed: HashSet<Key>,
     is_on: bool,
 }
 
@@ -81,6 +89,9 @@ pub(super) fn check_pause<'a>(history: &'a History, activations: &[Activation<'a
                 pause.take(block, event).err().map(|wrong| format!("at {}, {wrong}", block.position)),
             );
         }
+        if !std::mem::take(&mut pause.owed).is_empty() {
+            found.push(format!("at {}, a handover brings the pause nearer to its end", block.position));
+        }
         if pause.is_on != pause.has_votes() && found.is_empty() {
             found.push(format!(
                 "at {}, the pause does not follow its {} votes",
@@ -94,13 +105,23 @@ pub(super) fn check_pause<'a>(history: &'a History, activations: &[Activation<'a
 
 impl<'a> Pause<'a> {
     fn has_votes(&self) -> bool {
-        self.committee.is_some_and(|it| self.votes.len() + usize::from(it.threshold) > it.members.len())
+        self.margin() > 0
+    }
+
+    /// How many votes must be withdrawn to end the pause.
+    fn margin(&self) -> usize {
+        let beyond = |it: &Committee| (self.votes.len() + it.threshold()).saturating_sub(it.members.len());
+        self.committee.map_or(0, beyond)
     }
 
     fn hand_over(&mut self, committee: Option<&'a Committee>, position: Position) {
+        let before = self.margin();
         self.committee = committee;
         self.votes.retain(|voter| committee.is_some_and(|it| it.member(voter).is_some()));
-        self.handed_over = (self.is_on && !self.has_votes()).then_some(position);
+        self.handed_over = (self.margin() < before).then_some(position);
+        let members = committee.iter().flat_map(|it| &it.members).map(|card| card.identity);
+        let lacks_a_vote = |member: &Key| self.handed_over.is_some() && !self.votes.contains(member);
+        self.owed = members.filter(lacks_a_vote).collect();
     }
 
     fn take(&mut self, block: &LogBlock, event: &Event) -> Result<(), String> {
@@ -129,7 +150,7 @@ impl<'a> Pause<'a> {
         let card = self.committee.and_then(|it| it.members.iter().find(|card| card.name == member));
         let voter = card.ok_or_else(|| format!("{member} votes on a pause, and is no member"))?.identity;
         let _was_otherwise = if pause { self.votes.insert(voter) } else { self.votes.remove(&voter) };
-        if pause && self.handed_over == Some(block.position) {
+        if pause && self.owed.remove(&voter) {
             return Ok(());
         }
         let last = self.changed.insert(voter, block.position);
