@@ -1,19 +1,21 @@
 # 06. The log carries amendments that it should refuse
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** Custodians voted for replicas whose keys were gone. The amendment was carried, the new volume never began, and no vote could get back, so all coins were frozen. The state machine also accepted an amendment that skipped a version of the rules, and one that turned prices off on a real network. Each needs a threshold of careless custodians.
 
-**Cause.** Only `custody motion check` asks whether the new replicas run, and nothing makes a custodian run it. `check_amendment` refused older rules but not later ones, and left the check of prices to `genesis assemble`.
+**Cause.** Only `custody motion check` asked whether the new replicas run, and nothing makes a custodian run it. `check_amendment` refused older rules but not later ones, and left the check of prices to `genesis assemble`.
 
-**Fix.** `check_amendment` now refuses rules beyond the next version, and prices that are off on any network but regtest. Left to try: the motion carries each new replica key's signature on the amendment. Wrong addresses can be mended in configurations, so only a missing key is fatal.
+**Fix.** The state machine refuses rules beyond the next version, and prices that are off on any network but regtest. An amendment now carries a signature from each replica whose key is new, on the rest of the amendment and the current volume's namespace.
+`custody motion new amend` fetches them from the running replicas, so operators have no further step. The devnet signs with its key files.
 
-**Tests.** `no_amendment_skips_a_version_of_the_rules` and `no_amendment_turns_prices_off_on_a_real_network`, which both failed before the fix, and the expected failure below.
+New keys are not the only way to end the log: seven replicas bear two lost keys, and four of them may not. So if fewer may fail afterwards, those who stay sign too.
 
-**Cost.** None for the two refusals. The signatures will change the encoding of an amendment.
+**Tests.** `no_amendment_hands_the_log_to_keys_that_nobody_is_known_to_hold` was the expected failure. Beside it are `each_new_key_signs_for_this_very_amendment_of_this_very_log`, `those_who_stay_sign_too_if_fewer_may_fail_afterwards`,
+`no_amendment_skips_a_version_of_the_rules` and `no_amendment_turns_prices_off_on_a_real_network`. The test of docs/operating.md fetches real signatures, and `lab/outside` verifies them from the documents.
 
-**What failed.** Nothing has been tried for the keys. `an_amendment_and_the_namespace_are_encoded_as_documented` amended to rules 300, and now amends to the next version.
+**Cost.** An amendment's encoding has a further field, and the bulletin a further request. A new replica must run before the motion is made, and not only before it is checked.
 
-**Review.** By reading, both refusals depend on no money, so `Succession` finds the same volumes, and no series of amendments gets round them. The test of the encoding had lost its only version of the rules that takes two bytes, and has it again.
+**What failed.** Nothing. The test of docs/operating.md used to make motions for a replica that was not running, and for a card with another key, and saw the check fail. It now sees that neither motion can be made, and stops the replica to see the check fail.
 
-**Still open.** A threshold of custodians who skip `custody motion check` can hand the log to replicas whose keys are gone, which freezes all coins for good. `known_bug_06_no_amendment_hands_the_log_to_keys_that_nobody_is_known_to_hold`.
+**Review.** By reading, no refusal depends on money, so `Succession` finds the same volumes. A signature shows that a key was held when the motion was made. More than f keys that are lost after that, within the motion's 30 days or later, are [bug 52](52-when-an-assumption-fails.md).

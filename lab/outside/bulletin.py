@@ -243,6 +243,8 @@ def amendment(reader):
     amended.replicas = many(reader, replica)
     amended.params = dict(many(reader, lambda _: (counted(reader).decode(), reader.leb128())))
     amended.committee = reader.leb128() and committee(reader)
+    amended.digest = tagged("custody/amendment/v1", reader.data[start : reader.at] + b"\x00")
+    amended.signatures = many(reader, lambda _: bytes.fromhex(counted(reader).decode()))
     amended.encoded = reader.data[start : reader.at]
     return amended
 

@@ -19,6 +19,7 @@ pub mod export;
 pub mod fuzzing;
 mod head;
 mod health;
+mod possession;
 mod present;
 mod reader;
 mod reminder;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bitcoin::{OutPoint, Txid};
 use federation::governance::Action;
-use federation::{Digest, Height, Key, Rules, State};
+use federation::{Digest, Height, Key, Rules};
 use follower::Federation;
 use operator::log::Log;
 use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation};
@@ -101,7 +101,7 @@ enum NewAction {
         /// The replicas that leave.
         #[arg(long, value_name = "NAME", num_args = 1..)]
         remove_replica: Vec<String>,
-        /// The cards of the replicas that join.
+        /// The cards of the replicas that join. They must be running, since each is asked to sign for the amendment.
         #[arg(long, value_name = "FILE", num_args = 1..)]
         add_replica: Vec<PathBuf>,
         /// The replicas to list first, so that they lead [default: today's order, and newcomers last].
@@ -181,13 +181,16 @@ fn held_deposit(text: &str) -> Result<(OutPoint, Option<Key>)> {
 }
 
 impl NewAction {
-    async fn resolve(self, state: &State) -> Result<Action> {
+    async fn resolve(self, log: &Log) -> Result<Action> {
+        let state = log.state();
         Ok(match self {
             Self::Rotate(committee) => committee.read()?.action(state)?,
             Self::Amend { remove_replica: remove, add_replica, leaders, settings, rules, committee } => {
                 let add = add_replica.iter().map(|path| card::read_replica(path)).collect::<Result<_>>()?;
                 let rotation = committee.map(NewCommittee::read).transpose()?;
-                Changes { remove, add, leaders, settings, rules: rules.map(Rules), rotation }.action(state)?
+                Changes { remove, add, leaders, settings, rules: rules.map(Rules), rotation }
+                    .action(log)
+                    .await?
             }
             Self::Abort => Action::Abort,
             Self::Resume { height: Some(height), .. } => Action::Resume { height: Height(height) },
@@ -230,7 +233,7 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
     match command {
         Command::New { action, out, valid_for } => {
             let log = Log::open_at_present(federation).await?;
-            save(&log, Proposal::new(log.state(), action.resolve(log.state()).await?, valid_for)?, &out)
+            save(&log, Proposal::new(log.state(), action.resolve(&log).await?, valid_for)?, &out)
         }
         Command::Fetch { id, out } => {
             let log = Log::open_at_present(federation).await?;

@@ -10,10 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::motion::{Action, Motion};
 use crate::{
     CeremonyId, Digest, Epoch, Event, Height, Key, MemberIndex, State, Statement, Timestamp,
-    ceremony::AbortReason,
-    committee::BadCommittee,
-    entry::Seal,
-    volume::{self, BadAmendment},
+    ceremony::AbortReason, committee::BadCommittee, entry::Seal, volume::BadAmendment,
 };
 
 /// A motion may stay open for 30 days.
@@ -129,7 +126,7 @@ impl State {
     pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
         self.check_applies(motion)?;
         if let Action::Amend(amendment) = &motion.action {
-            volume::check_keys(&amendment.replicas)?;
+            self.volume().check_keys(amendment)?;
         }
         let Some(committee) = motion.action.committee() else { return Ok(()) };
         let expired: Vec<_> = self.expired_members(committee).map(|card| &*card.name).collect();
@@ -142,7 +139,7 @@ impl State {
         Ok(new_cards.try_for_each(|card| card.check())?)
     }
 
-    /// All but the cards' signatures, the keys' ages and the replicas' keys. Those wait for the last approval, or one custodian, and anyone
+    /// All but the cards' signatures, the keys' ages, and the replicas' keys and signatures. Those wait for the last approval, or one custodian, and anyone
     /// who copies its entry, could keep every node checking them.
     fn check_applies(&self, motion: &Motion) -> Result<(), Objection> {
         let require = |holds: bool, objection| if holds { Ok(()) } else { Err(objection) };
@@ -162,6 +159,7 @@ impl State {
             // A running ceremony's cut-offs are counted in parameters, and must never come forward.
             Action::Amend(amendment) => {
                 self.check_amendment(amendment)?;
+                self.volume().count_signatures(amendment)?;
                 amendment.committee.iter().try_for_each(|committee| committee.check_form())?;
                 require(self.running_ceremony().is_none(), Objection::CeremonyRunning)
             }

@@ -3,8 +3,10 @@
 `bulletin.read_export` works out each volume's namespace and replicas, so `keys.certified` covers the seams.
 """
 
+from bulletin import is_signed
+
 CLAUSES = {
-    "carried": "a volume ends, and a release credits, with the block that holds a threshold's last approval",
+    "carried": "a volume ends, and a release credits, with the block that holds a threshold's last approval, and new replicas have signed",
     "amended": "`status` and `replicas` showed the volume, the parameters and the replicas of the amendments until then",
     "released": "a release credited each held deposit that it lists, once, and no other was released",
 }
@@ -17,6 +19,7 @@ def check(facts):
         same = (each for each in proposals if getattr(each, "amendment", None) == amendment)
         is_carried = any(is_completed(facts, each, volume.base) for each in same)
         yield "carried", is_carried and amendment.volume == number, volume.base
+        yield "carried", has_replicas_signatures(amendment, facts.volumes[number]), volume.base
     for position in {position for position, _ in facts.releases.values()}:
         yield "carried", any(is_completed(facts, each, position) for each in facts.entries["release"]), position
 
@@ -44,3 +47,12 @@ def is_completed(facts, proposal, position):
         return sum(card["custodian"] in voters for card in committee["members"])
 
     return count(position - 1) < committee["threshold"] <= count(position)
+
+
+def has_replicas_signatures(amendment, ended):
+    keys = [bytes.fromhex(replica["key"]) for replica in amendment.replicas]
+    bears_fewer = (len(keys) - 1) // 3 < (len(ended.replicas) - 1) // 3
+    due = [key for key in keys if bears_fewer or key not in ended.replicas]
+    message = b"\x36bulletin/v1/" + ended.namespace + b"_AMENDMENT" + amendment.digest
+    signed = zip(due, amendment.signatures)
+    return len(due) == len(amendment.signatures) and all(is_signed(key, message, each) for key, each in signed)

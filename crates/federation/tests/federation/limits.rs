@@ -296,7 +296,7 @@ fn replicas_may_be_fewer_than_before_but_not_fewer_than_four() {
     for (count, is_carried) in [(5, true), (4, true), (3, false)] {
         let (mut amendment, volume) = (world.state.amendment(), world.state.volume().number);
         amendment.replicas = crate::amendments::replicas(1..=count);
-        world.vote(Action::Amend(amendment.into()));
+        world.vote(Action::Amend(world.signed(amendment).into()));
         assert_eq!(world.state.volume().number > volume, is_carried, "{count}");
     }
 }

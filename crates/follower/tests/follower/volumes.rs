@@ -7,6 +7,7 @@ use federation::{
     Amendment, Body, Entry, Event, Position, State, Statement,
     genesis::Replica,
     governance::{Action, Motion},
+    volume::ReplicaSignature,
 };
 use follower::{Federation, Follower, LINGER, MIRRORS, Options, Reader, replica::Holdings};
 use keys::{KeyFile, ReplicaKey};
@@ -95,6 +96,19 @@ impl Site {
         let state = patiently(self.federation.current_state()).await.unwrap();
         let mut amendment = state.amendment();
         edit(&mut amendment);
+        for card in state.volume().must_sign(&amendment.clone()) {
+            let ask = async {
+                loop {
+                    let (cluster, digest) = (self.federation.cluster(), amendment.digest().0);
+                    match cluster.signature_for_amendment(&card.client_address, digest).await {
+                        Ok(signature) => break ReplicaSignature(signature),
+                        Err(_still_starting) => sleep(Duration::from_millis(20)).await,
+                    }
+                }
+            };
+            let signature = patiently(ask).await;
+            amendment.signatures.push(signature);
+        }
         let (ceremony, expires) = (state.newest_ceremony().id, state.now() + 600_000);
         let motion = Motion { ceremony, expires, action: Action::Amend(amendment.into()) };
         self.say(&self.founder.custodian, Statement::Propose(motion)).await;

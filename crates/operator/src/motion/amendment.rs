@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use federation::governance::Action;
-use federation::{Amendment, Rules, State, genesis::Replica};
+use federation::{Amendment, Rules, State, genesis::Replica, volume::ReplicaSignature};
+use futures::future::try_join_all;
 
 use super::Rotation;
 use crate::card;
 use crate::founding::put_first;
+use crate::log::Log;
 use crate::words::names;
 
 /// Changes to today's volume.
@@ -28,8 +30,9 @@ pub struct Changes {
 }
 
 impl Changes {
-    /// The action that makes these changes. The state machine judges it.
-    pub fn action(self, state: &State) -> Result<Action> {
+    /// The action that makes these changes, with the signatures of the replicas that must sign. The state machine judges it.
+    pub async fn action(self, log: &Log) -> Result<Action> {
+        let state = log.state();
         let Amendment { volume, rules, mut replicas, mut params, .. } = state.amendment();
         for name in &self.remove {
             let place = replicas.iter().position(|replica| replica.name == *name);
@@ -49,8 +52,23 @@ impl Changes {
         }
         let committee = self.rotation.map(|rotation| rotation.committee(state)).transpose()?;
         let rules = self.rules.unwrap_or(rules);
-        Ok(Action::Amend(Arc::new(Amendment { volume, rules, replicas, params, committee })))
+        let unsigned = Amendment { volume, rules, replicas, params, committee, signatures: Vec::new() };
+        state.check_amendment(&unsigned)?;
+        let calls = state.volume().must_sign(&unsigned).map(|card| signature_of(log, card, &unsigned));
+        let signatures = try_join_all(calls).await?;
+        Ok(Action::Amend(Arc::new(Amendment { signatures, ..unsigned })))
     }
+}
+
+async fn signature_of(log: &Log, card: &Replica, amendment: &Amendment) -> Result<ReplicaSignature> {
+    let (Replica { name, client_address, .. }, cluster) = (card, log.federation().cluster());
+    let answer = cluster.signature_for_amendment(client_address, amendment.digest().0).await;
+    answer.map(ReplicaSignature).with_context(|| {
+        format!(
+            "replica {name} must sign for this amendment, and nothing at {client_address} does; \
+             start it, and wait until its `/readyz` says `ready`"
+        )
+    })
 }
 
 /// How the next volume would differ from the current one, in lines.

@@ -68,15 +68,22 @@ async fn refuse_bad_amendments(founders: &Founders) {
     founders.clear_vote();
 }
 
-/// The check holds the motion up until her replica runs, and has the card's key and both its addresses.
+/// No motion can be made until her replica runs with the card's key, and the check holds it up while either address is dead.
 async fn start_erins_replica(founders: &mut Founders) {
+    founders.alice().assert_fails(step("propose-replica"), "replica erin must sign for this amendment").await;
+    assert!(!founders.alice().file("new.motion").exists());
+    founders.operators[ERIN].configure_replica().await;
+    let start = async |founders: &mut Founders| {
+        let erin = &mut founders.operators[ERIN];
+        erin.hot.start("bulletin");
+        eventually("Erin's replica", async || erin.replica_is_ready().await.then_some(())).await;
+    };
+    start(founders).await;
     founders.alice().step("propose-replica").await;
-    founders.alice().assert_fails(step("review"), "replica erin: nothing at 127.0.0.1").await;
-    let erin = &mut founders.operators[ERIN];
-    erin.configure_replica().await;
-    erin.hot.start("bulletin");
-    eventually("Erin's replica", async || erin.replica_is_ready().await.then_some(())).await;
     founders.alice().step("review").await;
+    founders.operators[ERIN].hot.kill("bulletin").await;
+    founders.alice().assert_fails(step("review"), "replica erin: nothing at 127.0.0.1").await;
+    start(founders).await;
     founders.clear_vote();
 
     // A leaver that lacks the next release stops at the last block, which the others may still need from it.
@@ -96,17 +103,18 @@ async fn start_erins_replica(founders: &mut Founders) {
     founders.clear_vote();
 
     let other_key = bulletin::ReplicaKey::from_bytes([7; 32]).public();
-    for (field, value, why) in [
-        ("peer_address", "127.0.0.1:1".into(), "its peer address"),
-        ("key", federation::Key(other_key).to_string(), "answers with this card's key"),
-    ] {
+    let write_card = |field: &str, value: String| {
         let mut wrong = card.clone();
         wrong[field] = value.into();
         std::fs::write(founders.alice().file("wrong.replica"), wrong.to_string()).unwrap();
-        founders.alice().run("custody motion new amend --add-replica wrong.replica").await;
-        founders.alice().assert_fails(step("review"), why).await;
-        founders.clear_vote();
-    }
+    };
+    let propose = "custody motion new amend --add-replica wrong.replica";
+    write_card("peer_address", "127.0.0.1:1".into());
+    founders.alice().run(propose).await;
+    founders.alice().assert_fails(step("review"), "its peer address").await;
+    founders.clear_vote();
+    write_card("key", federation::Key(other_key).to_string());
+    founders.alice().assert_fails(propose, "replica erin has not signed for this amendment").await;
 }
 
 /// Proposes a card for Dave's replica that has this peer address. Gives what the check says.

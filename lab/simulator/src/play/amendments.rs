@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use federation::{Amendment, Committee, State, governance::Action};
+use federation::{Amendment, Committee, State, governance::Action, volume::ReplicaSignature};
 use rand::{Rng, seq::SliceRandom};
 
 use crate::{
@@ -56,7 +56,10 @@ impl World {
         let mut amendment =
             Amendment { params: self.draw_changes(state), committee: rotation.cloned(), ..state.amendment() };
         // The log is not made by replicas here, so a new one is only a new card.
-        amendment.replicas[0].key = bulletin::ReplicaKey::generate(&mut self.rng).public();
+        let key = bulletin::ReplicaKey::generate(&mut self.rng);
+        amendment.replicas[0].key = key.public();
+        let signature = key.sign_for_amendment(&state.volume().namespace.0, &amendment.digest().0);
+        amendment.signatures.push(ReplicaSignature(signature));
         let lead = self.scenario.log_pace * AROUND_BLOCKS;
         for fault in std::mem::take(&mut self.scenario.amendments[amendment.volume as usize]) {
             let delay = self.up_to(2 * lead);
