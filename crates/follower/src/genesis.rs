@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use federation::{Genesis, State, Volume, accounts::Accounts, genesis::BadGenesis};
+use federation::{Genesis, Key, State, Volume, accounts::Accounts, genesis::BadGenesis};
 use tokio::sync::watch;
 
 use crate::{Error, Recovery};
@@ -35,6 +35,8 @@ pub struct Federation {
     /// By replica name, where this node must use other addresses than a volume lists.
     pub(crate) client_addresses: BTreeMap<String, String>,
     pub(crate) peer_addresses: BTreeMap<String, String>,
+    /// Folders of snapshots that stand in for bookmarks, each with the signer that must have made them.
+    pub(crate) borrowed: Vec<(PathBuf, Key)>,
     path: PathBuf,
 }
 
@@ -54,6 +56,7 @@ impl Federation {
             mirrors: read_mirrors(&service::config::resolve(path, MIRRORS))?,
             client_addresses: BTreeMap::new(),
             peer_addresses: BTreeMap::new(),
+            borrowed: Vec::new(),
             path: path.into(),
         };
         federation.cluster().validate().map_err(|error| Error::file(path, error))?;
@@ -95,7 +98,7 @@ impl Federation {
     /// Fails if the replicas say that they serve another federation. It does not wait for those that are down.
     pub async fn check_replicas(&self) -> Result<(), Error> {
         // Replicas say the same of a volume that they have pruned.
-        let needs_them = !self.has_archive() && self.bookmarks()?.is_empty();
+        let needs_them = !self.has_archive() && self.starting_files()?.is_empty();
         if needs_them && self.cluster().is_foreign().await {
             Err(Error::Foreign(self.genesis.id))
         } else {

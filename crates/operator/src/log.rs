@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bulletin::Refused;
 use federation::{Event, Position, RULES, State};
-use follower::{Federation, Follower, Options, Update};
+use follower::{Federation, Follower, Hash, Options, Update, snapshots::Snapshot};
 use tokio::time::timeout;
 
 /// The longest silence. Reading a long log may take any time, so long as blocks keep coming.
@@ -17,6 +17,8 @@ pub struct Log {
     federation: Federation,
     follower: Follower,
     state: Arc<State>,
+    /// The hash of the last block that was read.
+    hash: Option<Hash>,
 }
 
 impl Log {
@@ -29,16 +31,34 @@ impl Log {
 
     /// Reads the log as far as `f + 1` replicas have it, which may be a few blocks short of the present.
     pub async fn open(federation: Federation) -> Result<Self> {
+        let mut log = Self::start(federation).await?;
+        log.catch_up().await?;
+        Ok(log)
+    }
+
+    /// Finds a state to start from, and reads nothing yet.
+    pub async fn start(federation: Federation) -> Result<Self> {
         let follower = Follower::start(&federation, Options::default()).await?;
-        let mut log = Self { state: follower.state(), federation, follower };
+        let log = Self { state: follower.state(), federation, follower, hash: None };
         let advice =
             "after an upgrade, commands need the new release, and need a bookmark from after the change";
         log.state.volume().rules.check().context(advice)?;
-        let head = log.head().await?;
-        while log.state.position() < head {
-            log.read_block().await?;
-        }
         Ok(log)
+    }
+
+    /// Reads on to the present. It fails where the rules change.
+    pub(crate) async fn catch_up(&mut self) -> Result<()> {
+        let head = self.head().await?;
+        while self.state.position() < head {
+            self.read_block().await?;
+        }
+        Ok(())
+    }
+
+    /// For a caller that has met the next rules: reads on to where they begin, and gives what their release starts from.
+    pub async fn into_last_snapshot(mut self) -> Result<Snapshot> {
+        self.read_to(Position(u64::MAX)).await?;
+        Ok(Snapshot { state: self.state, hash: self.hash.expect("it started under this build's rules") })
     }
 
     /// The state after the last block that was read.
@@ -67,14 +87,18 @@ impl Log {
 
     /// Reads on to the present, and adds the events on the way, also if it then fails.
     pub(crate) async fn read_to_present(&mut self, events: &mut Vec<Event>) -> Result<()> {
-        let reached = self.follower.reach_present(|update| events.extend(update.events)).await;
+        let see = |update: Update| {
+            self.hash = Some(update.hash);
+            events.extend(update.events);
+        };
+        let reached = self.follower.reach_present(see).await;
         self.state = self.follower.state();
         Ok(reached?)
     }
 
     async fn read_block(&mut self) -> Result<Vec<Event>> {
         let update = next_update(&mut self.follower).await?;
-        self.state = update.state;
+        (self.state, self.hash) = (update.state, Some(update.hash));
         Ok(update.events)
     }
 

@@ -9,8 +9,10 @@ use crate::log::Log;
 
 /// Votes to pause, or withdraws that vote, and says how the vote stands once the log has counted it.
 pub async fn vote(log: &mut Log, keys: &SignerKeys, pause: bool) -> Result<Pause> {
-    // A vote names a recent block, and opening the log may have taken long.
-    log.read_to(log.head().await?).await?;
+    log.catch_up().await?;
+    // A vote names a recent block, and that may have taken long.
+    log.catch_up().await?;
+    log.state().volume().rules.check()?;
     let identity = Key::from(keys.identity.public());
     let is_member = log.state().active().is_some_and(|active| active.committee.member(&identity).is_some());
     ensure!(is_member, "only members of the active committee vote, and this signer is not one");
@@ -25,6 +27,7 @@ pub async fn vote(log: &mut Log, keys: &SignerKeys, pause: bool) -> Result<Pause
     log.read_to(position).await?;
     let stands = log.state().pause_voters().any(|card| card.identity == identity);
     if stands != pause {
+        log.state().volume().rules.check()?;
         appended?;
         bail!("the log has moved on, and did not count the vote; run this again");
     }

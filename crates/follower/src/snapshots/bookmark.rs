@@ -4,12 +4,17 @@
 //! The operator names the key that is active. A source's snapshot proves nothing, since it may be a liar's. It becomes a
 //! bookmark once the log after it shows that key's holders' [`Endorsement`].
 
-use std::{fs, sync::Arc};
+use std::{
+    cmp::Reverse,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bulletin::Reader;
 use federation::{Checkpoint, Key, Position, RULES, State, endorsement::Endorsement, state::BadSnapshot};
 
-use super::{Snapshot, Store, blocking, source::Source};
+use super::{Snapshot, Store, blocking, source::Source, store};
 use crate::{Error, Federation, genesis::patiently};
 
 const FOLDER: &str = "bookmarks";
@@ -19,6 +24,25 @@ impl Federation {
     pub fn bookmarks(&self) -> Result<Vec<Checkpoint>, Error> {
         let folder = self.beside_genesis(FOLDER);
         if folder.exists() { Store::at(folder).list() } else { Ok(Vec::new()) }
+    }
+
+    /// Takes the snapshots that this signer has made in its data folder for bookmarks too. It only reads there, so the
+    /// signer may be running.
+    pub fn borrow_snapshots(&mut self, data_dir: &Path, signer: Key) {
+        self.borrowed.push((data_dir.join(store::FOLDER), signer));
+    }
+
+    /// The bookmarks and the borrowed snapshots, newest first, each with whoever must have signed it.
+    pub(crate) fn starting_files(&self) -> Result<Vec<(Checkpoint, PathBuf, Option<Key>)>, Error> {
+        let store = Store::at(self.beside_genesis(FOLDER));
+        let mut files: Vec<_> = self.bookmarks()?.into_iter().map(|it| (it, store.path(it), None)).collect();
+        for (folder, signer) in &self.borrowed {
+            // The signer's disk may be lost, which costs only time.
+            let store = Store::at(folder.clone());
+            files.extend(store.list().into_iter().flatten().map(|it| (it, store.path(it), Some(*signer))));
+        }
+        files.sort_by_key(|(checkpoint, ..)| Reverse(*checkpoint));
+        Ok(files)
     }
 
     /// Takes in the volumes of the newest bookmark, for a caller that follows no log.
@@ -35,13 +59,12 @@ impl Federation {
         wanted: impl Fn(Position) -> bool,
         opening: &State,
     ) -> Result<Option<Snapshot>, Error> {
-        let store = Store::at(self.beside_genesis(FOLDER));
-        for checkpoint in self.bookmarks()?.into_iter().filter(|checkpoint| wanted(checkpoint.position)) {
-            match Snapshot::try_decode(
-                checkpoint,
-                &fs::read(store.path(checkpoint)).unwrap_or_default(),
-                opening,
-            ) {
+        for (checkpoint, path, signer) in
+            self.starting_files()?.into_iter().filter(|it| wanted(it.0.position))
+        {
+            let file = fs::read(path).unwrap_or_default();
+            let bytes = store::authenticate(signer, checkpoint, &file).unwrap_or_default();
+            match Snapshot::try_decode(checkpoint, bytes, opening) {
                 Ok(snapshot) => return Ok(Some(snapshot)),
                 Err(BadSnapshot::Rules(later)) if later.0.0 > RULES.0 => return Err(later.into()),
                 Err(_) => {

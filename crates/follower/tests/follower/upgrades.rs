@@ -44,6 +44,22 @@ async fn a_node_that_was_down_through_an_upgrade_finds_its_bookmark_under_either
     assert!(matches!(as_the_old, Err(Error::Rules(other)) if other.0 == RULES.next()));
 }
 
+#[tokio::test]
+async fn a_command_starts_from_a_signers_own_snapshot_and_believes_and_deletes_no_other() {
+    let (site, stranger) = (Site::new(), Member::new("stranger"));
+    let (mut state, mut federation) = (site.federation.opening_state().unwrap(), site.afresh());
+    for author in [&site.founder, &stranger] {
+        state.apply(&[1; 32], Timestamp(1), []);
+        let snapshot = Snapshot { state: state.clone().into(), hash: [1; 32] };
+        snapshot.save_as_signer(&site.path("signer"), &author.identity).unwrap();
+    }
+    for folder in ["lost", "signer"] {
+        federation.borrow_snapshots(&site.path(folder), site.founder.identity.public().into());
+    }
+    let command = patiently(Follower::start(&federation, Options::default())).await.unwrap();
+    assert_eq!((command.state().position(), site.snapshots("signer").len()), (Position(1), 2));
+}
+
 /// So it is with a gateway that has lost its index.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_snapshot_for_the_next_release_is_kept_although_there_are_later_ones() {
@@ -62,10 +78,9 @@ async fn the_snapshot_for_the_next_release_is_kept_although_there_are_later_ones
     assert!(site.snapshots("gateway").iter().any(|it| it.position == end.position()));
 }
 
-/// After an upgrade `pause` needs a bookmark, and only the active key can vouch for one.
+/// After an upgrade the `motion` commands need a bookmark, and only the active key can vouch for one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the new key has signed no snapshot")]
-async fn known_bug_37_a_bookmark_can_be_made_soon_after_a_rotation() {
+async fn a_bookmark_can_be_made_soon_after_a_rotation() {
     let (site, heir) =
         (Site::with(Params { phase_deadline_ms: 90_000, ..Params::default() }), Member::new("heir"));
     site.start_replica();

@@ -59,6 +59,7 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
 
     let load = payer.start_load(20_000);
     catch_up_and_restart(&mut founders).await;
+    pause_without_a_bookmark(&founders).await;
 
     amend_under_the_new_rules(&mut founders).await;
     accepted.extend(load.stop("the restarts").await);
@@ -117,6 +118,23 @@ async fn catch_up_and_restart(founders: &mut Founders) {
     eventually("Carol's replica", async || carol.replica_is_ready().await.then_some(())).await;
     let log = std::fs::read_to_string(carol.hot.file("bulletin.log")).unwrap();
     assert!(log.matches("handing over").count() == 2 && !log.contains("deleting a snapshot"), "{log}");
+}
+
+/// Whichever release is started, and whether or not the signer has a snapshot. One vote at a time pauses nothing.
+async fn pause_without_a_bookmark(founders: &Founders) {
+    let (dave, carol) = (&founders.operators[DAVE].hot, &founders.operators[CAROL].hot);
+    std::fs::remove_dir_all(carol.file("signer-data")).unwrap();
+    for (name, machine) in [("dave", dave), ("carol", carol)] {
+        assert!(!machine.file("bookmarks").exists());
+        for release in [RULES, RULES.next()].map(|rules| rules.release()) {
+            for (option, is_voter) in [("", true), ("--withdraw", false)] {
+                let said =
+                    machine.run(&format!("{release} pause --config signer.toml --json {option}")).await;
+                let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+                assert_eq!(said["votes"][0] == name, is_voter, "{release} {option}: {said}");
+            }
+        }
+    }
 }
 
 /// The new release cannot read the log from its start, so the custodians' commands start from a bookmark.
