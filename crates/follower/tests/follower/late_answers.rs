@@ -77,8 +77,17 @@ async fn amend_with_an_answer_that_takes(delay: Duration) -> (Result<u64, Refuse
     let motion = Motion { ceremony, expires, action: Action::Amend(state.amendment().into()) };
     let entry = Statement::Propose(motion).seal(&state, &site.founder.custodian);
     watched.send_replace(entry.clone());
-    let outcome = patiently(writer.append(entry)).await;
-    (outcome, site.state_when(|state| state.volume().number == 1).await.volume().base)
+    let outcome = patiently(writer.append(entry.clone())).await;
+    let next = Arc::clone(site.state_when(|state| state.volume().number == 1).await.volume());
+    // A replica admits by a state that may lag, so the next volume may order the entry again. That answer is true too.
+    if let Ok(position) = outcome
+        && position > next.base.0
+    {
+        let block = bulletin::block_at(site.federation.cluster_of(&next), position - next.base.0);
+        assert!(patiently(block).await.unwrap().entries.contains(&entry.into()), "it is not at {position}");
+        return (Ok(next.base.0), next.base);
+    }
+    (outcome, next.base)
 }
 
 #[tokio::test(flavor = "multi_thread")]
