@@ -1,6 +1,6 @@
 //! What should still hold when an assumption of SECURITY.md fails, and does not.
 
-use federation::{Event, Height, Params, governance::Action};
+use federation::{Amendment, Event, Height, Params, RULES, governance::Action};
 
 use crate::world::World;
 
@@ -22,6 +22,29 @@ fn goes_on_after_losing(settled_blocks: u64) -> bool {
 fn known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth() {
     assert!(goes_on_after_losing(4));
     assert!(goes_on_after_losing(5), "no vote ends the halt");
+}
+
+/// The runbook's two ways out: the old chain returns, or a new release mends the state, which takes a vote during the halt.
+#[test]
+fn a_halt_beyond_memory_ends_when_the_old_chain_returns_and_leaves_the_way_to_new_rules_open() {
+    let mut world = World::funded(Params { reorg_memory_blocks: 4, ..Params::default() }, &[150_000; 40]);
+    world.advance(30);
+    let (old_chain, settled) = (world.chain.clone(), world.state.settled_height());
+    world.reorganise((world.tip().0 - settled.0) as usize + 5);
+    world.advance(20);
+    world.vote(Action::Resume { height: Height(settled.0 - 5) });
+    assert!(world.state.is_halted());
+
+    let mut upgraded = world.clone();
+    upgraded.vote(Action::Amend(Amendment { rules: RULES.next(), ..world.state.amendment() }.into()));
+    assert_eq!(upgraded.state.volume().rules, RULES.next());
+
+    world.chain = old_chain;
+    world.advance(30);
+    world.vote(Action::Resume { height: settled });
+    world.advance(20);
+    assert!(world.state.settled_height() > settled);
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
 }
 
 /// A quorum's clocks were ahead for one block, and have been put right. No block may be earlier than its parent, so the

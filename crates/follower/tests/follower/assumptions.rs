@@ -1,12 +1,12 @@
 //! What should still hold when more than f replicas fail, and does not. With one replica, f is 0.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use federation::{
     Statement,
     governance::{Action, Motion},
 };
-use follower::Options;
+use follower::{Error, Options, snapshots::Snapshot};
 use tokio::time::timeout;
 
 use crate::{
@@ -52,4 +52,29 @@ async fn known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history() {
     let read = until(&mut wiped, |update| update.state.position() >= forged.position()).await;
     let is_fooled = read.is_ok_and(|it| it.state.active().unwrap().committee.members[0].name == "thief");
     assert!(!is_fooled, "a wiped node believes the forged history");
+}
+
+/// The remedy for the same attack.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_a_later_bookmark_halts_at_the_forged_history() {
+    let mut site = Site::new();
+    let replica = site.corrupt_replica("true");
+    site.make_key(&site.founder).await;
+    let handed_over = site.hand_over(&Member::new("heir")).await.position();
+    let mut honest = site.follow(Options::default()).await;
+    let truth = until(&mut honest, |update| update.state.position() >= handed_over).await.unwrap();
+    drop((honest, replica));
+
+    let _replica = site.corrupt_replica("forged");
+    site.federation = site.afresh();
+    site.writer = site.federation.writer();
+    site.make_key(&site.founder).await;
+    site.hand_over(&Member::new("thief")).await;
+    site.state_when(|state| state.position() > truth.state.position()).await;
+
+    let (checkpoint, bytes) = Snapshot { state: truth.state, hash: truth.hash }.encode();
+    fs::create_dir(site.path("bookmarks")).unwrap();
+    fs::write(site.path("bookmarks").join(checkpoint.to_string()), bytes).unwrap();
+    let mut wiped = patiently(follower::Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    assert!(matches!(until(&mut wiped, |_| true).await, Err(Error::Fork(_))), "it applied a forged block");
 }
