@@ -42,7 +42,7 @@ memory.
 
 - **A request may wait for coins in flight.** The design refused a request that the free coins cannot fund. In a small vault one payout ties
   up the only large coin for a few seconds, and a refusal is final. So if the coins in flight would cover the request, it is left undecided
-  (503) until it is `liquidity_patience_ms` old, and refused only then. It is not accepted meanwhile, so acceptance still reserves settled
+  (503), at first until it was `liquidity_patience_ms` old, and since [bug 55](bugs/55-refused-after-an-outage.md) until it expires. It is not accepted meanwhile, so acceptance still reserves settled
   coins only.
 - **An expired request causes no event.** The state forgets a decision when its id expires, so it cannot tell "too late" from "accepted long
   ago". Only a gateway with the whole history says `expired`.

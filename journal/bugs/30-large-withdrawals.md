@@ -11,7 +11,7 @@ Payouts that were waiting their turn looked abandoned, and every member came to 
 **Fix.** There are three rules.
 
 - Payouts that have yet to reach the ledger have at most 4,096 inputs. A request that would add too many is deferred as `awaiting_signatures`. The last 512 are kept for small requests.
-- A request is not refused for lack of coins while a sweep is in flight, or within `liquidity_patience_ms` of such a deferral. Otherwise the sweep would take the coins that it had been told to wait for.
+- A request is not refused for lack of coins that may still come, since a sweep can take those that it was told to wait for. [Bug 55](55-refused-after-an-outage.md) made that the general rule.
 - A wave of stand-bys allows 1 ms for each input that has waited together with its payout.
 
 The README's P4 has its two minutes again, and SECURITY.md has [their conditions](../../SECURITY.md#the-two-minutes).

@@ -30,7 +30,6 @@ The rest go with the fixes of their bugs.
 | X12: only one profile of `lab/outside` judges the default patience | none. Three blocks is the stricter setting, but a pin's cost at the default is bug 10 |
 | X13: an oversized payout with flat fees may take three blocks | 15 |
 | X14: histories that amend keep `grace_blocks` low, and end with prices on | 14 and 16 |
-| X16: chaos bears `insufficient_liquidity` for a request that is older than its patience | 55 |
 | The simulator lowers fees for an orphan that can get no child | 17 |
 | The history checker holds a balance only against its own position. Only `lab/promises` judges whether it is stale | 18 |
 

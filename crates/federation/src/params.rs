@@ -80,7 +80,7 @@ pub struct Params {
     pub max_key_age_days: u64,
     /// How long a request can be decided, from the time in its id.
     pub request_lifetime_s: u64,
-    /// How long a request may wait undecided for coins in flight, before it is refused.
+    /// How long a request that offers too little may wait for a merge to make it cheaper, before it is refused.
     pub liquidity_patience_ms: u64,
     /// A member counts as present for this long after each report.
     pub presence_ms: u64,

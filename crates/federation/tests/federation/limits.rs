@@ -201,10 +201,13 @@ fn every_standard_script_is_paid_and_an_id_may_be_two_seconds_ahead() {
 }
 
 #[test]
-fn a_request_waits_for_coins_until_its_patience_is_up() {
+fn a_request_waits_for_coins_until_it_expires() {
     let mut world = World::funded(Params::default(), &[190_000]);
     world.withdraw(10_000);
-    for (age_ms, is_deferred) in [(19_999, true), (20_000, false)] {
+    let lifetime_ms = world.state.params().request_lifetime_s * 1_000;
+    for (age_ms, is_deferred) in
+        [(19_999, true), (20_000, true), (lifetime_ms, true), (lifetime_ms + 1, false)]
+    {
         let id = RequestId::new(Timestamp(world.now.0 + STEP_MS - age_ms), [0; 10]);
         let request = Request { id, ..world.request(10_000) };
         assert_eq!(matches!(world.ask(&request), Some(Event::Deferred { .. })), is_deferred);

@@ -119,7 +119,7 @@ fn an_id_from_the_future_is_left_undecided() {
 
 /// Withdrawals were accepted against unconfirmed change.
 #[test]
-fn fedimint_233_unsettled_change_funds_nothing_but_is_worth_a_short_wait() {
+fn fedimint_233_unsettled_change_funds_nothing_but_is_worth_a_wait() {
     let mut world = World::funded(Params::default(), &[190_000]);
     assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
     let (patient, unlucky) = (world.request(10_000), world.request(10_000));
@@ -128,12 +128,13 @@ fn fedimint_233_unsettled_change_funds_nothing_but_is_worth_a_short_wait() {
     assert!(matches!(world.ask(&patient), Some(Event::Accepted { .. })));
     world.wait(20_000);
     world.report();
-    assert_eq!(refusal(world.ask(&unlucky)), Refusal::InsufficientLiquidity);
+    assert_eq!(deferral(world.ask(&unlucky)), Deferral::CoinsInFlight);
+    world.settle();
+    assert!(matches!(world.ask(&unlucky), Some(Event::Accepted { .. })));
 }
 
 #[test]
-#[should_panic(expected = "a solvent vault refuses a request that its own outage has held up")]
-fn known_bug_55_an_outage_does_not_use_up_a_requests_patience() {
+fn an_outage_does_not_use_up_a_requests_patience() {
     let mut world = World::funded(Params::default(), &[190_000]);
     world.unsigned.insert(Epoch(0));
     assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));

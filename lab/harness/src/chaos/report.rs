@@ -1,6 +1,6 @@
 //! What a run found, and what in its history fails it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashSet};
 
 use federation::{Epoch, Event, Params, Position, withdrawals::Refusal};
 use serde::Serialize;
@@ -50,8 +50,6 @@ pub struct Report {
     pub accepted: usize,
     /// Those that were refused because prices had risen above what they allowed, or their accounts had left.
     pub outpriced: usize,
-    /// Those that were refused for lack of coins once they were older than `liquidity_patience_ms`.
-    pub out_of_patience: usize,
     /// Answers by which a gateway said that it had no room for another undecided request.
     pub busy: usize,
     /// The longest wait of an accepted request, from the scheduled send to the ledger.
@@ -89,8 +87,8 @@ impl Report {
 
     /// The load asks only for what its accounts can pay. A federation that refused it all would keep P1 to P5.
     pub(super) fn too_few_accepted(&self) -> Option<String> {
-        let Self { accepted, sent, outpriced, out_of_patience, .. } = *self;
-        (accepted + outpriced + out_of_patience < sent || 2 * accepted <= sent)
+        let Self { accepted, sent, outpriced, .. } = *self;
+        (accepted + outpriced < sent || 2 * accepted <= sent)
             .then(|| format!("only {accepted} of {sent} requests were accepted"))
     }
 
@@ -103,16 +101,15 @@ impl Report {
         self.accepted = history.exchanges.iter().filter(|it| it.answers.iter().any(is_accepted)).count();
         self.sent = history.exchanges.len();
         let params = &history.genesis.charter.params;
-        let excuses = history.events().filter_map(|(block, event)| {
-            let Event::Refused { request, reason, .. } = event else { return None };
-            let age_ms = (block.time_us / 1_000).saturating_sub(request.id.time().0);
-            Some(((request.account, request.id), Excuse::of(*reason, age_ms, params)?))
+        let outpriced = history.events().filter_map(|(_, event)| match event {
+            Event::Refused { request, reason, .. } if is_outpriced(*reason, params) => {
+                Some((request.account, request.id))
+            }
+            _ => None,
         });
-        let excuses: HashMap<_, _> = excuses.collect();
-        [self.outpriced, self.out_of_patience] = [Excuse::Outpriced, Excuse::OutOfPatience].map(|excuse| {
-            let requests = history.exchanges.iter().map(|it| (it.request.account, it.request.id));
-            requests.filter(|request| excuses.get(request) == Some(&excuse)).count()
-        });
+        let outpriced: HashSet<_> = outpriced.collect();
+        let requests = history.exchanges.iter().map(|it| (it.request.account, it.request.id));
+        self.outpriced = requests.filter(|request| outpriced.contains(request)).count();
         let answers = history.exchanges.iter().flat_map(|exchange| &exchange.answers);
         self.busy = answers.filter(|it| matches!(it, Answer::Undecided(code) if code == "busy")).count();
         self.nonces_traced = history.nonce_uses.len();
@@ -123,27 +120,11 @@ impl Report {
     }
 }
 
-/// The only reasons for which the load's requests may be refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Excuse {
-    /// The load signs for a quote, and sets aside the price at its start. The market may then rise twentyfold.
-    Outpriced,
-    /// An outage or a pause can use up a request's patience. See journal/bugs/55-refused-after-an-outage.md.
-    OutOfPatience,
-}
-
-impl Excuse {
-    fn of(reason: Refusal, age_ms: u64, params: &Params) -> Option<Self> {
-        match reason {
-            Refusal::FeeTooLow | Refusal::InsufficientBalance | Refusal::NotAvailable => {
-                (params.fee_cover_percent > 0).then_some(Self::Outpriced)
-            }
-            Refusal::InsufficientLiquidity => {
-                (age_ms >= params.liquidity_patience_ms).then_some(Self::OutOfPatience)
-            }
-            _ => None,
-        }
-    }
+/// The only excuse for a refusal. The load signs for a quote, and sets aside the price at its start. The market may then
+/// rise twentyfold.
+fn is_outpriced(reason: Refusal, params: &Params) -> bool {
+    params.fee_cover_percent > 0
+        && matches!(reason, Refusal::FeeTooLow | Refusal::InsufficientBalance | Refusal::NotAvailable)
 }
 
 #[cfg(test)]
@@ -168,11 +149,9 @@ mod tests {
     }
 
     #[test]
-    fn with_flat_fees_nothing_excuses_the_refusal_of_a_young_request() {
-        let excuse = |reason, age_ms| Excuse::of(reason, age_ms, &Params::default());
+    fn with_flat_fees_nothing_excuses_a_refusal() {
         for reason in [Refusal::InsufficientLiquidity, Refusal::FeeTooLow, Refusal::ReserveLow] {
-            assert_eq!(excuse(reason, 19_999), None);
+            assert!(!is_outpriced(reason, &Params::default()));
         }
-        assert_eq!(excuse(Refusal::InsufficientLiquidity, 20_000), Some(Excuse::OutOfPatience));
     }
 }
