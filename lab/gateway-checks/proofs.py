@@ -53,7 +53,7 @@ class Reader(io.BytesIO):
     def report(self):
         """The sheet that it names."""
         _position, _tip, _rate, _relayed, _watched, _epochs = (self.number() for _ in range(6))
-        self.many(lambda: (self.number(), self.counted(), self.counted(), self.many(lambda: self.read(32))))
+        self.many(lambda: (self.number(), self.counted(), self.counted(), self.number(), self.many(lambda: self.read(32))))
         _lost, _rules, _fingerprint = self.many(self.counted), self.number(), self.read(4)
         self.many(lambda: (self.number(), self.number()))
         sheet, _unable = self.many(lambda: self.read(16)), self.many(self.number)

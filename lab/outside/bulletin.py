@@ -197,19 +197,19 @@ def many(reader, item):
 
 def report(reader):
     attests, tip, fee_rate, _relayed, _watched_keys, epochs = (reader.leb128() for _ in range(6))
-    blocks, _lost = many(reader, summary), many(reader, counted)
+    stamps, _lost = dict(many(reader, summary)), many(reader, counted)
     attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(4)}
     _stuck = many(reader, lambda _: (reader.leb128(), reader.leb128()))
     sheet = reader.leb128() and reader.take(16)
     _unable = many(reader, lambda _: reader.leb128())
     seen = {"tip": tip, "fee_rate": fee_rate, "epochs": epochs}
-    return {"kind": "report", "blocks": blocks, **seen, **attestation, "sheet": sheet}
+    return {"kind": "report", "blocks": list(stamps), "stamps": stamps, **seen, **attestation, "sheet": sheet}
 
 
 def summary(reader):
-    height, digest, _parent = reader.leb128(), counted(reader), counted(reader)
+    height, digest, _parent, time = reader.leb128(), counted(reader), counted(reader), reader.leb128()
     reader.take(32 * reader.leb128())
-    return height, digest[::-1].hex()
+    return (height, digest[::-1].hex()), time
 
 
 def motion(reader):

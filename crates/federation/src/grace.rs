@@ -4,6 +4,10 @@
 //! only announces a height, and members then say where the ledger is: each with the first tip that it has asked for
 //! *after* seeing the activation. Those tips can raise the height, and nothing lowers it.
 //!
+//! Members whose nodes lag give old tips, and cannot know it. So the window also starts no earlier than the last block
+//! before the first that its timestamp shows to be later than the activation. That takes no member's word but the vote on
+//! the block. Miners can only put the start off, and the first with a true timestamp ends that.
+//!
 //! No deposit's class ever changes. Blocks that were agreed before the activation lie within the announced window. A later one
 //! takes the votes of t members who have given their tips, and once the window has then settled it is final.
 //!
@@ -11,9 +15,13 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::Network;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Epoch, Event, Height, Key, State};
+use crate::{Committee, Epoch, Event, Height, Key, State, settlement::Summary};
+
+/// Bitcoin takes a block that is stamped up to two hours ahead. The third hour is for the clocks of its nodes and of the log.
+const MAX_STAMP_AHEAD_S: u64 = 3 * 3_600;
 
 /// The grace windows that may still be extended: those of the epochs from `oldest` up to the active one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,7 +36,8 @@ pub(crate) struct Extensible {
 impl State {
     /// Whether this old epoch's last grace height may still rise.
     pub(crate) fn is_grace_extensible(&self, epoch: Epoch) -> bool {
-        self.epochs.extensible.as_ref().is_some_and(|windows| windows.oldest <= epoch)
+        self.epochs.unstarted.contains_key(&epoch)
+            || self.epochs.extensible.as_ref().is_some_and(|windows| windows.oldest <= epoch)
     }
 
     /// The active epoch, if there is one, is about to be replaced. Gives the last grace height that is announced for it.
@@ -41,6 +50,7 @@ impl State {
             _ => (epoch, blocks),
         };
         self.epochs.extensible = Some(Extensible { oldest, blocks: longest, tips: BTreeMap::new() });
+        self.epochs.unstarted.insert(epoch, blocks);
         // Blocks that are agreed already may be above the tip of new members whose nodes lag.
         let last = tip.max(self.agreed_height()) + blocks;
         self.epochs.set_last_grace_height(epoch, last);
@@ -57,15 +67,32 @@ impl State {
         let mut tips: Vec<Height> = windows.tips.values().copied().collect();
         tips.sort_unstable();
         if let Some(&tip) = tips.iter().nth_back(committee.max_faulty()) {
-            let last_grace_height = tip + windows.blocks;
             for epoch in (windows.oldest.0..self.active_epoch().0).map(Epoch) {
-                if self.activated(epoch).last_grace_height < Some(last_grace_height) {
-                    self.epochs.set_last_grace_height(epoch, last_grace_height);
-                    self.emit(Event::GraceExtended { epoch, last_grace_height });
-                }
+                self.extend_grace_window(epoch, tip + windows.blocks);
             }
         }
         self.epochs.extensible = Some(windows);
+    }
+
+    /// Runs before the block's outputs are classified. Unless the block is later than an activation, it uses up none of that window.
+    pub(crate) fn start_grace_windows(&mut self, block: &Summary) {
+        // On regtest nobody mines against us, and a block may come only on request, so a window cannot wait for hours.
+        let ahead_s = if self.network == Network::Regtest { 0 } else { MAX_STAMP_AHEAD_S };
+        for (epoch, blocks) in self.epochs.unstarted.clone() {
+            let activated_s = self.activated(epoch + 1).activated_time.0 / 1_000;
+            if u64::from(block.time_s) >= activated_s + ahead_s {
+                self.epochs.unstarted.remove(&epoch);
+            } else {
+                self.extend_grace_window(epoch, block.height + blocks);
+            }
+        }
+    }
+
+    fn extend_grace_window(&mut self, epoch: Epoch, last_grace_height: Height) {
+        if self.activated(epoch).last_grace_height < Some(last_grace_height) {
+            self.epochs.set_last_grace_height(epoch, last_grace_height);
+            self.emit(Event::GraceExtended { epoch, last_grace_height });
+        }
     }
 
     /// Runs once blocks have settled, and before any further tip is counted.

@@ -1,7 +1,7 @@
 """P3. A deposit inside the grace window is credited exactly once, after the depth; a later one is held."""
 
 from collections import defaultdict
-from itertools import zip_longest
+from itertools import takewhile, zip_longest
 
 CLAUSES = {
     "listed": "a gateway lists a deposit once, in order, with the fate that its height and memo give it",
@@ -24,7 +24,8 @@ def check(facts):
 
 
 def check_grace(facts, old, new):
-    """The activation announces a height. Only the members' first tips after it raise that, before it has been passed."""
+    """The activation announces a height. Only the members' first tips after it, and blocks that are stamped before it,
+    raise that, before it has been passed."""
     ceremony, start, blocks = facts.ceremony_of(new["epoch"]), new["activated_at"], facts.params.grace_blocks
     steps = [event for event in facts.happened("activated") if event["epoch"] == new["epoch"]]
     steps += [event for event in facts.happened("grace_extended") if event["epoch"] == old["epoch"]]
@@ -40,6 +41,10 @@ def check_grace(facts, old, new):
             if report.position == first.position and report.attests > first.attests:
                 first_tips[report.author, report.epochs] = report
     yield "grace", min(report.tip for report in first_tips.values()) + blocks <= heights[-1], old
+    early = early_blocks(facts, start)
+    for height, position in early:
+        due = [step["last_grace_height"] for step in steps if step["position"] <= position][-1]
+        yield "grace", height + blocks <= due, (old, height)
     for before, step in zip(heights, steps[1:]):
         active = facts.epoch_at(step["position"])
         committee = facts.committee(facts.ceremony_of(active["epoch"]))
@@ -48,12 +53,23 @@ def check_grace(facts, old, new):
         # The highest that more than n - t members have reached.
         backed = tips[: max(0, len(tips) - len(committee["members"]) + committee["threshold"])][-1:]
         settled = [event["height"] for event in facts.happened("block_settled") if event["position"] < step["position"]]
-        yield "grace", [step["last_grace_height"] - blocks] == backed and max(settled, default=0) <= before, step
+        tip = step["last_grace_height"] - blocks
+        yield "grace", ([tip] == backed or (tip, step["position"]) in early) and max(settled, default=0) <= before, step
     reads = [row["body"] for row in facts.reads("/v1/epochs") if row["body"]["position"] >= start]
     yield "grace", bool(reads), ("no gateway has shown this window", old)
     for read in reads:
         due = [step["last_grace_height"] for step in steps if step["position"] <= read["position"]][-1]
         yield "grace", read["items"][old["epoch"]]["last_grace_height"] == due, read
+
+
+def early_blocks(facts, start):
+    """The height and position of each block that settled from `start` on, up to the first that is stamped that late."""
+    stamps = {block: time for report in facts.entries["report"] for block, time in report.stamps.items()}
+    for height, row in enumerate(facts.rows["block"]):
+        stamps[height, facts.chain[height][0]] = int.from_bytes(bytes.fromhex(row["hex"][136:144]), "little")
+    settled = (event for event in facts.happened("block_settled") if event["position"] >= start)
+    early = takewhile(lambda event: stamps[event["height"], event["hash"]] < facts.log[start].time // 1000, settled)
+    return [(event["height"], event["position"]) for event in early]
 
 
 def check_lists(facts):

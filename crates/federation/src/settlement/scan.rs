@@ -91,6 +91,8 @@ pub struct Summary {
     pub hash: BlockHash,
     /// The hash of the block before it.
     pub parent: BlockHash,
+    /// The timestamp in its header, in Unix seconds.
+    pub time_s: u32,
     /// The digests of its chunks, in order. A block with nothing for us has none.
     pub chunks: Vec<Digest>,
 }
@@ -104,10 +106,8 @@ pub fn scan(block: &Block, height: Height, watched: impl Iterator<Item = Key>) -
         .map(|outputs| Chunk { height, outputs: outputs.to_vec() })
         .collect();
     let digests = chunks.iter().map(Chunk::digest).collect();
-    (
-        Summary { height, hash: block.block_hash(), parent: block.header.prev_blockhash, chunks: digests },
-        chunks,
-    )
+    let (hash, parent, time_s) = (block.block_hash(), block.header.prev_blockhash, block.header.time);
+    (Summary { height, hash, parent, time_s, chunks: digests }, chunks)
 }
 
 fn scan_transaction(tx: &Transaction, keys: &BTreeMap<Key, KeyId>) -> Vec<Output> {

@@ -24,7 +24,13 @@ fn statements_are_encoded_as_documented() {
     let memo = Some(Memo::Account(Key([0xbb; 32])));
     let output = Output { outpoint, amount: sats(1_000), key: KeyId(1), memo, coinbase: false };
     let hash = BlockHash::from_byte_array([0xcc; 32]);
-    let blocks = vec![Summary { height: Height(9), hash, parent: hash, chunks: vec![Digest([0xdd; 32])] }];
+    let blocks = vec![Summary {
+        height: Height(9),
+        hash,
+        parent: hash,
+        time_s: 300,
+        chunks: vec![Digest([0xdd; 32])],
+    }];
     let report = Report {
         position: Position(5),
         observation,
@@ -52,7 +58,7 @@ fn statements_are_encoded_as_documented() {
         (
             Statement::Report(report),
             format!(
-                "06 05 8001 02 06 01 07 01 09 20{cc} 20{cc} 01{dd} 00 03 bbbbbbbb 01 04 01 01{} 01 07",
+                "06 05 8001 02 06 01 07 01 09 20{cc} 20{cc} ac02 01{dd} 00 03 bbbbbbbb 01 04 01 01{} 01 07",
                 run("ee", 16)
             ),
         ),

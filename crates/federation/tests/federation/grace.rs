@@ -2,7 +2,7 @@
 
 use bitcoin::OutPoint;
 use federation::{
-    Epoch, Event, Height, MemberIndex, Params, Statement,
+    Epoch, Event, Genesis, Height, MemberIndex, Params, State, Statement,
     epochs::EpochState,
     settlement::{Memo, Observation, Report},
 };
@@ -156,13 +156,95 @@ fn the_next_activation_extends_a_window_only_if_that_has_not_had_its_tips() {
 
 /// Three of four nodes answer at once after the activation, but with the tip from before the outage.
 #[test]
-#[should_panic(expected = "it was mined before the activation, and is held as late")]
-fn known_bug_09_the_window_starts_at_the_activation_even_if_nearly_all_nodes_lag() {
+fn the_window_starts_at_the_activation_even_if_nearly_all_nodes_lag() {
     let mut world = proven_before_an_outage(World::small());
     let stale = Height(world.tip().0 - OUTAGE);
     let paid = mine_a_deposit(&mut world);
+    // Blocks are stamped in whole seconds.
+    world.wait(1_000);
     activate(&mut world);
     (0..3).for_each(|member| say_tip(&mut world, member, stale));
     world.settle();
     assert!(is_credited(&world, paid), "it was mined before the activation, and is held as late");
+}
+
+/// Every node gives the tip from before the outage. Gives the true one.
+fn activate_while_all_nodes_lag(world: &mut World, stale: Height) -> Height {
+    activate(world);
+    (0..4).for_each(|member| say_tip(world, member, stale));
+    world.tip()
+}
+
+#[test]
+fn a_window_has_its_exact_length_although_all_nodes_lag() {
+    for grace_blocks in [0, 1, GRACE] {
+        let params = Params { grace_blocks, confirmation_depth: 1, ..Params::default() };
+        let mut world = proven_before_an_outage(World::funded(params, &[150_000; 40]));
+        let stale = Height(world.tip().0 - OUTAGE);
+        world.wait(1_000);
+        let tip = activate_while_all_nodes_lag(&mut world, stale);
+        // The nodes catch up a block at a time, so the window's end settles again and again.
+        for height in stale.0 + 1..=tip.0 {
+            let mut report = world.honest_report();
+            report.observation.tip = Height(height);
+            report.blocks.retain(|block| block.height.0 <= height);
+            (0..4).for_each(|member| world.say(member, Statement::Report(report.clone())));
+            world.step();
+            assert_eq!(world.state.settled_height(), Height(height));
+            assert_eq!(world.state.epoch_state(world.state.epoch(Epoch(0)).unwrap()), EpochState::Grace);
+        }
+        let paid: Vec<_> = (0..=grace_blocks).map(|_| mine_a_deposit(&mut world)).collect();
+        world.settle();
+        let credited = paid.iter().take_while(|paid| is_credited(&world, **paid)).count();
+        assert_eq!((credited as u64, last(&world, 0)), (grace_blocks, tip + grace_blocks));
+    }
+}
+
+#[test]
+fn a_second_activation_does_not_close_a_window_that_lagging_nodes_have_kept_from_starting() {
+    let mut world = proven_before_an_outage(World::small());
+    let stale = Height(world.tip().0 - OUTAGE);
+    let paid = mine_a_deposit(&mut world);
+    world.wait(1_000);
+    let tip = activate_while_all_nodes_lag(&mut world, stale);
+    let hidden = world.chain.split_off(stale.0 as usize);
+    world.rotate(0..4);
+    world.report();
+    world.chain.extend(hidden);
+    world.settle();
+    world.settle();
+    assert!(is_credited(&world, paid) && last(&world, 0) == tip + GRACE);
+}
+
+/// Mines a block that is stamped this many seconds after the log's time.
+fn mine_stamped(world: &mut World, ahead_s: i64) {
+    world.mine();
+    let header = &mut world.chain.last_mut().unwrap().header;
+    header.time = (i64::from(header.time) + ahead_s) as u32;
+}
+
+#[test]
+fn on_bitcoin_miners_cannot_shorten_a_window_or_keep_it_open_with_false_timestamps() {
+    const HOUR: i64 = 3_600;
+    let params = Params { grace_blocks: GRACE, ..Params::recommended(&[]).unwrap() };
+    let mut world = World::at_genesis(params, 0);
+    let mut charter = Genesis::parse(&world.genesis).unwrap().charter;
+    charter.network = bitcoin::Network::Bitcoin;
+    world.state = State::new(&Genesis::parse(&charter.to_toml()).unwrap(), Default::default());
+    world.step_by(0);
+    world.finish_ceremony();
+    let stale = world.tip();
+    world.rotate(0..4);
+    // These were mined before the activation, and stamped as far ahead as Bitcoin allows.
+    (0..OUTAGE).for_each(|_| mine_stamped(&mut world, 2 * HOUR));
+    (0..4).for_each(|member| say_tip(&mut world, member, stale));
+    let tip = world.tip();
+    // Hours later, one miner tells the time, and all the others backdate their blocks.
+    mine_stamped(&mut world, 3 * HOUR);
+    for _ in 0..OUTAGE {
+        mine_stamped(&mut world, -HOUR);
+        world.report();
+    }
+    assert_eq!(last(&world, 0), tip + GRACE);
+    assert_ne!(world.state.epoch_state(world.state.epoch(Epoch(0)).unwrap()), EpochState::Grace);
 }

@@ -285,7 +285,7 @@ impl World {
             version: block::Version::TWO,
             prev_blockhash: self.chain.last().map_or(BlockHash::all_zeros(), Block::block_hash),
             merkle_root: TxMerkleNode::all_zeros(),
-            time: 0,
+            time: (self.now.0 / 1_000) as u32,
             bits: CompactTarget::default(),
             nonce: self.rng.r#gen(),
         };

@@ -48,7 +48,8 @@ impl Branch {
         };
         let chunk = Chunk { height: Height(1), outputs: (0..200).map(coin).collect() };
         let (hash, parent) = (BlockHash::from_byte_array([1; 32]), BlockHash::all_zeros());
-        let blocks = vec![Summary { height: Height(1), hash, parent, chunks: vec![chunk.digest()] }];
+        let blocks =
+            vec![Summary { height: Height(1), hash, parent, time_s: 0, chunks: vec![chunk.digest()] }];
         branch.say(site, vec![Statement::Report(Report { blocks, ..report(branch.state()) })]);
         branch.say(site, vec![Statement::Chunk(chunk)]);
         branch

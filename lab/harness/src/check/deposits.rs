@@ -10,7 +10,7 @@ use federation::{
 };
 
 use super::{amendments::Terms, keys::Activation};
-use crate::History;
+use crate::{History, history::LogBlock};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fate {
@@ -169,12 +169,15 @@ fn lowest_proven_tip(history: &History, activated: Position) -> Height {
     proofs.min().map_or(Height(0), |(_, tip)| tip)
 }
 
-/// A window is extended only as far as more than n − t members have seen the ledger since the activation. And nothing
-/// settles above it until t members have said where the ledger then was, or with less room than all of them would leave.
+/// A window is extended only as far as more than n − t members have seen the ledger since the activation, or as it
+/// settles a block that is stamped before the activation. And nothing settles above it until t members have said where the
+/// ledger then was, or with less room than all of them would leave.
 fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation], found: &mut Vec<String>) {
     // The lowest and the highest tip of each member, and the newest window's length and last height.
     let mut tips = BTreeMap::<Key, (Height, Height)>::new();
     let (mut epochs, mut longest, mut window) = (0_usize, 0, None);
+    // For each epoch, when it was activated and `grace_blocks` then.
+    let mut starts = Vec::new();
     let committee_of = |epochs: usize| activations.get(epochs.checked_sub(1)?)?.committee;
     for block in &history.log {
         for event in &block.events {
@@ -182,6 +185,7 @@ fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation]
                 let blocks = terms.at(block.position).grace_blocks;
                 (epochs, longest) = (epochs + 1, blocks.max(longest));
                 window = last_grace_height.map(|last| (blocks, last));
+                starts.push((block.time_us, blocks));
                 tips.clear();
             }
         }
@@ -200,7 +204,11 @@ fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation]
                 (&Event::GraceExtended { epoch, last_grace_height }, Some((_, last))) => {
                     let backers =
                         tips.values().filter(|(_, highest)| *highest + longest >= last_grace_height);
-                    if backers.count() <= committee.max_faulty() {
+                    let is_by_stamp = starts.get(epoch.0 as usize + 1).is_some_and(|&(time_us, blocks)| {
+                        let height = Height(last_grace_height.0.saturating_sub(blocks));
+                        settled_stamp_us(history, block, height).is_some_and(|stamp| stamp < time_us)
+                    });
+                    if backers.count() <= committee.max_faulty() && !is_by_stamp {
                         found.push(format!(
                             "the grace window of epoch {epoch} is extended on too few members' word"
                         ));
@@ -222,6 +230,23 @@ fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation]
             }
         }
     }
+}
+
+/// The timestamp of the ledger's block at `height`, if this block of the log settles it. Members' votes give that of
+/// a block that has left the chain.
+fn settled_stamp_us(history: &History, block: &LogBlock, height: Height) -> Option<u64> {
+    let hash = block.events.iter().find_map(|event| match event {
+        Event::BlockSettled { height: settled, hash } if *settled == height => Some(*hash),
+        _ => None,
+    })?;
+    let mined = history.chain.get(height.0 as usize).filter(|mined| mined.block_hash() == hash);
+    let mut votes =
+        history.log.iter().flat_map(|block| &block.entries).flat_map(|entry| match entry.body() {
+            Body::Statement(Statement::Report(report)) => &report.blocks[..],
+            _ => &[],
+        });
+    let voted = || votes.find(|vote| vote.hash == hash).map(|vote| vote.time_s);
+    Some(u64::from(mined.map(|mined| mined.header.time).or_else(voted)?) * 1_000_000)
 }
 
 fn check_depth(history: &History, found: &mut Vec<String>) {
