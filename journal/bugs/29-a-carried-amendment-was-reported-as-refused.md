@@ -1,6 +1,6 @@
-# 29. A carried amendment was reported as refused, and an eviction is not shown
+# 29. A carried amendment was reported as refused, and an eviction was not shown
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** A test of the audit failed now and then with "the entry can no longer have any effect", for a motion that had been carried. `custody pause` would have given the same error for a vote that had been counted.
 Apart from that, three simulator seeds (1003843, 1003908 and 1002576) had an evicted payout that was not shown as evicted.
@@ -17,12 +17,10 @@ Both fail without the fix, with the error that first showed the bug.
 
 **What failed.** The trial gave a plain refusal after its wait, which is still a wrong answer.
 
-**The eviction.** Two of the three seeds were the judge's fault ([bug 49](49-tests-that-fail-by-their-own-fault.md)). In 1002576 the eviction was shown, and then taken back for a quarter of a second at an activation.
-A report cannot say "I have not looked yet". A signer that is new or has just started lists nothing as stuck, and `Tracker::sighting` gives `Pooled` for a flight that it has not looked for. Once most of the active committee's
-last reports are of that kind, the tally forgets the eviction. The fix that is left to try: until it has looked for itself, a signer repeats what the state says of a flight, or the tally leaves its report out.
-Repeating is the smaller change, but lets an eviction outlast its truth for as long as most members cannot look.
+**The eviction.** Two of the three seeds were the judge's fault ([bug 49](49-tests-that-fail-by-their-own-fault.md)). In 1002576 the eviction was taken back for a quarter of a second at an activation.
+A signer that was new or had just started reported as pooled whatever it had not looked for, and most such reports made the tally forget the eviction.
+Now a member that cannot tell repeats the tally: all of it while it has blocks to read, and a flight's part until it has looked in its mempool (`Sighting::Unknown`).
+An eviction can therefore outlast its truth while most members cannot look. Leaving their reports out of the tally would do the same, and need a new format.
+`an_eviction_stays_shown_when_members_restart` and `…_when_a_new_committee_takes_over` were the expected failures. `an_eviction_that_restarted_members_have_repeated_ends_when_the_payout_is_back` is new.
 
-**Review.** We read the writer for a refusal that overtakes either volume's answer, also across two amendments, and found none. Its two tests passed twice on two busy cores. This did not cover the eviction.
-
-**Still open.** When most signers restart or a new committee takes over, an evicted payout is shown as merely broadcast until they have looked in their mempools:
-`known_bug_29_an_eviction_stays_shown_when_members_restart`, `known_bug_29_an_eviction_stays_shown_when_a_new_committee_takes_over`. Their control is `an_eviction_stays_shown_while_nothing_changes`.
+**Review.** We read the writer for a refusal that overtakes either volume's answer, also across two amendments, and found none. This did not cover the eviction.

@@ -15,8 +15,10 @@ pub const MAX_BLOCKS_TO_MINE: u64 = 3;
 pub enum Sighting {
     /// In a block.
     Mined,
-    /// In no block, and in the mempool as far as the member knows.
+    /// In no block, and in the mempool.
     Pooled,
+    /// In no block, and the member has yet to look in the mempool. It repeats what most members have said.
+    Unknown,
     /// In neither.
     Missing,
     /// It is a child that the node has never had, and whose signatures the member lacks.
@@ -35,7 +37,11 @@ impl State {
                 continue;
             }
             let (sighting, blocks) = (sight(flight), seen.tip.since(planned.planned_tip));
-            let missing = matches!(sighting, Sighting::Missing | Sighting::Unsigned);
+            let missing = match sighting {
+                Sighting::Missing | Sighting::Unsigned => true,
+                Sighting::Mined | Sighting::Pooled => false,
+                Sighting::Unknown => self.settlement.stuck.get(&planned.number) == Some(&true),
+            };
             let is_in_trouble = (is_underpaid && (missing || blocks > 0))
                 || (is_payout && (blocks > MAX_BLOCKS_TO_MINE || missing && planned.number < self.relayed()));
             // A child shares its parent's fate until that is mined.
@@ -66,6 +72,12 @@ impl State {
         let mut stuck: Vec<Stuck> = listed.into_iter().take(MAX_STUCK).map(|(_, stuck)| stuck).collect();
         stuck.sort_by_key(|stuck| stuck.number);
         stuck
+    }
+
+    /// What a member reports as stuck while it cannot tell what is mined: what most members have said.
+    pub fn stuck_as_tallied(&self) -> Vec<Stuck> {
+        let stuck = self.stuck().map(|(flight, missing)| Stuck { number: flight.planned.number, missing });
+        stuck.take(MAX_STUCK).collect()
     }
 
     /// The flights that most members report as stuck, each with whether most miss it in their mempools.

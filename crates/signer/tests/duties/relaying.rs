@@ -96,7 +96,7 @@ fn an_evicted_payout_holds_back_no_later_one_even_after_everyone_restarts() {
 }
 
 /// A payout is out of the mempool for good, and most members have said so. Then `upset` comes.
-fn an_evicted_payout_stays_shown_as_evicted(upset: impl FnOnce(&mut World)) {
+fn an_evicted_payout_stays_shown_as_evicted(upset: impl FnOnce(&mut World)) -> World {
     let mut world = World::funded(4, 8, 400);
     world.mining = false;
     world.withdraw(1_000);
@@ -114,6 +114,7 @@ fn an_evicted_payout_stays_shown_as_evicted(upset: impl FnOnce(&mut World)) {
         assert!(world.ledger.mempool().get(payout.txid).is_none(), "the payout was not to get back in");
         assert!(is_shown(&world), "an evicted payout is shown as broadcast");
     }
+    world
 }
 
 #[test]
@@ -122,15 +123,24 @@ fn an_eviction_stays_shown_while_nothing_changes() {
 }
 
 #[test]
-#[should_panic(expected = "an evicted payout is shown as broadcast")]
-fn known_bug_29_an_eviction_stays_shown_when_members_restart() {
+fn an_eviction_stays_shown_when_members_restart() {
     an_evicted_payout_stays_shown_as_evicted(|world| (0..4).for_each(|node| world.net.restart(node)));
 }
 
 #[test]
-#[should_panic(expected = "an evicted payout is shown as broadcast")]
-fn known_bug_29_an_eviction_stays_shown_when_a_new_committee_takes_over() {
+fn an_eviction_stays_shown_when_a_new_committee_takes_over() {
     an_evicted_payout_stays_shown_as_evicted(|world| world.start_rotation(4..8));
+}
+
+#[test]
+fn an_eviction_that_restarted_members_have_repeated_ends_when_the_payout_is_back() {
+    let restart = |world: &mut World| (0..4).for_each(|node| world.net.restart(node));
+    let mut world = an_evicted_payout_stays_shown_as_evicted(restart);
+    world.fee_floor = None;
+    world.run_until("the payout", is_all_there);
+    restart(&mut world);
+    let is_over = |world: &World| !world.state.vault().flights().any(|flight| world.state.is_evicted(flight));
+    assert!(world.run_until("the eviction to end", is_over) < ms(3_000));
 }
 
 fn most_submissions(world: &World) -> usize {
