@@ -103,6 +103,16 @@ impl Client {
         }
     }
 
+    /// A transaction in the mempool, for which Core needs no index. Otherwise the error is [`crate::code::NOT_FOUND`].
+    pub async fn get_raw_transaction(&self, txid: Txid) -> Result<Transaction, Error> {
+        let transaction: Transaction =
+            decode(&self.call::<String>("getrawtransaction", json!([txid])).await?)?;
+        if transaction.compute_txid() != txid {
+            return Err(Error::malformed("it holds another transaction"));
+        }
+        Ok(transaction)
+    }
+
     /// The mempool's size and fee floor.
     pub async fn get_mempool_info(&self) -> Result<MempoolInfo, Error> {
         self.call("getmempoolinfo", json!([])).await

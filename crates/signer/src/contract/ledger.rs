@@ -21,6 +21,8 @@ pub enum Question {
     Mempool(Vec<Txid>),
     /// Submits a transaction, alone or in a package with its `child`. The answer is about the one with this `number`.
     Submit { number: PlanNumber, transaction: Transaction, child: Option<Transaction> },
+    /// Takes a transaction from the mempool and submits it, so that the node announces it again. Its answer is `Submit`.
+    Announce { number: PlanNumber, txid: Txid },
 }
 
 /// The answer to the [`Question`] of the same name.

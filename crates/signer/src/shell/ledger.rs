@@ -39,6 +39,9 @@ pub(super) async fn ask(client: &Client, question: Question) -> Answer {
         Question::Submit { number, transaction, child } => {
             Answer::Submit(number, submit(&client.with_timeout(SUBMIT_TIMEOUT), transaction, child).await)
         }
+        Question::Announce { number, txid } => {
+            Answer::Submit(number, announce(&client.with_timeout(SUBMIT_TIMEOUT), txid).await)
+        }
     }
 }
 
@@ -77,6 +80,10 @@ async fn mempool(client: &Client, txids: &[Txid]) -> Result<(Vec<bool>, Height),
         answer => answer.map(|_| true),
     };
     Ok((answers.into_iter().map(is_pooled).collect::<Result<_, _>>()?, Height(tip)))
+}
+
+async fn announce(client: &Client, txid: Txid) -> Result<(), Error> {
+    submit(client, client.get_raw_transaction(txid).await?, None).await
 }
 
 async fn submit(client: &Client, transaction: Transaction, child: Option<Transaction>) -> Result<(), Error> {

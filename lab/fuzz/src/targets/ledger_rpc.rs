@@ -47,7 +47,7 @@ impl Ledger {
             "getrawmempool": [true], "getmempoolentry": [txid], "getmempoolinfo": [], "estimatesmartfee": [2],
             "generatetoaddress": [1, address], "generateblock": [address, [spend], false],
             "invalidateblock": [hash], "reconsiderblock": [hash], "sim_pay": [outputs, false], "sim_mining": [0],
-            "sim_evict": [[txid]], "sim_fee_market": [5, 0.0], "sim_submissions": [0, 10],
+            "sim_evict": [[txid]], "sim_fee_market": [5, 0.0], "sim_submissions": [0, 10], "getrawtransaction": [txid],
         });
         let example =
             |(method, params)| json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });

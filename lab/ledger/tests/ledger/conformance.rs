@@ -115,6 +115,7 @@ impl Node {
         assert_eq!(rpc.send_raw_transaction(&tx).await, Ok(txid));
         assert_eq!(dry_run().await.reject_reason.unwrap(), "txn-already-in-mempool");
         assert_eq!(rpc.get_raw_mempool().await, Ok(vec![txid]));
+        assert_eq!(rpc.get_raw_transaction(txid).await, Ok(tx.clone()));
         let (entry, info) =
             (rpc.get_mempool_entry(txid).await.unwrap().unwrap(), rpc.get_mempool_info().await.unwrap());
         assert_eq!((entry.vsize, entry.fees.base.to_sat(), info.size, info.bytes), (111, 1_234, 1, 111));
@@ -247,6 +248,7 @@ impl Node {
             ("getblock", json!([unknown, 0]), code::NOT_FOUND),
             ("invalidateblock", json!([unknown]), code::NOT_FOUND),
             ("getmempoolentry", json!([unknown]), code::NOT_FOUND),
+            ("getrawtransaction", json!([unknown]), code::NOT_FOUND),
             ("sendrawtransaction", json!(["00"]), code::DESERIALIZATION),
             ("submitpackage", json!([[]]), code::INVALID_PARAMETER),
             ("estimatesmartfee", json!([0]), code::INVALID_PARAMETER),

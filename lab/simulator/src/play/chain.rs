@@ -118,12 +118,21 @@ impl World {
                 let is_pooled = |txid| stale.is_none() && chain.ledger.mempool().get(txid).is_some();
                 Answer::Mempool(Ok((txids.into_iter().map(is_pooled).collect(), tip.height)))
             }
-            Question::Submit { number, .. } if is_cut || stale.is_some() => {
+            Question::Submit { number, .. } | Question::Announce { number, .. }
+                if is_cut || stale.is_some() =>
+            {
                 Answer::Submit(number, Err(refusal(code::VERIFY)))
             }
             Question::Submit { number, transaction, child } => {
                 let verdict =
                     chain.submit(&name(member), [transaction].into_iter().chain(child).collect(), now_us);
+                self.record_verdicts();
+                Answer::Submit(number, verdict)
+            }
+            Question::Announce { number, txid } => {
+                let pooled = chain.ledger.mempool().get(txid).map(|entry| Transaction::clone(&entry.tx));
+                let pooled = pooled.ok_or(refusal(code::NOT_FOUND));
+                let verdict = pooled.and_then(|it| chain.submit(&name(member), vec![it], now_us));
                 self.record_verdicts();
                 Answer::Submit(number, verdict)
             }

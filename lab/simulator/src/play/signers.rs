@@ -282,6 +282,7 @@ fn question_bytes(question: &Question) -> usize {
         Question::Submit { transaction, child, .. } => {
             child.iter().chain([transaction]).map(|it| it.total_size()).sum()
         }
+        Question::Announce { .. } => 32,
         Question::Mempool(txids) => 32 * txids.len(),
         Question::Tip { .. } | Question::Block { .. } => 0,
     }

@@ -1,8 +1,10 @@
 //! Reading the mempool.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use bitcoin::Txid;
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::{Transaction, Txid};
 use chain::code;
 use serde_json::{Value, json};
 
@@ -26,6 +28,14 @@ pub fn entry(node: &Node, params: Params) -> Answer {
     let txid = params.hash("txid")?;
     node.with(|ledger| describe(ledger.mempool(), txid))
         .ok_or_else(|| error(code::NOT_FOUND, "Transaction not in mempool"))
+}
+
+/// Like Core without its index of transactions, this finds only what is in the mempool.
+pub fn transaction(node: &Node, params: Params) -> Answer {
+    let txid = params.hash("txid")?;
+    let tx = node.with(|ledger| ledger.mempool().get(txid).map(|entry| Arc::clone(&entry.tx)));
+    let tx = tx.ok_or_else(|| error(code::NOT_FOUND, "No such mempool transaction"))?;
+    Ok(block_if_long(tx.size as usize, || serialize_hex::<Transaction>(&tx).into()))
 }
 
 fn describe(mempool: &Mempool, txid: Txid) -> Option<Value> {

@@ -52,6 +52,7 @@ pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -
 
         "getrawmempool" => mempool::list(node, takes(&["verbose"])?),
         "getmempoolentry" => mempool::entry(node, takes(&["txid"])?),
+        "getrawtransaction" => mempool::transaction(node, takes(&["txid"])?),
         "getmempoolinfo" => takes(&[]).map(|_| mempool::info(node)),
         "estimatesmartfee" => mempool::estimate(node, takes(&["conf_target", "estimate_mode"])?),
 
