@@ -73,7 +73,7 @@ pub enum HoldReason {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Exclusion {
-    /// It had not dealt by the deadline, or by the time that the key was made without it.
+    /// It had not dealt within `phase_deadline_ms`, and the ceremony was still waiting for dealers then.
     Silent,
     /// Its first dealing was malformed, or lacked a valid proof.
     InvalidDealing,

@@ -4,11 +4,12 @@ import keygen
 from bitcoin import segwit_address, tagged, verifies
 
 from .rules import leb128
+from .transactions import uptimes
 
 CLAUSES = {
     "certified": "a block of the exported log extends the one before, under a quorum's certificate",
     "approved": "a rotation had the votes of a threshold of the active custodians before it started",
-    "dealers": "a counted dealer's first dealing is valid, one that all confirmed is counted, and no timely one is blamed",
+    "dealers": "a counted dealer's first dealing is valid, one that all confirmed is counted, and only a late one is blamed",
     "served": "each member confirmed its share from each counted dealer, or has it in a valid escrow",
     "bound": "the basis of each vote, dealing, escrow, verdict and proof names this log, and what its author checked",
     "derived": "our replay of the dealings gives the published key, address and verification shares",
@@ -65,13 +66,16 @@ def check_epoch(facts, epoch):
     valid = {index for index in first if keygen.is_valid(first[index], index, context, threshold, len(names))}
     counted = {index for index, name in enumerate(names) if name in ceremony["counted"]}
     blamed = {excluded["member"] for excluded in ceremony["excluded"]}
+    # One that has not dealt is blamed only if its time was up when the dealers were fixed. A founding never goes on sooner.
+    uptime, patience = uptimes(facts), facts.params_at(closed).phase_deadline_ms
+    is_overdue = not epoch["epoch"] or uptime[closed] - uptime[ceremony["started_at"]] >= patience
     escrows = {index: entry.escrow for index, entry in reversed(said("escrow", closed))}
     keys = tuple(bytes.fromhex(member["encryption"]) for member in committee["members"])
     for index, name in enumerate(names):
         confirmed = {member for member, verdict in said("verdict", closed) if verdict.good_shares >> index & 1}
         unconfirmed = sum(1 << member for member in range(len(names)) if member not in confirmed)
         # Nobody lies here, so no complaint can be true.
-        is_fair = (index in valid) == (name not in blamed)
+        is_fair = (name in blamed) == (index not in valid if index in first else is_overdue)
         is_right = index in valid if index in counted else unconfirmed != 0
         yield "dealers", is_fair and is_right and len(counted) >= threshold, (number, name)
         if index in counted & valid:

@@ -70,7 +70,10 @@ async fn hand_over(coins: u64, lies: &[&[&str]]) -> Result<(Ceremony, History)> 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ceremony_with_21_silent_dealers_activates_within_three_deadlines() -> Result<()> {
     let (ceremony, _) = hand_over(2_000, &[&["silent"]]).await?;
-    assert_eq!(ceremony.excluded.into_values().collect::<Vec<_>>(), vec![Exclusion::Silent; LIARS]);
+    assert!(ceremony.dealings.keys().all(|dealer| usize::from(*dealer) >= LIARS));
+    // They are listed only if the ceremony was still waiting when their time was up. The history checker judges that.
+    let excluded: Vec<_> = ceremony.excluded.into_values().collect();
+    assert!(excluded.is_empty() || excluded == vec![Exclusion::Silent; LIARS], "{excluded:?}");
     Ok(())
 }
 
@@ -89,7 +92,7 @@ async fn a_ceremony_with_21_lying_dealers_activates_within_three_deadlines() -> 
         &["silent"],
     ];
     let (ceremony, _) = hand_over(2_000, &lies).await?;
-    for reason in [Exclusion::Silent, Exclusion::InvalidDealing, Exclusion::BadShare] {
+    for reason in [Exclusion::InvalidDealing, Exclusion::BadShare] {
         assert!(ceremony.excluded.values().any(|it| *it == reason), "nobody is excluded for {reason:?}");
     }
     assert_ne!(ceremony.false_complainers, BTreeSet::new());

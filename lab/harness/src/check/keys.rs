@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use federation::{
     Body, CeremonyId, Committee, Digest, Epoch, Event, Key, MemberIndex, MemberSet, Position, Statement,
+    ceremony::Exclusion,
     governance::{Action, Motion},
 };
 use threshold::{
@@ -12,6 +13,7 @@ use threshold::{
     tagged_hash,
 };
 
+use super::amendments::Terms;
 use crate::{History, history::LogBlock};
 
 /// What the events claim of a ceremony that made a key.
@@ -79,7 +81,7 @@ pub(super) fn activations(history: &History) -> Vec<Activation<'_>> {
     all
 }
 
-pub(super) fn check(history: &History, activations: &[Activation]) -> Vec<String> {
+pub(super) fn check(history: &History, terms: &Terms, activations: &[Activation]) -> Vec<String> {
     let check_one = |(index, activation): (usize, &Activation)| {
         let committee = activation.committee.ok_or("no motion proposed its committee")?;
         require(activation.epoch == Epoch(index as u64), "it is out of order")?;
@@ -91,7 +93,36 @@ pub(super) fn check(history: &History, activations: &[Activation]) -> Vec<String
     let failures =
         activations.iter().enumerate().filter_map(|one| Some((one.1.epoch, check_one(one).err()?)));
     let failures = failures.map(|(epoch, problem)| format!("epoch {epoch} was activated, but {problem}"));
-    failures.chain(false_blame(history)).collect()
+    failures.chain(false_blame(history)).chain(false_silence(history, terms)).collect()
+}
+
+/// A rotation lists a dealer as silent only once its time is up, and by then lists all who have not dealt.
+fn false_silence(history: &History, terms: &Terms) -> Vec<String> {
+    let (proposals, mut found) = (proposals(history), Vec::new());
+    let (mut unheard, mut began) = (BTreeSet::new(), None);
+    for (block, event) in history.events() {
+        let is_up =
+            began.map(|began| block.uptime.since(began) >= terms.at(block.position).phase_deadline_ms);
+        match event {
+            Event::MotionCarried { motion } => {
+                if let Some(next) = proposals.get(motion).and_then(|it| it.action.committee()) {
+                    unheard = next.members.iter().map(|card| &card.name).collect();
+                }
+            }
+            Event::CeremonyStarted { epoch, .. } if epoch.0 > 0 => began = Some(block.uptime),
+            Event::DealerExcluded { member, reason: Exclusion::Silent, .. } if is_up == Some(false) => {
+                found.push(format!("{member} is listed as silent before its time was up"))
+            }
+            Event::Dealt { member, .. } | Event::DealerExcluded { member, .. } => {
+                unheard.remove(member);
+            }
+            Event::ProvingOpened { .. } if is_up == Some(true) && !unheard.is_empty() => {
+                found.push(format!("{unheard:?} did not deal in time, and are not listed as silent"))
+            }
+            _ => {}
+        }
+    }
+    found
 }
 
 /// Operators remove whoever an abort names, so those must be too many for the ceremony to have done without.

@@ -61,7 +61,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     let (terms, false_amendments) = amendments::follow(history, &ceremonies);
     let parts = [
         (Promise::P1, coins::check(history, &ledger)),
-        (Promise::P2, [keys::check(history, &ceremonies), false_amendments].concat()),
+        (Promise::P2, [keys::check(history, &terms, &ceremonies), false_amendments].concat()),
         (
             Promise::P3,
             [deposits::check(history, &terms, &ceremonies), prices::check_deposits(history, &terms)].concat(),
