@@ -224,5 +224,5 @@ two aborts above name nobody, and the first lists the absent as absent (`f1e6118
 
 ## Does it still stand?
 
-Yes. Any n − `min_ready` + 1 members can abort a ceremony, which is what `min_ready` asks for. They are named, and custodians can set it to
+Yes. Any n − `min_ready` + 1 members can abort a ceremony, which is what `min_ready` asks for. They are named, and since [bug 36](bugs/36-fewer-than-a-third-abort-a-ceremony.md) it defaults to
 t. A member that never confirms its shares keeps that ceremony's escrows in every snapshot.

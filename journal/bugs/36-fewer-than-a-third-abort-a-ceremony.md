@@ -1,17 +1,18 @@
-# 36. Fewer than a third can abort a ceremony
+# 36. Fewer than a third could abort a ceremony
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** Members that do everything but prove their shares abort a ceremony: 1 of 4, 2 of 7, 4 of 16, or 16 of 64. Five liars of 16 beside one member that was away for 11 s also aborted one, and nobody was named. The old committee carries on, so no money is at risk.
+**How it showed.** Members that did everything but prove their shares aborted a ceremony: 1 of 4, 2 of 7, 4 of 16, or 16 of 64. Five liars of 16 beside one member that was away for 11 s also aborted one, and nobody was named. The old committee carried on, so no money was at risk.
 
-**Cause.** `Committee::new` puts the default `min_ready` a quarter of the way from the threshold to everyone, so that a key does not start life one failure from frozen. That many proofs are then needed.
+**Cause.** `Committee::new` put the default `min_ready` a quarter of the way from the threshold to everyone, so that a key would not start life one failure from frozen. That many proofs were then needed.
 
-**Fix.** Left to try: default `min_ready` to the threshold, since escrows give the absent their shares. A ceremony must still end within its bound, so liars and absentees that together exceed n − t may abort it, and no honest member may be blamed for that. Until then, a rotation can name `min_ready` itself.
+**Fix.** `min_ready` defaults to the threshold. Escrows give the absent their shares, so the key still outlasts n − t liars once they are back. No deadline has changed, so a ceremony ends within the bound of B13.
 
-**Tests.** The expected failure below, with a control that has no liars.
+Liars and absentees that together exceed n − t can still abort one. If it lacks only the key's signature, it names nobody. Otherwise it names just those whose dealings or proofs are bad or missing, and never a member that did its part in time. The log cannot tell a member that is away from one that withholds, and the runbook says so.
 
-**Cost.** None yet.
+**Tests.** `fewer_than_a_third_cannot_abort_a_ceremony` was the expected failure. `liars_and_absentees_abort_a_ceremony_only_beyond_a_third_and_nobody_else_is_named` checks the bound too, and `by_default_a_founding_does_without_one_of_four` is new. The greedy profile no longer lowers `min_ready` (X10).
+Tests that were staged for the old number now name it, and so do the simulator's stricter committees, so that every seed keeps its script. Chaos draws as many liars as before.
 
-**What failed.** A trial also let an unsigned ceremony wait for its absentee. That dropped the bound on a ceremony's length, and `a_founder_that_withholds_its_proof_causes_ever_fewer_attempts` then looped for ever. Four other tests assume today's default.
+**Cost.** A key can activate with only t shares proven, and has no margin until the others prove theirs. A phase stops waiting once t members have answered, so a slow member needs an escrow more often. Custodians who prefer the old rule pass `--min-ready`. A new devnet waits up to 10 s for the proofs that it used to need.
 
-**Still open.** With the default `min_ready`, fewer than a third of a proposed committee can abort its ceremony: 1 member of 4, or 16 of 64. The old committee carries on. `known_bug_36_fewer_than_a_third_cannot_abort_a_ceremony`.
+**What failed.** A trial also let an unsigned ceremony wait for its absentee. That dropped the bound on a ceremony's length.

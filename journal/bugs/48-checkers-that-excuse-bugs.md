@@ -25,7 +25,7 @@ The rest go with the fixes of their bugs.
 | X6: former replicas' keys can pass the past off as the present. A forged copy is no longer served | 47, which shows why no rule can prevent that |
 | X7: twelve blocks of patience, the cost of a pin, and low bids in a small vault | 10 and 15 |
 | X8: a flood on a gateway's link keeps it from catching up | 40 for what a stranger can make it hold, and 18 for its answers meanwhile. No rule can empty a full link |
-| X10: the greedy profile lowers `min_ready` | 36 |
+| X10: the greedy profile lowers `min_ready` | 36. It is gone |
 | X11: one more doubtful entry in each block | none, if a second reader confirms that it is the documented top-up from a leader's savings. It is then still wider than that top-up |
 | X12: only one profile of `lab/outside` judges the default patience | none. Three blocks is the stricter setting, but a pin's cost at the default is bug 10 |
 | X13: an oversized payout with flat fees may take three blocks | 15 |

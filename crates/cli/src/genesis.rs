@@ -46,7 +46,7 @@ enum Command {
         /// Members needed to sign [default: the least above two thirds].
         #[arg(long, value_name = "T")]
         threshold: Option<u16>,
-        /// Members that must prove their share before the key activates [default: a quarter of the way from T to all].
+        /// Members that must prove their share before the key activates [default: T].
         #[arg(long, value_name = "N")]
         min_ready: Option<u16>,
         /// The speed of the slowest node's link, in Mbit/s each way. The log's budget follows from it.

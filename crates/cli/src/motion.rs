@@ -160,7 +160,7 @@ struct NewCommittee {
     /// Members needed to sign [default: today's if the size stays, else the least above two thirds].
     #[arg(long, value_name = "T")]
     threshold: Option<u16>,
-    /// Members that must prove their share before the key activates.
+    /// Members that must prove their share before the key activates [default: the threshold].
     #[arg(long, value_name = "N")]
     min_ready: Option<u16>,
 }

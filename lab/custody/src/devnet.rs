@@ -76,7 +76,7 @@ enum Command {
         /// Members needed to sign [default: the least above two thirds].
         #[arg(long, value_name = "T")]
         threshold: Option<u16>,
-        /// Members that must prove their share [default: the threshold, and a quarter of the rest].
+        /// Members that must prove their share [default: the threshold].
         #[arg(long, value_name = "N")]
         min_ready: Option<u16>,
         /// The epoch that it follows, which must be the active one.

@@ -43,3 +43,8 @@ pub use recorder::{LogGrowth, Recorder};
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a thread panicked while holding the lock")
 }
+
+/// A quarter of the way from a committee's threshold to everyone: so many members leave a key some margin.
+pub fn with_margin(committee: &federation::Committee) -> u16 {
+    committee.threshold + committee.max_faulty().div_ceil(4) as u16
+}

@@ -83,8 +83,11 @@ impl World {
 #[test]
 fn liars_that_cheat_the_absent_and_then_fall_silent_cannot_freeze_the_key() {
     for (size, liars, min_ready) in [(16, 3, 13), (16, 5, 13), (25, 8, 19)] {
-        let (mut world, liars, away) =
-            (World::rotating_to(size.into()), seats(0..liars), seats(min_ready..size));
+        let (mut world, liars, away) = (
+            World::rotating_to_needing(size.into(), Some(min_ready)),
+            seats(0..liars),
+            seats(min_ready..size),
+        );
         world.set_up(away, false);
         world.deal_bad_shares(liars, away);
         world.finish_ceremony();
@@ -226,7 +229,7 @@ fn an_escrow_that_leaves_a_member_out_or_is_for_too_many_is_invalid() {
 /// The first `min_ready` to answer include five liars, which leaves eight good dealers of the eleven that it takes.
 #[test]
 fn liars_that_answer_first_shut_no_slow_dealer_out() {
-    let (mut world, slow) = (World::rotating_to(16), seats(13..16));
+    let (mut world, slow) = (World::rotating_to_needing(16, Some(13)), seats(13..16));
     world.set_up(slow, false);
     world.deal_bad_shares(seats(0..5), seats(5..6));
     world.play_until_escrow();
@@ -241,7 +244,7 @@ fn liars_that_answer_first_shut_no_slow_dealer_out() {
 
 #[test]
 fn a_slow_member_whose_proof_is_needed_has_all_the_time_that_it_would_have_had() {
-    let (mut world, slow) = (World::rotating_to(16), seats(13..16));
+    let (mut world, slow) = (World::rotating_to_needing(16, Some(13)), seats(13..16));
     world.set_up(slow, false);
     world.play_until_escrow();
     world.play_phase();

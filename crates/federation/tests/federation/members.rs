@@ -71,8 +71,16 @@ impl World {
     }
 
     pub fn rotation(&self, members: impl IntoIterator<Item = usize>) -> Action {
+        self.rotation_needing(members, None)
+    }
+
+    pub fn rotation_needing(
+        &self,
+        members: impl IntoIterator<Item = usize>,
+        min_ready: Option<u16>,
+    ) -> Action {
         let cards = members.into_iter().map(|index| self.members[index].card.clone()).collect();
-        let committee = Arc::new(Committee::new(cards, None, None));
+        let committee = Arc::new(Committee::new(cards, None, min_ready));
         Action::Rotate { parent: self.state.active().unwrap().epoch, committee }
     }
 
@@ -87,14 +95,19 @@ impl World {
         self.step();
     }
 
-    /// Members 0 to `size` are dealing. A member's seat is its index. At 16, t is 11 and `min_ready` 13.
+    /// Members 0 to `size` are dealing. A member's seat is its index. At 16, t is 11.
     pub fn rotating_to(size: usize) -> Self {
+        Self::rotating_to_needing(size, None)
+    }
+
+    /// The same with this `min_ready`.
+    pub fn rotating_to_needing(size: usize, min_ready: Option<u16>) -> Self {
         let mut world = Self::small();
         for index in world.members.len()..size {
             let member = Member::new(index, &mut world.rng);
             world.members.push(member);
         }
-        world.vote(world.rotation(0..size));
+        world.vote(world.rotation_needing(0..size, min_ready));
         world
     }
 

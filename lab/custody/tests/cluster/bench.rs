@@ -64,11 +64,11 @@ fn a_handover_with_an_absent_member_and_one_with_too_many() {
         let arguments = format!("bench handover {size} --warm-up 0 --absent 1 {plan}");
         run(Command::new(CUSTODY).args(arguments.split(' ')), code)
     };
-    let output = bench("--min-ready 3 --json", 0);
+    let output = bench("--json", 0);
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("paused s"));
-    assert!(String::from_utf8_lossy(&bench("--json", 2).stderr).contains("can spare only 0"));
+    assert!(String::from_utf8_lossy(&bench("--min-ready 4 --json", 2).stderr).contains("can spare only 0"));
 }
 
 /// The wait is held only to what the distances allow, which no busy machine can break.

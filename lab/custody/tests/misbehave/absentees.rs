@@ -16,7 +16,7 @@ use harness::{
 
 use crate::liars::{LIARS, with_liars};
 
-/// As many as the default `min_ready` can spare.
+/// As many as the rotation's `min_ready` can spare.
 const ABSENT: Range<usize> = 49..64;
 
 struct Siege {
@@ -36,7 +36,9 @@ impl Siege {
 
     async fn cut_off_and_rotate(&self) -> Result<Carried> {
         self.signers[ABSENT].iter().try_for_each(|name| self.devnet.pause(name))?;
-        self.devnet.rotate(&Rotation::to("s1-s64")?).await
+        self.devnet
+            .rotate(&Rotation { min_ready: Some(ABSENT.start as u16), ..Rotation::to("s1-s64")? })
+            .await
     }
 
     fn reconnect(&self) -> Result<()> {

@@ -224,16 +224,16 @@ impl Script {
         }
     }
 
-    /// Who tells which of `lies`. They are few enough that a ceremony can do without them.
+    /// Who tells which of `lies`. They are few enough that a ceremony can do without them, and without some that faults strike.
     pub(super) fn liars(&mut self, lies: &[String]) -> BTreeMap<String, Vec<String>> {
-        let (size, min_ready) = (self.committee.members.len(), usize::from(self.committee.min_ready));
-        if lies.is_empty() || size == min_ready {
+        let (size, ready) = (self.committee.members.len(), usize::from(crate::with_margin(&self.committee)));
+        if lies.is_empty() || size == ready {
             return BTreeMap::new();
         }
-        let count = self.rng.gen_range(1..=size - min_ready);
+        let count = self.rng.gen_range(1..=size - ready);
         // A member that faults keep from complaining in time is left with its bad share. A threshold of honest
-        // members then has good ones only if it fits into `min_ready` beside the liars.
-        let may_deal_badly = count + self.committee.threshold() <= min_ready;
+        // members then has good ones only if it fits into `ready` beside the liars.
+        let may_deal_badly = count + self.committee.threshold() <= ready;
         let lies: Vec<&String> = lies.iter().filter(|lie| may_deal_badly || *lie != "bad_shares").collect();
         let names: Vec<String> = self.signers.choose_multiple(&mut self.rng, count).cloned().collect();
         let mut some_lies = || lies.choose_multiple(&mut self.rng, 3).map(|lie| lie.to_string()).collect();

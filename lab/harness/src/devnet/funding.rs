@@ -14,6 +14,7 @@ use bitcoin::{
 use federation::{Amount, Epoch, Height, Key, Position, State, settlement::Memo, transaction::DUST};
 use follower::{Follower, Update};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::{Devnet, Node, Role, follow, layout::COINS, money};
 use crate::{eventually, patiently};
@@ -23,6 +24,7 @@ const TRANSACTIONS: &str = "funding.bin";
 const FUNDED: &str = "funded";
 const OUTPUT_VBYTES: u64 = 43;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(20);
+const FOUNDERS_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
 impl Devnet {
@@ -42,6 +44,13 @@ impl Devnet {
         let mut follower = follow::caught_up(&self.federation).await?;
         let state =
             follow::until(&mut follower, "the founding ceremony", |it| it.state.active().is_some()).await?;
+        // The key activates with a threshold of proofs. Whoever uses a new devnet expects it to have a margin too.
+        let all_ready = |it: &Update| {
+            let ceremony = it.state.newest_ceremony();
+            ceremony.ready.len() >= crate::with_margin(&ceremony.committee).into()
+        };
+        let _some_are_absent =
+            timeout(FOUNDERS_PATIENCE, follow::until(&mut follower, "more founders", all_ready)).await;
         let key = state.active().context("no key is active")?.group_key;
         for transaction in self.funding_transactions(&coins, key).await? {
             self.submit(&transaction).await?;

@@ -115,7 +115,7 @@ impl People {
 
     pub fn committee(&self, lineup: &Lineup) -> Committee {
         let cards = lineup.members.iter().map(|member| self.operators[*member].card.clone());
-        let threshold = Some(lineup.threshold as u16);
-        Committee::new(cards.collect(), threshold, threshold.filter(|_| lineup.lenient))
+        let usual = Committee::new(cards.collect(), Some(lineup.threshold as u16), None);
+        if lineup.lenient { usual } else { Committee { min_ready: harness::with_margin(&usual), ..usual } }
     }
 }

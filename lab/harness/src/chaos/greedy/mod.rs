@@ -163,11 +163,8 @@ impl Greed {
         let mut members =
             world.machines.devnet.replacement(&world.recorder.state(), plan.replace.into())?.members;
         members.retain(|name| self.is_honest(name));
-        // With the usual `min_ready` a committee this small needs every member's proof, which gives the greedy one a veto.
-        let honest = members.len() as u16;
-        let min_ready = (!expels && honest < 6).then_some(honest);
         members.extend((!expels).then(|| self.member.clone()));
-        Ok(Rotation { members, min_ready, ..Rotation::default() })
+        Ok(Rotation { members, ..Rotation::default() })
     }
 
     fn is_honest(&self, node: &str) -> bool {
