@@ -6,25 +6,29 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use commonware_runtime::{Error, IoBufs, Listener, Network, Sink, SinkOf, Stream, StreamOf, tokio::Context};
+use commonware_runtime::{Error, IoBufs, Listener, Network, Sink, Stream, tokio::Context};
 use service::{Seat, Seats};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::doorbell::Doorbell;
 use crate::Admission;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// For known addresses, and as many for strangers.
 const SEATS: usize = 64;
 
+/// A ring is answered in there, so that it does not earn its caller a replica's seat.
+type Inner = Doorbell<<Context as Network>::Listener>;
+
 pub(super) struct PeerPort {
-    inner: <Context as Network>::Listener,
+    inner: Inner,
     admission: Arc<dyn Admission>,
     rooms: [Seats; 2],
 }
 
 impl PeerPort {
-    pub fn new(inner: <Context as Network>::Listener, admission: Arc<dyn Admission>) -> Self {
+    pub fn new(inner: Inner, admission: Arc<dyn Admission>) -> Self {
         Self { inner, admission, rooms: [(); 2].map(|()| Seats::new(SEATS)) }
     }
 }
@@ -59,12 +63,15 @@ impl Listener for PeerPort {
 }
 
 /// The two halves of a link that has no seat.
-pub(super) fn link(sink: SinkOf<Context>, stream: StreamOf<Context>) -> (Outgoing, Incoming) {
+pub(super) fn link(
+    sink: <Inner as Listener>::Sink,
+    stream: <Inner as Listener>::Stream,
+) -> (Outgoing, Incoming) {
     (Outgoing { sink, seat: None }, Incoming { stream, ended: CancellationToken::new().drop_guard() })
 }
 
 pub(super) struct Outgoing {
-    sink: SinkOf<Context>,
+    sink: <Inner as Listener>::Sink,
     seat: Option<Seat>,
 }
 
@@ -79,7 +86,7 @@ impl Sink for Outgoing {
 }
 
 pub(super) struct Incoming {
-    stream: StreamOf<Context>,
+    stream: <Inner as Listener>::Stream,
     ended: DropGuard,
 }
 

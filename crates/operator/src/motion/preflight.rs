@@ -1,21 +1,17 @@
 //! Would this motion work, if it were carried now?
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
 use federation::governance::{Action, Motion};
 use federation::{Amendment, Card, Rules, State, genesis::Replica};
 use follower::replica::Health;
 use futures::future::join_all;
-use tokio::time::timeout;
 
 use crate::checks::Checks;
 use crate::log::Log;
 use crate::words::sat;
 use crate::{founding, rehearsal};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A replica that is caught up may be a second or two behind this command.
 const LAG_BLOCKS: u64 = 100;
 
@@ -120,16 +116,9 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
     let needed = state.position().since(state.volume().base).saturating_sub(LAG_BLOCKS);
     let copied = cluster.height_of(&replica).await.unwrap_or(0);
     ensure!(copied >= needed, "it is still copying the log, at block {copied} of this volume's {needed}");
-    // Anything takes a connection, and most likely the process that this one is to replace.
-    for other in
-        cluster.replicas.iter().filter(|it| it.key != card.key && it.peer_address == card.peer_address)
-    {
-        let is_taken = cluster.sight(other).await == Sighting::Ours;
-        ensure!(!is_taken, "its peer address is that of replica {}, which is running", other.name);
-    }
-    let peer_port =
-        async { anyhow::Ok(timeout(CONNECT_TIMEOUT, service::connect(&card.peer_address)).await??) };
-    peer_port.await.with_context(|| format!("its peer address, {}", card.peer_address))?;
+    let at_its_address = replica.check_peer_address().await;
+    at_its_address
+        .with_context(|| format!("it does not answer at its peer address, {}", card.peer_address))?;
     let Health { position, next_release, .. } = serde_json::from_slice(&cluster.health_of(&replica).await?)?;
     ensure!(
         state.position() <= position + LAG_BLOCKS,
@@ -137,7 +126,7 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
         state.position()
     );
     check_release(state, rules, next_release)?;
-    Ok("caught up, holds its key, and something listens at its peer address".into())
+    Ok("caught up, and answers with its key at both its addresses".into())
 }
 
 fn check_release(state: &State, rules: Rules, installed: Option<Rules>) -> Result<()> {

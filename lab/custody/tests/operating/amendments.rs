@@ -99,7 +99,10 @@ async fn start_erins_replica(founders: &mut Founders) {
     at_daves["peer_address"] = daves["peer_address"].clone();
     std::fs::write(founders.alice().file("wrong.replica"), at_daves.to_string()).unwrap();
     founders.alice().run("custody motion new amend --remove-replica dave --add-replica wrong.replica").await;
-    founders.alice().assert_fails(step("review"), "that of replica dave, which is running").await;
+    founders
+        .alice()
+        .assert_fails(step("review"), "replica erin: it does not answer at its peer address")
+        .await;
     founders.clear_vote();
 
     let other_key = bulletin::ReplicaKey::from_bytes([7; 32]).public();
@@ -128,8 +131,7 @@ async fn check_daves_card_at(founders: &Founders, peer_address: &str) -> String 
 }
 
 #[tokio::test]
-#[should_panic(expected = "a stranger's port passes for a replica's")]
-async fn known_bug_27_a_peer_address_at_which_a_stranger_listens_fails_the_check() {
+async fn a_peer_address_at_which_a_stranger_listens_fails_the_check() {
     let founders = Founders::found_without_money().await;
     founders.alice().await_json("status", "/replicas/voting", 4).await;
     let stranger = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -142,4 +144,13 @@ async fn known_bug_27_a_peer_address_at_which_a_stranger_listens_fails_the_check
     });
     let found = found.await;
     assert!(!found.starts_with("ok"), "a stranger's port passes for a replica's: {found}");
+
+    let card: toml::Table = founders.alice().run("cat dave.replica").await.parse().unwrap();
+    let port = card["peer_address"].as_str().unwrap().rsplit(':').next().unwrap();
+    // The true port passes, also under another name.
+    eventually("the true port's answer", async || {
+        founders.clear_vote();
+        check_daves_card_at(&founders, &format!("localhost:{port}")).await.starts_with("ok").then_some(())
+    })
+    .await;
 }
