@@ -16,7 +16,7 @@ No rule of ours can keep a stranger from paying the address either. To credit th
 
 The [runbook's remedy](../../docs/runbook.md#late-deposit) is that enough former operators start their signers again, from the key files that they have kept.
 
-**Tests.** `a_late_deposit_is_released_once_leavers_start_their_signers_from_their_key_files` plays the remedy on real processes. Two of the old key's four signers have stopped, and the move stays planned. A leaver who has no data folder, configuration or custodian key left starts again, and the deposit is moved, released and credited. `a_deposit_that_came_after_the_operators_left_can_be_released_once_they_return` shows the same in the state machine.
+**Tests.** `a_late_deposit_is_released_once_leavers_start_their_signers_from_their_key_files` plays the remedy on real processes. Two of the old key's four signers have stopped when the deposit comes. A leaver who has no data folder, configuration or custodian key left starts again, and the deposit is moved, released and credited. `a_deposit_that_came_after_the_operators_left_can_be_released_once_they_return` shows the same in the state machine.
 
 **Cost.** None.
 
