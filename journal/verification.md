@@ -392,3 +392,13 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `41728f2` | The same, `amnesia`, seed 120 | Nothing was broken. The log stood still for at most 20 s, and the longest wait was 37 s, 27 of them in outages |
 | `41728f2` | The same, `calm` for 40 s, seed 121, with `--tamper` | Nothing was broken, and each of the 63 checks noticed its falsifications. L3 had no evidence |
 | `41728f2` | The demo and `cargo test --workspace`, on two cores, with the builds made beforehand | All passed. Our own limit of 21 minutes stopped the tests at the signer's, so the remaining targets ran in a second command |
+| `9c38144` | The check of promises, `storm`, seed 122, on the release build, by a reader who had written none of the code. This and the next seven ran one at a time on four vCPUs of a busy host, with their data in memory. The recorder was at most 0.7 s late, but 3 s in seed 128 | Nothing was broken |
+| `9c38144` | The same, `market`, seed 123 | **Broke** M12 and so R8: over eight handovers the reserve fell as low as −0.09 BTC (bug 10). M9 had no evidence |
+| `9c38144` | The same, `amnesia`, seed 124 | Nothing was broken. The log stood still for at most 20 s |
+| `9c38144` | The same, `storm` with `--leave`, seed 125 | Nothing was broken. M9 had no evidence |
+| `9c38144` | The same, `calm` for 40 s, seed 126, with `--tamper` | Nothing was broken, and each of the 63 checks noticed its falsifications. L3 had no evidence. The stricter A14 and M14 of `3e6ff19` also hold in these five records, and notice their three new falsifications |
+| `9c38144` | The same with those stricter checks, `storm` with `--leave` and `--tamper`, seed 127 | Nothing was broken, but it **exited with 2**: M9 is not judged once a signer has left, so its falsification went unnoticed. All others were noticed |
+| `9c38144` | The same, `storm` with `--small`, seed 128 | Nothing was broken. The longest wait was 43 s, 36 of them in outages |
+| `9c38144` | The same, `amnesia`, seed 129 | Nothing was broken. The log stood still for at most 20 s |
+| `9c38144`, with [stricter tests](bugs/48-checkers-that-excuse-bugs.md) | The simulator with `--leavers`: 2,000 classic seeds, 300 with amendments, 300 braked and 150 on a hostile ledger. Also 600 on thin links with `--real-deadline`, and 3,900 seeds as they were | All passed. A first form, whose operators left at the retirement and did not ask `may-leave`, **failed** 8 of 400: transactions that a rewind had undone never settled. No seed that we looked at still meets the excuse for a renumbered bait, not even 239 |
+| the same | Chaos `small` 1, `amend` 1 and `braked` 2 with no liars; `lab/outside/run --tamper`; and the two tests of volumes, 60 times each | All passed, and chaos accepted all 6,439 requests |
