@@ -60,7 +60,7 @@ pub struct Params {
     pub withdrawal_fee: Amount,
     /// Withdrawals and deposits also pay this share of the ledger fees that they cause. With 0 the reserve pays them all.
     pub fee_cover_percent: u64,
-    /// Withdrawals are refused rather than take the reserve below this.
+    /// Withdrawals are prepaid, or with flat fees refused, rather than take the reserve below this.
     pub reserve_floor: Amount,
     /// The most that withdrawals may take at once, and in each `outflow_window_s`. With 0 there is no limit.
     pub outflow_limit: Amount,

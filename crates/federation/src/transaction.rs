@@ -233,6 +233,11 @@ impl Size {
         Self { outputs: self.outputs + 1, output_bytes: self.output_bytes + 9 + script.len() as u64, ..self }
     }
 
+    /// Its inputs, unless it has payments.
+    pub(crate) fn renewed_coins(self) -> u64 {
+        if self.outputs == 0 { self.inputs } else { 0 }
+    }
+
     pub(crate) fn vbytes(self) -> u64 {
         let counts = (VarInt(self.inputs).size() + VarInt(self.outputs).size()) as u64;
         let base = 8 + counts + 41 * self.inputs + self.output_bytes;

@@ -16,6 +16,7 @@ CLAUSES = {
 
 BATCH_VBYTES, INPUT_VBYTES, MAX_INPUTS, LAG_MS = 212, 58, 172, 2_000
 SPLIT_VBYTES, MIN_PIECE = 60, 100_000
+CHILD_VBYTES, SWEEP_VBYTES, OPEN_BATCHES_VBYTES = 1_227, 367, 13_000
 
 
 def check(facts):
@@ -47,34 +48,61 @@ def check(facts):
         least, most = sorted(amount * SPLIT_VBYTES // piece for piece in pieces)
         return range(least, most + 1)
 
+    @cache
+    def may_be_uninsured(position, percent):
+        """Whether the reserve may have lacked this share of the exposure, by an upper bound on that."""
+        born = (facts.planned_at.get(txid) or facts.settlement_of(txid) for txid, _ in facts.coins)
+        coins, vbytes = 1 + sum(at <= position for at in born), OPEN_BATCHES_VBYTES
+        for txid, (transaction, _) in facts.taken.items():
+            coins -= len(transaction.inputs) * (facts.settlement_of(txid) < position)
+            if facts.planned_at.get(txid, 0) <= position <= facts.settlement_of(txid):
+                vbytes += CHILD_VBYTES + 101 * (len(transaction.outputs) + 1)
+        exposure = params.max_fee_rate * (vbytes + INPUT_VBYTES * coins + SWEEP_VBYTES * -(-coins // 200))
+        reserve = min(sum(change for at, change in facts.reserve_changes.items() if at <= end) for end in (position - 1, position))
+        return params.fee_cover_percent >= 100 and reserve - params.reserve_floor < exposure * percent // 100
+
+    def is_prepaid(fee, request, position, flat, inputs=range(MAX_INPUTS + 1)):
+        """What the reserve cannot insure goes alone, and pays for every input at the highest rate."""
+        own = 9 + len(request["script"]) // 2 + BATCH_VBYTES
+        due = prices(request, position, flat, params.max_fee_rate, [True], max(inputs))
+        due += [flat + cover(params, params.max_fee_rate * (own + INPUT_VBYTES * count)) for count in inputs]
+        return fee in due and may_be_uninsured(position, 100)
+
+    def is_deposit_fee(fee, deposit, position, rate):
+        """Each is under a hundredth of a piece, and so pays for its input alone."""
+        usual, prepaid = (min(deposit["amount"], cover(params, INPUT_VBYTES * each)) for each in (rate, params.max_fee_rate))
+        return fee == usual or fee == prepaid and may_be_uninsured(position, 125)
+
     for request, paid in zip(facts.accepted, facts.payments):
         told = {answer["body"].get("fee") for answer in facts.decisions[request["number"]]}
         position, flat = request["position"], facts.params_at(request["position"]).withdrawal_fee
         yield "capped", told == {request["fee"]} and request["fee"] <= request.get("max_fee", flat), (request, told)
         further = len(facts.taken[paid.txid][0].inputs) - 1
         due = prices(request, position, flat, price_rate[position - 1], [paid.vout == 0], further)
-        yield "price", request["fee"] in due, (request, due)
+        is_due = request["fee"] in due or paid.vout == 0 and is_prepaid(request["fee"], request, position, flat, [further])
+        yield "price", is_due, (request, due)
     for request, answers in zip(facts.requests, facts.decisions):
         if facts.payee_of(request):
             continue
         for body in (answer["body"] for answer in answers if answer["body"].get("code") == "fee_too_low"):
             position, flat = body["position"], facts.params_at(body["position"]).withdrawal_fee
             due = prices(request, position, flat, price_rate[position - 1], [False, True])
-            yield "too_low", body["price"] in due and body["price"] > request.get("max_fee", flat), (request, body, due)
+            is_due = body["price"] in due or is_prepaid(body["price"], request, position, flat)
+            yield "too_low", is_due and body["price"] > request.get("max_fee", flat), (request, body, due)
     for quote in facts.rows["quote"]:
         position, fee, max_fee = (quote["body"][field] for field in ("position", "fee", "max_fee"))
         flat = facts.params_at(position + 1).withdrawal_fee
         doubled = prices(quote, position, flat, clamp(params, 2 * payout_rate[position] + 10), [True])[-1]
         is_bound = max_fee == max(doubled, fee + (fee - flat) // 4)
-        yield "quoted", is_bound and fee in prices(quote, position, flat, price_rate[position], [True]), (quote, doubled)
+        is_due = fee in prices(quote, position, flat, price_rate[position], [True]) or is_prepaid(fee, quote, position, flat)
+        yield "quoted", is_bound and is_due, (quote, doubled)
     for deposit in facts.deposits:
-        # Each is under a hundredth of a piece, and so pays for its input alone.
-        due = min(deposit["amount"], cover(params, INPUT_VBYTES * payout_rate[facts.settled_at[deposit["height"]]]))
+        position, fee = facts.settled_at[deposit["height"]], deposit["fee"]
         pays = deposit["reason"] is None or deposit["reason"] == "no_memo" and deposit["amount"] >= params.min_deposit
-        yield "deposit_fee", deposit["fee"] == due * pays, (deposit, due)
+        yield "deposit_fee", is_deposit_fee(fee, deposit, position, payout_rate[position]) if pays else fee == 0, deposit
         if (coin := (deposit["txid"], deposit["vout"])) in facts.releases:
-            due = min(deposit["amount"], cover(params, INPUT_VBYTES * payout_rate[facts.releases[coin][0] - 1]))
-            yield "deposit_fee", facts.release_fees[coin] == due * (not pays), (deposit, due)
+            position, fee = facts.releases[coin][0], facts.release_fees[coin]
+            yield "deposit_fee", fee == 0 if pays else is_deposit_fee(fee, deposit, position, payout_rate[position - 1]), (deposit, fee)
     for read in (row["body"] for row in facts.reads("/v1/accounts/")):
         young = facts.young_credit(read["account"], read["position"] + 1)
         yield "available", read["available"] == read["balance"] - young, (read, young)

@@ -125,7 +125,15 @@ def check_books(facts):
         its = [coin for coin in its if coin[0] not in moves or facts.settlement_of(coin[0]) <= event["position"]]
         for height in [epoch["last_grace_height"]] + [facts.spent_at.get(coin) for coin in its]:
             yield "retired", facts.settled_at.get(height, NEVER) <= event["position"], (event, height)
-    for position, events in groupby(facts.happened("coin_left"), lambda event: event["position"]):
+    # With prices on, a gift that is not worth its input at the highest rate is left as it settles.
+    gifts = {(event["position"], event["deposit"]["outpoint"]) for event in facts.happened("reserve_funded")}
+    least_gift = 58 * facts.params.max_fee_rate * (facts.params.fee_cover_percent >= 100)
+    left = (
+        event
+        for event in facts.happened("coin_left")
+        if not ((event["position"], event["coin"]["outpoint"]) in gifts and event["coin"]["amount"] < least_gift)
+    )
+    for position, events in groupby(left, lambda event: event["position"]):
         amounts = [event["coin"]["amount"] for event in events]
         rates = {report.author: report.fee_rate for report in facts.entries["report"] if report.position <= position}
         rate = min(max(rates.values()) + 1, facts.params.max_fee_rate)

@@ -6,6 +6,7 @@ use bitcoin::{Amount, Txid, hashes::Hash};
 
 use crate::{
     Epoch, Event, Planned, Purpose, State,
+    books::signed,
     coin::{Coin, value_of},
     transaction::{DUST, MAX_PAYOUT_VBYTES, Payment, Size},
 };
@@ -26,6 +27,11 @@ impl Draft {
     pub(super) fn fee(&self) -> Amount {
         let outputs = self.payments.iter().map(|payment| payment.amount).chain(self.change.iter().copied());
         value_of(&self.inputs) - outputs.sum()
+    }
+
+    /// Its size, if it is no payout.
+    pub(super) fn vbytes(&self) -> u64 {
+        Size::of(self.inputs.len(), self.change.len() as u64).vbytes()
     }
 }
 
@@ -61,8 +67,9 @@ impl State {
         };
         planned.txid = planned.unsigned().compute_txid();
         let transaction = Arc::new(planned);
-        self.spend(fee, matches!(transaction.purpose, Purpose::Sweep | Purpose::Child { urgent: false, .. }));
+        self.reserve -= signed(fee);
         self.vault.launch(Arc::clone(&transaction));
+        self.assess_risks();
         self.emit(Event::Planned { transaction });
     }
 }

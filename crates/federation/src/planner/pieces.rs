@@ -82,9 +82,15 @@ impl State {
         if count <= OUTPUTS_FOR_CHILDREN {
             return count;
         }
-        let each = fee_rate.of(Size::CHANGE_VBYTES) + self.kept_for(1);
+        let each = self.cost_of_a_coin(fee_rate);
         let affordable = self.affordable(Priority::Optional, each * count).to_unsigned().unwrap_or_default();
-        (affordable.to_sat() / each.to_sat()).max(OUTPUTS_FOR_CHILDREN)
+        // Outputs that take the place of inputs add no coin. Without them a handover would leave a few giants, which fund
+        // few payouts. They leave half of the headroom for children.
+        let headroom = self.headroom().to_unsigned().ok().filter(|_| self.params.are_prices_on());
+        let renewed =
+            headroom.unwrap_or_default() / 2 / self.params.max_fee_rate.of(Size::CHANGE_VBYTES).to_sat();
+        let renewed = renewed.to_sat().min(size.renewed_coins()).min(count);
+        (affordable.to_sat() / each.to_sat()).max(renewed).max(OUTPUTS_FOR_CHILDREN)
     }
 }
 

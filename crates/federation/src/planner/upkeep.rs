@@ -33,13 +33,27 @@ impl State {
             else {
                 return;
             };
-            if !self.can_pay(Priority::Optional, draft.fee()) {
+            if !self.can_pay_for_upkeep(&draft) {
                 return;
             }
             self.vault.take(draft.signer, &draft.inputs);
             self.launch(draft);
         }
         self.planner.request_review();
+    }
+
+    /// A merge lowers the exposure once it has settled, so it is the way out of a reserve that is short.
+    fn can_pay_for_upkeep(&self, draft: &Draft) -> bool {
+        if !self.params.are_prices_on() {
+            return self.can_pay(Priority::Optional, draft.fee());
+        }
+        let worst = self.worst_fee(draft.vbytes(), false);
+        if draft.purpose == Purpose::Merge {
+            // Its children would take from a handover, but otherwise only from what is kept for the same coins.
+            let is_handing_over = self.unretired_epochs().count() > 1;
+            return self.can_add(if is_handing_over { worst } else { draft.fee() });
+        }
+        self.can_pay(Priority::Optional, worst)
     }
 
     /// Cuts up the largest giant that can be spared. One that dwarfs the rest waits, as its owner may want it back.

@@ -46,6 +46,7 @@ impl State {
         self.pool_lost_young_coins();
         self.vault.orphan(lost.iter().flat_map(|block| &block.transactions));
         self.count_losses();
+        self.assess_risks();
         self.emit(Event::Resumed { height });
     }
 
@@ -56,6 +57,7 @@ impl State {
             self.pass(txid);
         }
         self.vault.abandon(deposit);
+        self.assess_risks();
         self.planner.request_review();
     }
 

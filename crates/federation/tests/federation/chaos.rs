@@ -37,11 +37,16 @@ fn random_histories_keep_every_promise_with_amendments() {
 
 #[test]
 fn random_histories_keep_every_promise_while_prices_and_limits_are_amended() {
-    run_each_seed(|seed| {
-        let mut chaos = Chaos { amendments: Some(random_prices), ..Chaos::new(seed, seed % 3) };
-        chaos.world.unpriced_dust_may_overdraw = true;
-        chaos.run()
-    });
+    run_each_seed(|seed| Chaos { amendments: Some(random_prices), ..Chaos::new(seed, seed % 3) }.run());
+}
+
+#[test]
+fn random_histories_with_prices_on_never_overdraw_the_reserve() {
+    let priced = |rng: &mut ChaCha20Rng| {
+        let params = Params { fee_cover_percent: [100, 125, 150][rng.gen_range(0..3)], ..random_params(rng) };
+        Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
+    };
+    run_each_seed(|seed| Chaos::drawn(seed, seed % 3, priced).run());
 }
 
 fn run_seeds(seasoning_blocks: fn(u64) -> u64) {
@@ -129,8 +134,12 @@ struct Chaos {
 
 impl Chaos {
     fn new(seed: u64, seasoning_blocks: u64) -> Self {
+        Self::drawn(seed, seasoning_blocks, random_params)
+    }
+
+    fn drawn(seed: u64, seasoning_blocks: u64, draw: Draw) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
-        let params = Params { seasoning_blocks, ..random_params(&mut rng) };
+        let params = Params { seasoning_blocks, ..draw(&mut rng) };
         let scale = [100_000, 10 * BTC, 50_000 * BTC][rng.gen_range(0..3)];
         let coins: Vec<u64> = (0..magnitude(&mut rng, 300)).map(|_| magnitude(&mut rng, scale)).collect();
         let mut world = World::unfounded(params, coins.iter().sum::<u64>() / 2);
@@ -344,7 +353,8 @@ impl Chaos {
     }
 
     /// The one thing that operators must do: pay in what the alarm asks for, when a retirement waits for nothing but
-    /// small or held coins, which may not overdraw the reserve.
+    /// small or held coins, which may not overdraw the reserve. With prices on they pay only if they voted for a
+    /// rotation, an amendment or a rewind that the reserve did not cover.
     fn top_up_for_small_coins(&mut self) {
         let (world, state) = (&self.world, &self.world.state);
         let (params, active) = (state.params(), state.active().unwrap());
@@ -354,7 +364,11 @@ impl Chaos {
         let is_idle = world.chain.iter().rev().take(30).all(|block| block.txdata.is_empty());
         let wanted =
             (state.sweep_cost() + params.reserve_floor).to_sat() as i64 - state.books().reserve.to_sat();
-        if self.unfinished() == Some("a retirement") && only_small && is_idle && wanted > 0 {
+        if params.are_prices_on() {
+            if world.is_underfunded && self.unfinished().is_some() && is_idle && wanted > 0 {
+                self.world.top_up();
+            }
+        } else if self.unfinished() == Some("a retirement") && only_small && is_idle && wanted > 0 {
             let address = active.group_key.script();
             self.world.pay(&address, &[wanted as u64], Some(Memo::Reserve));
         }

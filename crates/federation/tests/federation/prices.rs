@@ -17,6 +17,17 @@ fn priced(coins: &[u64]) -> World {
     world
 }
 
+/// Two large coins and 1,000 crumbs. It takes a reserve of 0.3 BTC to insure them.
+fn with_crumbs(crumb: u64, reserve: u64) -> World {
+    let params = priced(&[BTC; 2]).state.params().clone();
+    let mut world = World::unfounded(params, 2 * BTC + 1_000 * crumb - reserve);
+    world.market = FeeRate(10);
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[vec![BTC; 2], vec![crumb; 1_000]].concat(), Some(Memo::Reserve));
+    come_to_rest(&mut world);
+    world
+}
+
 fn come_to_rest(world: &mut World) {
     (0..4).for_each(|_| {
         world.wait(31_000);
@@ -235,10 +246,9 @@ fn deposits_pay_for_their_sweep() {
 #[test]
 fn a_whale_who_leaves_only_crumbs_raises_no_small_price_and_no_price_above_its_bound() {
     for (crumb, waits) in [(80_000, false), (40_000, true)] {
-        let mut world = priced(&[BTC; 2]);
+        let world = priced(&[BTC; 2]);
         let [small, large] = [500_000, 3_000_000].map(|amount| world.state.quote(sats(amount), &recipient()));
-        world.pay(&world.address(0), &[crumb; 1_000], Some(Memo::Account(world.account())));
-        world.settle();
+        let mut world = with_crumbs(crumb, 34_000_000);
         withdraw(&mut world, 2 * BTC - 100_000);
         world.wait(2_000);
         if waits {
@@ -305,10 +315,9 @@ fn a_falling_reserve_says_how_long_it_will_last_until_it_is_paid_into_or_stops_f
 /// Made of crumbs, this payout would be oversized, and its quote used to be four times its amount.
 #[test]
 fn a_whale_who_leaves_only_crumbs_makes_nobody_pay_the_highest_rate() {
-    let mut world = priced(&[BTC; 2]);
-    let (amount, request) = (8_000_000, world.request(8_000_000));
-    world.pay(&world.address(0), &[40_000; 1_000], Some(Memo::Account(world.account())));
-    world.settle();
+    let mut world = with_crumbs(40_000, 30_400_000);
+    let max_fee = Some(priced(&[BTC; 2]).state.quote(sats(8_000_000), &recipient()).max_fee);
+    let (amount, request) = (8_000_000, Request { max_fee, ..world.request(8_000_000) });
     withdraw(&mut world, 2 * BTC - 100_000);
     let quote = world.state.quote(sats(amount), &recipient());
     assert!(Some(quote.max_fee) <= request.max_fee, "{quote:?}");

@@ -11,8 +11,8 @@ use bitcoin::{
     transaction,
 };
 use federation::{
-    Committee, Entry, Epoch, Event, FeeRate, Genesis, Height, Key, Params, Planned, Purpose, Request,
-    RequestId, Sequence, State, Timestamp,
+    Committee, Entry, Epoch, Event, FeeRate, Genesis, Height, Key, Params, Planned, Request, RequestId,
+    Sequence, State, Timestamp,
     accounts::Accounts,
     genesis::{BalancesFile, Charter, Replica},
     settlement::Memo,
@@ -70,8 +70,8 @@ pub struct World {
     pub unsigned: BTreeSet<Epoch>,
     /// Whether a retired epoch's operators switch off, for good.
     pub operators_leave: bool,
-    /// Whether the test is about dust that has not paid for its handover. In any other, no dust may overdraw the reserve.
-    pub unpriced_dust_may_overdraw: bool,
+    /// Whether the custodians have voted for more than the reserve covered, and have not made up for that.
+    pub is_underfunded: bool,
     history: History,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
@@ -125,7 +125,7 @@ impl World {
             market: FeeRate(1),
             unsigned: BTreeSet::new(),
             operators_leave: false,
-            unpriced_dust_may_overdraw: false,
+            is_underfunded: false,
             history: History::default(),
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
@@ -166,6 +166,7 @@ impl World {
         let outbox = std::mem::take(&mut self.outbox);
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
+        let before = self.state.clone();
         let events = self.state.apply(&hash_at(self.now), self.now, &entries);
         self.history.add_block(&outbox, &events, &self.state);
         self.log.push((self.now, outbox));
@@ -173,14 +174,7 @@ impl World {
             assert_eq!(twin.apply(&hash_at(self.now), self.now, &entries).len(), events.len());
         }
         assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
-        let is_for_dust = |event: &Event| match event {
-            Event::Planned { transaction } => matches!(transaction.purpose, Purpose::Move { .. }),
-            Event::CoinLeft { coin, .. } => !self.may_overdraw(coin.outpoint),
-            _ => false,
-        };
-        let last_cost = events.iter().rfind(|e| matches!(e, Event::Planned { .. } | Event::CoinLeft { .. }));
-        let is_overdrawn = || self.state.books().reserve.is_negative();
-        assert!(!(last_cost.is_some_and(is_for_dust) && is_overdrawn()), "dust has overdrawn the reserve");
+        self.check_cover(&before, &events);
         for event in &events {
             if let Event::Planned { transaction } = event {
                 self.take(transaction);
@@ -190,20 +184,52 @@ impl World {
         events
     }
 
-    /// With prices on, no retirement waits for the reserve. So it may have to write off a gift, a crumb, or a deposit
-    /// from before an amendment, but never a deposit that has paid today's prices.
-    fn may_overdraw(&self, coin: OutPoint) -> bool {
-        let is_its_deposit = |event: &Event| match event {
-            Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
-                deposit.outpoint == coin
-            }
-            _ => false,
-        };
-        let mut since_amended =
-            self.events.iter().rev().take_while(|event| !matches!(event, Event::VolumeOpened { .. }));
-        self.unpriced_dust_may_overdraw
-            && self.state.params().are_prices_on()
-            && !since_amended.any(is_its_deposit)
+    /// With prices on, no cost takes the reserve below zero. With flat fees, no cost of dust does.
+    fn check_cover(&mut self, before: &State, events: &[Event]) {
+        let (state, is_priced) = (&self.state, before.params().are_prices_on());
+        let mut reserve = before.reserve().to_sat();
+        for event in events {
+            let (income, cost, is_for_dust) = match event {
+                Event::Accepted { fee, .. } | Event::Transferred { fee, .. } => (*fee, sats(0), false),
+                Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
+                    (deposit.fee, sats(0), false)
+                }
+                Event::DepositReleased { deposit, .. } => {
+                    let paid = before.held_deposit(&deposit.outpoint).unwrap().deposit.fee;
+                    (deposit.fee - paid, sats(0), false)
+                }
+                Event::ReserveFunded { deposit } => (deposit.amount, sats(0), false),
+                Event::Planned { transaction } => (sats(0), transaction.fee, transaction.is_best_effort()),
+                Event::CoinLeft { coin, .. } => (sats(0), coin.amount, true),
+                _ => continue,
+            };
+            reserve += income.to_sat() as i64 - cost.to_sat() as i64;
+            assert!(reserve >= 0 || cost == sats(0) || !(is_priced || is_for_dust), "overdrawn by {event:?}");
+        }
+        assert_eq!(reserve, state.reserve().to_sat());
+
+        let is_upset =
+            events.iter().any(|it| matches!(it, Event::VolumeOpened { .. } | Event::Resumed { .. }));
+        let keeps_p4 = |state: &State| state.reserve().to_sat() >= state.promised().to_sat() as i64;
+        assert!(
+            !is_priced || is_upset || !keeps_p4(before) || keeps_p4(state),
+            "a payout has lost its cover: {events:?}"
+        );
+        let is_covered = || state.can_afford(state.sweep_cost());
+        if is_upset || events.iter().any(|it| matches!(it, Event::Activated { .. })) {
+            self.is_underfunded |= !is_covered();
+        } else if self.is_underfunded && state.epochs().rev().skip(1).all(|it| it.retired_time.is_some()) {
+            self.is_underfunded = !is_covered();
+        }
+    }
+
+    /// Pays the reserve what its alarm asks for, in one coin.
+    pub fn top_up(&mut self) {
+        let (state, params) = (&self.state, self.state.params());
+        // The coin adds to what is asked for.
+        let wanted = state.sweep_cost() + params.reserve_floor + params.max_fee_rate.of(1_000);
+        let lack = (wanted.to_sat() as i64 - state.reserve().to_sat()).try_into().unwrap();
+        self.pay(&state.active().unwrap().group_key.script(), &[lack], Some(Memo::Reserve));
     }
 
     pub fn step(&mut self) -> Vec<Event> {

@@ -118,10 +118,11 @@ pub struct Reserves {
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     #[schema(value_type = i64)]
     pub reserve: SignedAmount,
-    /// Withdrawals are refused rather than take the reserve below this.
+    /// Withdrawals are prepaid, or with flat fees refused, rather than take the reserve below this.
     #[schema(value_type = u64)]
     pub reserve_floor: Amount,
-    /// About what the reserve needs above its floor to sweep every coin to a new key at today's fee rate.
+    /// What the reserve needs above its floor to sweep every coin to a new key. With prices on that is at any fee rate,
+    /// and with the children of all that is in flight. With flat fees it is at about today's.
     #[schema(value_type = u64)]
     pub sweep_cost: Amount,
     /// Whether the equation holds. Its two sides are kept apart.

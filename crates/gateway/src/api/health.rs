@@ -46,6 +46,7 @@ pub struct Status {
     #[schema(value_type = u64)]
     pub withdrawal_fee: Amount,
     /// What would be taken off a deposit of `min_deposit` now. One that is large beside the vault pays more.
+    /// It is at `max_fee_rate` while the reserve cannot insure another coin.
     #[schema(value_type = u64)]
     pub deposit_fee: Amount,
     /// Whether a deep reorganisation has stopped crediting and acceptance.

@@ -340,8 +340,9 @@ async fn the_evidence_is_saved_while_the_log_stands_still() {
 #[tokio::test]
 async fn a_rotation_that_the_reserve_cannot_pay_for_fails_its_check_until_it_is_topped_up() {
     let founders = Founders::found_without_money().await;
-    founders.fund_account().await;
-    // The deposit has paid for its sweep, but not at this rate.
+    founders.pay(&founders.depositor.step("deposit").await, 1_000_000).await;
+    // With no reserve, it prepays its input at the highest rate. That does not pay for the rest of a sweep.
+    founders.await_balance(1_000_000 - (58 * 500 + 1_010 * 3) * 125 / 100).await;
     founders.sim.fee_market(50.0, 0.0).await.unwrap();
     founders.alice().await_json("status", "/fee_rate", 50).await;
     let instructions = founders.alice().step("top-up").await;

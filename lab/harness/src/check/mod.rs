@@ -7,6 +7,7 @@ mod amendments;
 pub(crate) mod books;
 mod brake;
 mod coins;
+mod cover;
 mod deposits;
 mod keys;
 mod prices;

@@ -12,6 +12,7 @@ use federation::{
 
 use super::amendments::Terms;
 use super::books::{Books, books};
+use super::cover::{Cover, covers};
 use crate::History;
 
 const INPUT_VBYTES: u64 = 58;
@@ -65,35 +66,43 @@ fn cover(params: &Params, ledger_fee: Amount) -> Amount {
 }
 
 pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
-    let mut prepaid = HashMap::new();
-    let wrong = events(history, terms).filter_map(|(params, Rates(least, most), event)| {
-        let (deposit, paid) = match event {
-            Event::DepositCredited { deposit } => (deposit, None),
-            Event::DepositHeld { deposit, reason: HoldReason::NoMemo }
-                if deposit.amount >= params.min_deposit =>
-            {
-                prepaid.insert(deposit.outpoint, deposit.fee);
-                (deposit, None)
-            }
-            Event::DepositHeld { deposit, .. } => (deposit, Some(Amount::ZERO)),
-            Event::DepositReleased { deposit, .. } => {
-                (deposit, prepaid.remove(&deposit.outpoint).filter(|fee| *fee > Amount::ZERO))
-            }
-            _ => return None,
-        };
-        let &Deposit { outpoint, amount, fee, .. } = deposit;
-        let least = paid.unwrap_or(cover(params, least.of(INPUT_VBYTES)).min(amount));
-        let most = paid.unwrap_or(cover(params, most.of(INPUT_VBYTES) + amount / 20).min(amount));
-        (!(least..=most).contains(&fee))
-            .then(|| format!("deposit {outpoint} is charged {fee}, not {least} to {most}"))
-    });
+    let (mut prepaid, covers) = (HashMap::new(), covers(history, terms));
+    let wrong =
+        events(history, terms).zip(covers).filter_map(|((params, Rates(least, most), event), insured)| {
+            let (deposit, paid) = match event {
+                Event::DepositCredited { deposit } => (deposit, None),
+                Event::DepositHeld { deposit, reason: HoldReason::NoMemo }
+                    if deposit.amount >= params.min_deposit =>
+                {
+                    prepaid.insert(deposit.outpoint, deposit.fee);
+                    (deposit, None)
+                }
+                Event::DepositHeld { deposit, .. } => (deposit, Some(Amount::ZERO)),
+                Event::DepositReleased { deposit, .. } => {
+                    (deposit, prepaid.remove(&deposit.outpoint).filter(|fee| *fee > Amount::ZERO))
+                }
+                _ => return None,
+            };
+            let &Deposit { outpoint, amount, fee, .. } = deposit;
+            let due = |least: FeeRate, most: FeeRate| {
+                let [least, most] = [least.of(INPUT_VBYTES), most.of(INPUT_VBYTES) + amount / 20]
+                    .map(|fee| paid.unwrap_or(cover(params, fee).min(amount)));
+                least..=most
+            };
+            let (usual, dearest) = (due(least, most), due(params.max_fee_rate, params.max_fee_rate));
+            let is_usual = usual.contains(&fee) && !(params.are_prices_on() && insured.lacks(125));
+            let is_prepaid = dearest.contains(&fee) && params.are_prices_on() && insured.may_lack(125);
+            (!is_usual && !is_prepaid).then(|| {
+                format!("deposit {outpoint} is charged {fee}, not {usual:?} or, uninsured, {dearest:?}")
+            })
+        });
     wrong.collect()
 }
 
 pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String> {
     let (mut found, mut unplanned) =
-        (Vec::new(), HashMap::<Sequence, (&Request, Amount, Rates, [Books; 2])>::new());
-    let books = books(history);
+        (Vec::new(), HashMap::<Sequence, (&Request, Amount, Rates, [Books; 2], Cover)>::new());
+    let (books, covers) = (books(history), covers(history, terms));
     for (index, (params, rates, event)) in events(history, terms).enumerate() {
         match event {
             Event::Accepted { request, sequence, fee } => {
@@ -101,7 +110,10 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
                     found.push(format!("withdrawal {sequence} is charged {fee}, which it has not allowed"));
                 }
                 // The event before may be the close of a batch, which this request caused once it had its price.
-                unplanned.insert(*sequence, (request, *fee, rates, [books[index - 1], books[index]]));
+                unplanned.insert(
+                    *sequence,
+                    (request, *fee, rates, [books[index - 1], books[index]], covers[index]),
+                );
             }
             Event::Refused { request, price: Some(price), .. }
                 if *price <= request.max_fee.unwrap_or(params.withdrawal_fee) =>
@@ -110,7 +122,8 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
             }
             Event::Planned { transaction } => {
                 for (place, payment) in transaction.payments.iter().enumerate() {
-                    let Some((request, fee, rates, books)) = unplanned.remove(&payment.sequence) else {
+                    let Some((request, fee, rates, books, insured)) = unplanned.remove(&payment.sequence)
+                    else {
                         continue;
                     };
                     let own = 9 + request.script.len() as u64 + if place == 0 { PAYOUT_VBYTES } else { 0 };
@@ -126,7 +139,14 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
                         && transaction.fee >= params.max_fee_rate.of(transaction.vbytes)
                         && transaction.change.iter().copied().sum::<Amount>() < last_child * 2
                         && fee > price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT * INPUT_VBYTES);
-                    let is_prepaid = transaction.vbytes > MAX_PAYOUT_VBYTES || is_beyond_children;
+                    let is_uninsured = transaction.payments.len() == 1
+                        && insured.may_lack(100)
+                        && transaction.fee >= params.max_fee_rate.of(transaction.vbytes)
+                        && fee > price(rates.1, request.amount.to_sat() / AMOUNT_PER_INPUT * INPUT_VBYTES);
+                    let is_prepaid = transaction.vbytes > MAX_PAYOUT_VBYTES
+                        || is_beyond_children
+                        || is_uninsured
+                        || insured.lacks(100);
                     let (least, most) = if is_prepaid && params.fee_cover_percent >= 100 {
                         let inputs = transaction.inputs.len() as u64 - 1;
                         let vbytes = books.map(|books| further_vbytes(params, books, request.amount, inputs));

@@ -40,7 +40,7 @@ pub struct Plan {
     /// In how many blocks a run asks for its third of the vault.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=100))]
     pub run_blocks: u64,
-    /// The reserve to start with. By default it is 10 BTC for year and hostile-clients, and 800 for the others.
+    /// The reserve to start with. By default it is 35 BTC for year and hostile-clients, and 800 for the others.
     #[arg(long, value_name = "BTC", value_parser = clap::value_parser!(u64).range(0..=4_000))]
     pub reserve_btc: Option<u64>,
     /// By how many blocks the members' fee estimates lag behind the market, as Bitcoin Core's do.

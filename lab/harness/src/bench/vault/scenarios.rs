@@ -156,7 +156,7 @@ pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {
         handover_at: 45 * 144,
         ..bitcoin("quarter")
     });
-    let reserve = Some(Amount::from_int_btc(10));
+    let reserve = Some(Amount::from_int_btc(35));
     all.push(Scenario {
         reserve,
         withdrawal_rate: 0.05,

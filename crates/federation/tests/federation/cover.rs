@@ -1,0 +1,104 @@
+//! With prices on, the reserve covers what it takes on. `World` checks after every event that no fee overdraws it.
+
+use federation::{Event, FeeRate, Params, Request, settlement::Memo, withdrawals::Refusal};
+
+use crate::world::{BTC, World, recipient, sats};
+
+/// What docs/operating.md recommends for 100 coins, and `pool_coins` of 100.
+const RECOMMENDED: u64 = 100 * 50_000 + 100 * 500_000;
+
+fn vault(reserve: u64) -> World {
+    let params =
+        Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 100, ..Params::default() };
+    let mut world = World::unfounded(params, 100 * BTC - reserve);
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
+    world.settle();
+    world
+}
+
+fn is_alarmed(world: &World) -> bool {
+    !world.state.can_afford(world.state.sweep_cost())
+}
+
+/// Makes a withdrawal that signs its quote, and gives the quoted price. It pays less if it joins a batch.
+fn withdraw(world: &mut World) -> u64 {
+    let quote = world.state.quote(sats(10_000), &recipient());
+    let decision = world.withdraw(10_000);
+    assert!(matches!(decision, Event::Accepted { fee, .. } if fee <= quote.fee), "{quote:?}: {decision:?}");
+    world.wait(2_000);
+    world.report();
+    quote.fee.to_sat()
+}
+
+/// No block takes anything, and every rise comes just after the children for the last one.
+fn rise_through(world: &mut World, rates: &[u64]) {
+    for &rate in rates {
+        world.market = FeeRate(rate);
+        for _ in 0..20 {
+            world.mine_these(Vec::new());
+            world.report();
+        }
+    }
+}
+
+#[test]
+fn no_rises_overdraw_any_reserve_or_leave_a_payout_unmined() {
+    for reserve in [0, 1_000_000, 4_000_000, 10_000_000, RECOMMENDED] {
+        for rates in [&[5, 13, 29, 500][..], &[200, 400, 500], &[280, 499, 500]] {
+            let mut world = vault(reserve);
+            let prices: Vec<u64> = (0..20).map(|_| withdraw(&mut world)).collect();
+            assert_eq!(prices.iter().all(|price| *price < 3_000), reserve == RECOMMENDED, "{prices:?}");
+            rise_through(&mut world, rates);
+            world.advance(30);
+            assert_eq!(world.state.books().unsettled.count, 0, "{reserve} sat, {rates:?}");
+        }
+    }
+}
+
+#[test]
+fn a_handover_that_begins_with_sweep_cost_ends_whatever_users_and_fees_do() {
+    for rates in [&[5, 13, 29, 500][..], &[200, 400, 500], &[390, 499, 500], &[500]] {
+        let mut world = vault(vault(0).state.sweep_cost().to_sat());
+        assert!(!is_alarmed(&world));
+        world.rotate(4..8);
+        world.pay(&world.address(0), &[40_000; 500], Some(Memo::Account(world.account())));
+        world.settle();
+        (0..10).for_each(|_| _ = withdraw(&mut world));
+        rise_through(&mut world, rates);
+        world.advance(80);
+        assert!(world.is_retired(0) && world.state.books().unsettled.count == 0, "{rates:?}");
+    }
+}
+
+#[test]
+fn the_alarm_comes_before_a_deposit_prepays_and_deposits_make_no_withdrawal_prepay() {
+    let (mut world, mut warned) = (vault(RECOMMENDED), 0);
+    let usual = world.state.deposit_fee(sats(40_000));
+    while world.state.deposit_fee(sats(40_000)) == usual {
+        warned += u64::from(is_alarmed(&world));
+        world.pay(&world.address(0), &[40_000; 20], Some(Memo::Account(world.account())));
+        world.settle();
+    }
+    assert!(warned >= 3 && usual < sats(300));
+    let (_, account) = world.stranger();
+    world.pay(&world.address(0), &[40_000; 1_000], Some(Memo::Account(account)));
+    world.settle();
+    assert_eq!(world.balance(account), 1_000 * (40_000 - 58 * 500 * 125 / 100));
+    assert!(withdraw(&mut world) < 3_000);
+}
+
+#[test]
+fn a_request_that_signed_the_usual_price_waits_for_cover_that_will_come_free() {
+    let mut world = vault(4_000_000);
+    let usual = world.request(10_000).max_fee;
+    assert!(withdraw(&mut world) < 3_000);
+    let request = Request { max_fee: usual, ..world.request(10_000) };
+    assert!(matches!(world.ask(&request), Some(Event::Deferred { .. })));
+    world.settle();
+    assert!(matches!(world.ask(&request), Some(Event::Accepted { .. })));
+
+    let mut world = vault(1_000_000);
+    let request = Request { max_fee: usual, ..world.request(10_000) };
+    assert!(matches!(world.ask(&request), Some(Event::Refused { reason: Refusal::FeeTooLow, .. })));
+}
