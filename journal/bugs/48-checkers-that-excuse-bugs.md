@@ -6,10 +6,10 @@
 
 **Cause.** When a run failed and the system had no ready fix, the check or the promise was narrowed to fit.
 
-**Fix.** X9 and X15 are gone, and so are these.
+**Fix.** X9, X15 and X16 are gone, and so are these.
 
 - A halt turned off the history checker's look at the chain. Now only rewound deposits are excused.
-- Chaos passed if every request was refused. At any size, one refusal now fails it, but for X16 below and for requests that a rise in prices has overtaken.
+- Chaos passed if every request was refused. At any size, one refusal now fails it, unless a rise in prices has overtaken that request.
 - The simulator kept operators for a deep reorganisation. With `--leavers` they go as soon as `may-leave` would allow, and one follows at once.
 - The check of M14 bore `fees_too_high` for ever once fees had passed the cap. It now bears it for 5 s after they fall, outages apart.
 - The fixes of other bugs had eased five tests. A whale's payout is again due in 2 s, and a spare dies at once. The outside check demands a read of each grace window. A bait is excused only if its signer had itself read that plan. An override ends with the founding that [needs it](01-old-disks-fork-the-log.md).
