@@ -12,7 +12,7 @@ two releases in 30 s. (c) A replica that was down through an upgrade and a pruni
 For the other commands, an activation makes a snapshot due, except in volume 0, where the genesis file always does to start from.
 (b) The snapshot just taken is kept. A process that would go back to the same release a second time exits with an error. (c) A later bookmark wins over a snapshot of another release, and a bookmark of a later release makes a node hand over to that.
 
-**Tests.** (a) `a_bookmark_can_be_made_soon_after_a_rotation` was the expected failure. `lab/upgrade/run` now pauses with either release and no bookmark, beside a running signer and a wiped one.
+**Tests.** (a) `a_bookmark_can_be_made_soon_after_a_rotation` was the expected failure. In place of five seconds, it now asks for the snapshot of the activation's own block. `lab/upgrade/run` now pauses with either release and no bookmark, beside a running signer and a wiped one.
 `a_command_starts_from_a_signers_own_snapshot_and_believes_and_deletes_no_other` covers the reading.
 (b, c) `the_snapshot_for_the_next_release_is_kept_although_there_are_later_ones`, `two_releases_do_not_hand_over_to_each_other_for_ever` and `a_node_that_was_down_through_an_upgrade_finds_its_bookmark_under_either_release` each failed with its fix switched off.
 

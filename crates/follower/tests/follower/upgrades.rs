@@ -5,7 +5,7 @@ use std::{fs, path::Path, time::Duration};
 use federation::{Amendment, Checkpoint, Params, Position, RULES, Rules, State, Timestamp, genesis::Charter};
 use follower::{Error, Federation, Follower, Options, snapshots::Snapshot};
 use sha2::{Digest, Sha256};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     member::Member,
@@ -89,11 +89,15 @@ async fn a_bookmark_can_be_made_soon_after_a_rotation() {
     site.start_member("heir", &heir).await;
     site.amend(|_| ()).await;
     eventually(|| !site.snapshots("b1").is_empty()).await;
-    let key = site.hand_over(&heir).await.active().unwrap().group_key;
-    let bookmark = async {
-        while site.afresh().add_bookmark(&site.replica_url(), key).await.is_err() {
-            sleep(Duration::from_millis(200)).await;
+    let state = site.hand_over(&heir).await;
+    let active = state.active().unwrap();
+    let bookmark = patiently(async {
+        loop {
+            match site.afresh().add_bookmark(&site.replica_url(), active.group_key).await {
+                Ok(bookmark) => break bookmark,
+                Err(_) => sleep(Duration::from_millis(200)).await,
+            }
         }
-    };
-    assert!(timeout(Duration::from_secs(5), bookmark).await.is_ok(), "the new key has signed no snapshot");
+    });
+    assert_eq!(bookmark.await.position, active.activated_at, "the new key has signed no snapshot at once");
 }
