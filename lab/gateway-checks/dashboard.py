@@ -78,7 +78,8 @@ def rotation(watcher, devnet):
         devnet.custody("rotate", "--members", "s1,s2,s5-s19", "--min-ready", "16")
         watcher.sees("#rotation .headline", "Waiting for s18, s19,")
         watcher.shoot("2-ceremony")
-    watcher.sees("#rotation", "excluded: did not deal")
+        # Nobody is listed before its time is up, so the ceremony is held until then.
+        watcher.sees("#rotation", "excluded: did not deal")
     watcher.sees("#rotation [aria-current]", "grace")
     watcher.sees("#rotation", re.compile(r"Sweep of epoch 0.*[1-9],\d{3} settled"))
     # Without blocks, the handover holds still for its picture.
