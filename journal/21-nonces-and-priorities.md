@@ -1,5 +1,7 @@
 # Keeping a sweep out of the payouts' way: nonces made ahead, and threads that yield at once
 
+*The stockpile of nonces that this entry describes has since been removed, because of [bug 44](bugs/44-restored-memory.md).*
+
 ## The problem
 
 At `8cb87b4`, `custody bench handover` only just met its targets. The p99 of the worst 5 s was 238 ms, against 130 at rest, and the sweep

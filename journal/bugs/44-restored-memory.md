@@ -1,19 +1,26 @@
 # 44. Three copies of a signer's memory give its share away
 
-**Status:** open
+**Status:** partly fixed
 
 **How it showed.** One member opened a new link to each of three copies of another signer's memory, and had each sign once. All three used the same nonce, and the three answers gave
 the victim's share. The copies are deterministic replays with a fresh generator each, and not real snapshots. Restoring a signer's memory is outside SECURITY.md's adversary.
 
-**Cause.** Nonces that were made ahead (`duties/stockpile.rs`) belong to no link, so every copy hands the same ones to whoever asks first.
+**Cause.** Nonces that were made ahead of a sweep belonged to no link, so every copy handed the same ones to whoever asked first.
 
-**Fix.** What is left to try: delete the stockpile, if the fault tests then hold with their limits as they are. In a trial that closed this attack, and failed only the stockpile's own test among the signer's.
-A liar could still keep a link with unused nonces open across the restore. A copy cannot tell that it has answered before, unless a witness outside it sees every nonce.
+**Fix.** That stockpile is gone, with its job and the metric `signer_stockpile`. A nonce is made when a link orders it, and ends with that link.
 
-**Tests.** `known_bug_44_copies_of_a_signer_reveal_nothing_on_new_links`, with the control `copies_of_a_signer_without_a_stockpile_reveal_nothing_on_new_links`.
+**Tests.** `copies_of_a_signer_reveal_nothing_on_new_links`. The stockpile's own test went with it. No other test's limits changed.
 
-**Cost.** None yet. Without the stockpile a sweep [took twice as long](../21-nonces-and-priorities.md#nonces-ahead-or-on-demand), when signatures cost more than they do now.
+**Cost.** A sweep makes its nonces as it goes. When that was last measured it [took twice as long](../21-nonces-and-priorities.md#nonces-ahead-or-on-demand), but signatures then cost more than they do now.
+The figures for sweeps in the README and in docs/performance.md are from before this change. A signer needs up to 27 MiB less.
 
-**What failed.** Nothing but that trial has been built. Adding a common random offset to the stockpiled nonces would not be safe.
+**What failed.** What remains cannot be prevented with FROST. A signer publishes its nonce in one round and answers in the next, so there is a moment at which its memory holds a share and an unused nonce, and a lying coordinator chooses how long that lasts.
+A copy from that moment has the same memory as the original, the link's keys included, and can be given the same clock and disk. To it, the coordinator's request is the first. The original must answer such a request, or nothing would ever be signed, so the copy answers too.
 
-**Still open.** If a signer's memory is restored three times from one image, another member can work out its share. Never snapshot or restore a running signer. `known_bug_44_copies_of_a_signer_reveal_nothing_on_new_links`
+- Fresh randomness comes too late, since the nonce is already public. Adding a common random offset to nonces would not be safe.
+- Letting nonces expire, or watching for a jump of the clock, stops only a restore that shows on the clock. It would catch accidents, and promise nothing.
+- A witness outside the machine, such as the log or a hardware counter, would have to record each nonce before its answer leaves. Nonces that are derived from the message, with a proof of that, would do too.
+  Either is another signing protocol, and the first adds a round through the log to every session.
+
+**Still open.** If a signer's memory is restored three times from one image, a member that keeps its link open across the restore can work out its share. Never snapshot or restore a running signer.
+`known_bug_44_copies_of_a_signer_reveal_nothing_on_a_link_that_outlives_the_restore`

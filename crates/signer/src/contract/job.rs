@@ -32,8 +32,6 @@ pub enum Job {
     Prove { ceremony: CeremonyId, key: Arc<GroupKey>, share: Arc<Share>, observation: Observation },
     /// Fills a coordinator's order.
     Nonces { link: LinkId, count: usize, salt: Salt },
-    /// Makes nonces for orders yet to come.
-    Stockpile { count: usize, salt: Salt },
     /// Makes partial signatures, which uses up the nonces.
     Sign {
         link: LinkId,
@@ -63,7 +61,6 @@ pub enum Done {
     Derived { ceremony: CeremonyId, key: Arc<GroupKey>, share: Option<Arc<Share>> },
     Proved(Statement),
     Nonces { link: LinkId, secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
-    Stockpiled { secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
     Signed { link: LinkId, session: SessionId, answer: Result<Answer, Refusal> },
     Started { session: SessionId, started: Result<Box<Session>, signing::Error> },
     Checked { session: SessionId, members: Vec<MemberIndex>, verdict: Result<(), signing::Error> },
@@ -82,7 +79,7 @@ impl Job {
                 Escrow::WEIGHT_PER_MEMBER * ceremony.escrows[dealer].members().len()
             }
             Job::Prove { .. } => 2,
-            Job::Nonces { count, .. } | Job::Stockpile { count, .. } => *count,
+            Job::Nonces { count, .. } => *count,
             Job::Sign { mandate, .. } | Job::Verify { mandate, .. } => mandate.message_count(),
             Job::Start { mandate, .. } => 2 * mandate.message_count(),
             Job::Check { stalled, members, .. } => 3 * stalled.request().message_count() + members.len(),
@@ -125,10 +122,6 @@ impl Job {
             Job::Nonces { link, count, salt } => {
                 let (secret, public) = salt.nonces(count, rng);
                 Done::Nonces { link, secret, public }
-            }
-            Job::Stockpile { count, salt } => {
-                let (secret, public) = salt.nonces(count, rng);
-                Done::Stockpiled { secret, public }
             }
             Job::Sign { link, session, mandate, share, request, nonces } => {
                 let answer = signing::sign(&share, mandate.key(), &request, &mandate.messages(), nonces);

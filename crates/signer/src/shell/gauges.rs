@@ -16,7 +16,6 @@ const GAUGES: &[Metric] = &[
         (s.rank == Some(0) && !s.was_outrun).into()
     }),
     ("signer_shares", "The keys that it holds a share of.", |s| s.shares as u64),
-    ("signer_stockpile", "The nonces that it has made ahead of a sweep.", |s| s.stockpile as u64),
     ("signer_peers", "The other signers that it has a link to.", |s| s.peers as u64),
     ("signer_relayed", "Its ledger node has taken every payout below this number.", |s| s.relayed.0),
     ("signer_unrelayed", "Transactions in flight that its ledger node may lack.", |s| s.unrelayed as u64),

@@ -218,7 +218,6 @@ fn a_peer_cannot_fill_the_job_queue_by_dialling_again_and_again() {
 #[test]
 fn a_light_job_that_ends_does_not_free_a_heavy_jobs_room() {
     let mut node = Cornered::new();
-    // The stockpile fills the first hundred light orders, with no job.
     let counts = (0..10).flat_map(|_| [2_048].into_iter().chain([1; 110]));
     let queued: usize = counts.map(|count| node.queue(vec![Input::Call(LINK, Call::Order(count))])).sum();
     assert_eq!(queued, 2_048);

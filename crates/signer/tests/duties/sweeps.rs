@@ -33,26 +33,6 @@ fn a_sweep_is_signed_once_and_everyone_does_a_part() {
 }
 
 #[test]
-fn nonces_are_made_ahead_and_serve_coordinators_that_join_at_the_ceremony() {
-    let mut world = World::funded(4, 8, 3_000);
-    let stockpiles = |world: &World| -> Vec<usize> {
-        world.net.nodes.iter().map(|node| node.signer.as_ref().unwrap().status().stockpile).collect()
-    };
-    world.run_for(ms(3_000));
-    let before = stockpiles(&world);
-    assert!(before[..4].iter().all(|count| (2_450..2_950).contains(count)), "{before:?}");
-    assert_eq!(before[4..], [0; 4], "a spare has no coins to sweep");
-    world.run_for(ms(3_000));
-    assert_eq!(stockpiles(&world), before, "an idle member stops once it has enough");
-
-    let earlier = planned_inputs(&world);
-    world.rotate(4..8);
-    world.await_retirement();
-    let used: usize = before.iter().zip(stockpiles(&world)).take(4).map(|(before, now)| before - now).sum();
-    assert!(used as u64 >= 3 * (planned_inputs(&world) - earlier), "three members sign each input");
-}
-
-#[test]
 fn a_saturated_host_signs_nothing_twice_and_payouts_go_first() {
     let mut world = World::funded(7, 7, 2_000);
     // The first sweep reaches the ledger after about 20 s.

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use federation::{Epoch, MemberIndex, PlanNumber, Purpose};
+use federation::{Epoch, MemberIndex, PlanNumber};
 
 use super::sessions::Sessions;
 use crate::{
@@ -28,8 +28,6 @@ use crate::{
 pub(super) struct Sweeps {
     waves: Waves<PlanNumber>,
     review_at: Time,
-    /// Whether a sweep of an old key is among what waits.
-    pub is_handing_over: bool,
 }
 
 /// One key's unsigned transactions, oldest first. Keys have different liars, so none has a say in another's waves.
@@ -52,7 +50,6 @@ impl Sweeps {
         }
         self.review_at = step.now + REVIEW_EVERY;
         let mut backlogs: BTreeMap<Epoch, Backlog> = BTreeMap::new();
-        self.is_handing_over = false;
         for flight in relayer.unsigned().filter(|flight| !flight.planned.is_urgent()) {
             let Some(role) = roles.to_sign(&flight.planned) else {
                 sessions.claim(step, Subject::of(&flight.planned), None);
@@ -63,7 +60,6 @@ impl Sweeps {
                 .or_insert(Backlog { role, flights: Vec::new() })
                 .flights
                 .push(flight);
-            self.is_handing_over |= flight.planned.purpose == Purpose::Sweep;
         }
         self.waves.advance(step.now, backlogs.values().flat_map(|backlog| backlog.wave_lengths(step, lags)));
         for backlog in backlogs.values() {
