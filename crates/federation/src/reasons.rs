@@ -47,7 +47,7 @@ pub enum Deferral {
     Paused,
     #[error("the outflow limit leaves this account too little for now")]
     Limited,
-    #[error("earlier withdrawals have taken as many coins as can be signed for in time")]
+    #[error("earlier withdrawals are as many as can be signed and sent in time")]
     AwaitingSignatures,
     #[error("the ledger asks more than `max_fee_rate`, so no payout would be mined")]
     FeesTooHigh,

@@ -15,6 +15,7 @@ CLAUSES = {
 }
 
 MAX_VBYTES, MAX_PAYOUT_VBYTES, QUIET_MS, LONGEST_GAP_MS = 100_000, 10_000, 1_000, 30_000
+LONG_QUEUE = 24
 
 
 def check(facts):
@@ -72,17 +73,22 @@ def uptimes(facts):
 
 
 def longest_gap(facts, uptime):
-    """By position, a bound on the gap S ÷ F: we take twice the longest time to settle, and the fewest free coins."""
+    """By position, a bound on the gap. For S ÷ F we take twice the longest time to settle, and the fewest free coins."""
     spans = [(position, facts.settlement_of(txid)) for txid, position in facts.planned_at.items()]
     settle_ms = max(uptime[min(settled, len(uptime) - 1)] - uptime[planned] for planned, settled in spans)
     freed = sorted(facts.settlement_of(coin[0]) for coin in facts.coins if coin not in facts.held)
     spent = [(coin, txid) for txid, (transaction, _) in facts.taken.items() for coin in transaction.inputs]
     gone = [facts.planned_at.get(txid, 0) for coin, txid in spent if coin not in facts.held]
     gone = sorted(gone + [event["position"] for event in facts.happened("coin_left")])
+    broadcast = {event["transaction"]["txid"]: event["position"] for event in facts.happened("broadcast")}
+    payouts = {payment.txid for payment in facts.payments} & facts.planned_at.keys()
+    waits = [(facts.planned_at[txid], min(broadcast.get(txid, NEVER), facts.settlement_of(txid))) for txid in payouts]
 
     def at(position):
         free = bisect_right(freed, position) - bisect_right(gone, position + 1)
-        return min(LONGEST_GAP_MS, 2 * settle_ms // max(1, free))
+        queue = [uptime[planned] for planned, relayed in waits if planned <= position < relayed]
+        queue_gap = (max(queue) - min(queue)) // 2 if len(queue) >= LONG_QUEUE else 0
+        return min(LONGEST_GAP_MS, max(queue_gap, 2 * settle_ms // max(1, free)))
 
     return at
 

@@ -62,3 +62,41 @@ fn requests_that_waited_for_signatures_in_a_handover_are_all_paid() {
     }
     assert!(waiting.is_empty());
 }
+
+fn payouts(world: &World) -> usize {
+    world.planned().filter(|planned| planned.is_payout()).count()
+}
+
+/// Payouts are submitted one after another, so a slow ledger node takes its time for each.
+#[test]
+fn no_more_than_forty_payouts_wait_for_the_ledger() {
+    let mut world = World::funded(Params::default(), &[BTC; 200]);
+    world.unsigned.insert(Epoch(0));
+    let requests: Vec<_> = (0..14_000).map(|_| world.request(1_000)).collect();
+    requests.iter().for_each(|request| world.post(request));
+    world.step();
+    world.wait(1_000);
+    assert_eq!(payouts(&world), 40);
+    assert!(is_awaiting_signatures(&world.ask(&requests[13_999])));
+
+    world.unsigned.clear();
+    world.report();
+    assert!(matches!(world.ask(&requests[13_999]), Some(Event::Accepted { .. })));
+}
+
+#[test]
+fn behind_a_long_queue_requests_share_payouts_and_wait_half_a_minute_at_most() {
+    let mut world = World::funded(Params { max_backlog_ms: 600_000, ..Params::default() }, &[BTC; 500]);
+    world.unsigned.insert(Epoch(0));
+    for _ in 0..600 {
+        assert!(matches!(world.withdraw(1_000), Event::Accepted { .. }));
+        world.wait(250);
+        assert!(world.state.batch_deadline().is_none_or(|due| due.since(world.state.now()) <= 30_000));
+    }
+    let before = payouts(&world);
+    assert!((25..40).contains(&before) && world.state.batch_deadline().is_some(), "{before} payouts");
+
+    world.unsigned.clear();
+    world.report();
+    assert_eq!(payouts(&world), before + 1, "the batch closes as soon as the queue is gone");
+}
