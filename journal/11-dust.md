@@ -34,6 +34,8 @@ over meanwhile, and withdrawals go on. Dust is free there, so nothing else keeps
 
 ## A handover that the reserve cannot pay for
 
+*The overdraft and the advance of this section are gone: see [bug 10](bugs/10-rises-in-fees-overdraw-the-reserve.md).*
+
 A hostile review showed that a depositor could use that wait to stall a handover, and that with an overdrawn reserve one coin of 330 sat was enough, since nothing was written off.
 There are two cases. In an unchanged market the depositor should have paid for its coins. After a lasting rise nobody has, and something must give way: the retirement, the
 withdrawals, or for a while the reserve's floor.
@@ -130,7 +132,8 @@ Our review of `db7eec5` found the first three of these, and `37a8ecf` mends them
 
 ## Does it still stand?
 
-Yes, but it does not cover everything. Coins are still swept with an empty reserve once high fees have lasted, since a handover must
+With prices on, [bugs 10](bugs/10-rises-in-fees-overdraw-the-reserve.md), [11](bugs/11-a-gift-of-dust-drains-the-reserve.md) and [16](bugs/16-crumbs-under-a-retired-key.md) have replaced these priorities with one budget.
+With flat fees it stands, but it does not cover everything. Coins are still swept with an empty reserve once high fees have lasted, since a handover must
 end. Someone who sends tens of thousands of coins of more than 116,000 sat raises the cost of the next handover as honest depositors would,
 and `reserve_short` says so beforehand.
 

@@ -13,7 +13,7 @@ With prices on, `cover.rs` keeps one sum, the *exposure*: a last child for each 
 A withdrawal or deposit that does not fit prepays the maximum, after an alarm. An earlier child is made only if the last stays paid for. The advance, by which withdrawals overlooked an overdraft, is gone.
 
 **Tests.** `a_handover_after_a_rise_leaves_the_coins_to_pay_every_balance` was the expected failure. The four tests in `cover.rs` are new. Every test of the state machine, with the random histories, now checks after each event that no cost overdraws the reserve,
-and after each block that no payout has lost its cover.
+and after each block that no payout has lost its cover. In `market`, seed 200, with the new recommended reserve and fees up to 500 sat/vB, M12 and R8 held.
 
 **Cost.** The recommended reserve on Bitcoin is 35 BTC, and not 10. With less than about 37,000 sat a coin, a deposit costs 36,250 sat. With less than 30,000, a withdrawal costs about 150,000, and is not batched. A thin reserve also stops splits.
 `sweep_cost` is now for the highest rate. The first fix made a lone withdrawal's first child two and a half times as dear. [The benchmark](../../docs/performance.md#the-reserve) has the rest.

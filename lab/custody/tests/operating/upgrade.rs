@@ -194,10 +194,12 @@ impl Payer {
         let (gateway, secret) =
             (Client::new([format!("http://{}", founders.gateway)]), Secret::generate(&mut rand::rngs::OsRng));
         let account = Key::from(secret.public());
+        // The recommended reserve for this load. The founders' own insures only a few payouts.
+        founders.pay(&founders.alice().step("top-up").await, Amount::from_int_btc(3).to_sat()).await;
         let instructions = founders.depositor.run(&format!("custody account deposit hex:{account}")).await;
         founders.pay(&instructions, Amount::from_int_btc(10).to_sat()).await;
         let has_pieces =
-            async || Some(gateway.reserves().await.ok()?).filter(|it| it.assets > Amount::ONE_BTC);
+            async || Some(gateway.reserves().await.ok()?).filter(|it| it.assets > Amount::from_int_btc(10));
         eventually("the load's money", has_pieces).await;
         Self { federation: gateway.status().await.unwrap().federation_id, gateway, secret: secret.into() }
     }
