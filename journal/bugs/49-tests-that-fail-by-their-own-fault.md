@@ -10,6 +10,7 @@
 |---|---|---|
 | the fuzz target `state_machine` | It mined a child whose parent was lost | It mines nothing before its parents |
 | the dashboard's check | An address can spell "null" | Whole addresses are taken out first |
+| `each_replica_is_rolled_back_in_turn` | It copied a replica's folder before the signal had stopped all its threads, and a file vanished | A pause waits until they have stopped |
 | a devnet's ports | Another devnet could take a dead node's | Checks that kill nodes hold the locks |
 | simulator seeds 1003843 and 1003908 | The judge missed a payout's brief return between two evictions | Its count starts again whenever the ledger takes the payout |
 | the check of promises, A14, seed 116 | It judged every answer by the highest bookmark that `status` had shown | Each `archived` is judged by the bookmark that it names, which an operator must have made. No decided request may ever be `expired` or 404 |

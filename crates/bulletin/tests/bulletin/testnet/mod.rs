@@ -12,7 +12,7 @@ use std::{
 
 use bulletin::{Cluster, Config, ReplicaInfo, ReplicaKey};
 use rand::{SeedableRng, rngs::StdRng};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde::Serialize;
 use service::Ports;
 use tempfile::TempDir;
@@ -148,12 +148,15 @@ impl Testnet {
     /// Stops every replica at one moment, and then kills them.
     pub fn kill_all(&mut self) {
         let running = self.running();
-        running.iter().for_each(|&index| self.pause(index));
+        running.iter().for_each(|&index| self.signal(index, Signal::STOP));
         running.iter().for_each(|&index| self.kill(index));
     }
 
+    /// Returns once every thread has stopped. Until then, the replica can still change its folder.
     pub fn pause(&self, index: usize) {
         self.signal(index, Signal::STOP);
+        let process = WaitId::Pid(Pid::from_child(self.processes[index].as_ref().unwrap()));
+        waitid(process, WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
     }
 
     pub fn resume(&self, index: usize) {
