@@ -402,3 +402,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `9c38144` | The same, `amnesia`, seed 129 | Nothing was broken. The log stood still for at most 20 s |
 | `9c38144`, with [stricter tests](bugs/48-checkers-that-excuse-bugs.md) | The simulator with `--leavers`: 2,000 classic seeds, 300 with amendments, 300 braked and 150 on a hostile ledger. Also 600 on thin links with `--real-deadline`, and 3,900 seeds as they were | All passed. A first form, whose operators left at the retirement and did not ask `may-leave`, **failed** 8 of 400: transactions that a rewind had undone never settled. No seed that we looked at still meets the excuse for a renumbered bait, not even 239 |
 | the same | Chaos `small` 1, `amend` 1 and `braked` 2 with no liars; `lab/outside/run --tamper`; and the two tests of volumes, 60 times each | All passed, and chaos accepted all 6,439 requests |
+| the fixes of bugs 1, 40, 42, 47 and 53 | The check of promises, `amnesia`, seed 5201, with a debug build | **Void.** The binary was older than the checker's format of proofs, so the judge failed at A15. The 30 promises before that held |
+| the same, merged with later fixes | The same, seed 5202 | Nothing was broken. The log stood still for at most 20 s |

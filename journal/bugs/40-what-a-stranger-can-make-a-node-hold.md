@@ -11,7 +11,7 @@
 **Cause.** The engine has room for 64 handshakes, whoever calls. The gateway, the client and a sheet each lack a bound.
 
 **Fix.** The peer port now keeps room for known addresses, and the busiest address gives way, as on the client port (`replica/peer_port.rs`). A replica that calls from an unlisted address is safe from one stranger, and from a crowd only once it is in `known_clients`.
-The tests are `idle_connections_from_one_stranger_leave_room_for_the_replicas`, which was an expected failure, and `a_crowd_of_strangers_ends_no_handshake_from_a_known_address`.
+The tests are `idle_connections_from_one_stranger_leave_room_for_the_replicas`, which was an expected failure, and `a_crowd_of_strangers_ends_no_handshake_from_a_known_address`. In the original case none of 40 calls was turned away.
 
 A gateway's long answers now share 64 MiB until they are read, and those whose clients have been idle longest give way (`gateway/src/http/unread.rs`, with its test).
 In two runs of the original case the gateway then reached 217 and 271 MiB, and each of the last 750 connections cost 3 and 76 KiB, where it had cost 339. Each connection still has its own buffers, up to `max_connections`.
