@@ -11,9 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{Amount, OutPoint, Txid};
 
 use crate::{
-    Epoch, Event, Height, State,
+    Epoch, Event, Height, Planned, State,
     coin::Coin,
-    deposits::Place,
     epochs::{EpochRecord, EpochState},
     vault::Flight,
 };
@@ -121,19 +120,30 @@ impl State {
     /// The value of the frozen coins that the books count on. A held deposit's money is left out: it cannot be released
     /// while that is frozen, and else a stranger could make us short by paying an old address.
     pub(crate) fn frozen(&self) -> Amount {
-        let mut by_source = BTreeMap::<Txid, Amount>::new();
-        for coin in self.frozen_coins().filter(|coin| self.held.get(&coin.outpoint).is_none()) {
-            *by_source.entry(coin.outpoint.txid).or_default() += coin.amount;
+        let (mut by_source, mut own_coins) = (BTreeMap::<Txid, Amount>::new(), BTreeSet::new());
+        for coin in self.frozen_coins() {
+            if self.held.get(&coin.outpoint).is_some() {
+                own_coins.insert(coin.outpoint);
+            } else {
+                *by_source.entry(coin.outpoint.txid).or_default() += coin.amount;
+            }
         }
-        // A move's outputs mix its deposits, and some of those may have been released.
-        for held in (!by_source.is_empty()).then(|| self.held_deposits()).into_iter().flatten() {
-            if let Place::Vault(txid) = held.place
-                && txid != held.deposit.outpoint.txid
-                && let Some(value) = by_source.get_mut(&txid)
-            {
-                *value = value.checked_sub(held.deposit.amount).unwrap_or_default();
+        // Our outputs mix held deposits with other money, so each deposit accounts for no more than its amount.
+        let all_held = (!by_source.is_empty()).then(|| self.held_deposits()).into_iter().flatten();
+        for held in all_held.filter(|held| !own_coins.contains(&held.deposit.outpoint)) {
+            let mut left = held.deposit.amount;
+            for txid in held.carriers().filter(|txid| *txid != held.deposit.outpoint.txid) {
+                if let Some(value) = by_source.get_mut(&txid) {
+                    let its = left.min(*value);
+                    (*value, left) = (*value - its, left - its);
+                }
             }
         }
         by_source.into_values().sum()
+    }
+
+    /// Whether this carries ordinary coins although the key that it pays may not have waited for it.
+    pub(crate) fn may_reach_a_retired_key(&self, planned: &Planned) -> bool {
+        if planned.is_best_effort() { planned.parent().is_some() } else { self.is_retired(planned.signer) }
     }
 }

@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, OutPoint, TxIn};
 use federation::{
-    Epoch, Event, Height, Params, governance::Action, retirement::Need, settlement::Memo,
+    Epoch, Event, FeeRate, Height, Params, governance::Action, retirement::Need, settlement::Memo,
     withdrawals::Deferral,
 };
 
@@ -266,8 +266,7 @@ fn a_deposit_in_the_window_is_credited_after_a_rewind_within_the_seasoning() {
 
 /// A move reaches key 1 after that has retired, and its sweep reaches key 2 after that has retired too.
 #[test]
-#[should_panic(expected = "a stranger's held deposit has made us short")]
-fn known_bug_13_a_held_deposit_is_followed_beyond_its_move() {
+fn a_held_deposit_is_followed_beyond_its_move() {
     let mut world = World::small();
     world.rotate(4..8);
     world.advance(30);
@@ -286,5 +285,39 @@ fn known_bug_13_a_held_deposit_is_followed_beyond_its_move() {
         Some(Amount::ZERO),
         "a stranger's held deposit has made us short"
     );
+    assert!(!is_releasable(&world, &late));
+    world.unsigned.clear();
+    world.advance(15);
+    assert!(is_releasable(&world, &late) && needs(&world, 2).is_empty());
+}
+
+/// The move pays key 1. Fees rise, and its child pays key 2, which has retired by the time that the two are mined.
+#[test]
+fn a_held_deposit_is_followed_through_its_moves_child() {
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
+    world.rotate(4..8);
+    world.advance(30);
+    let late = deposit(&mut world, 0, 50 * BTC);
+    world.settle();
+    let mut held_back = world.mempool.clone();
+    world.rotate(8..12);
+    world.market = FeeRate(20);
+    for _ in 0..15 {
+        world.mine_these(Vec::new());
+        world.report();
+    }
+    let child = world.planned().find(|it| it.is_best_effort() && it.parent().is_some()).unwrap().clone();
+    assert_eq!((child.signer, child.destination), (Epoch(1), Epoch(2)));
+    held_back.extend(world.mempool.iter().filter(|(tx, ..)| tx.compute_txid() == child.txid).cloned());
+    world.mempool.retain(|entry| !held_back.contains(entry));
+    world.market = FeeRate(1);
+    world.rotate(4..8);
+    advance_to_retirement(&mut world, 2);
+
+    world.unsigned = [Epoch(2)].into();
+    world.mine_these(held_back.into_iter().map(|(transaction, ..)| transaction).collect());
+    world.advance(30);
+    assert!(needs(&world, 1).is_empty() && !needs(&world, 2).is_empty());
+    assert_eq!(world.state.books().frozen, Amount::ZERO);
     assert!(!is_releasable(&world, &late));
 }
