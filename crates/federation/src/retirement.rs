@@ -80,7 +80,7 @@ impl State {
         let held = held.filter(|coin| !vault.is_abandoned(&coin.outpoint.txid)).filter_map(|coin| {
             Some((self.epoch_of(self.held.get(&coin.outpoint)?.key)?.epoch, Need::Held(coin.outpoint)))
         });
-        let flights = vault.awaited_flights().flat_map(|Flight { planned, .. }| {
+        let flights = vault.unabandoned_flights().flat_map(|Flight { planned, .. }| {
             [planned.signer, planned.destination].map(|epoch| (epoch, Need::Flight(planned.txid)))
         });
         let pools = vault.pools().filter(|(_, pool)| pool.value() >= least).map(|(epoch, _)| epoch);

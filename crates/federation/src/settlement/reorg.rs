@@ -61,6 +61,13 @@ impl State {
         self.planner.request_review();
     }
 
+    /// An abandoned deposit has returned. Meanwhile operators were told to leave, and took their signatures with them.
+    pub(super) fn forsake_what_retired_keys_signed(&mut self, deposit: &Txid) {
+        let stranded = self.vault.stranded_by(deposit).map(|flight| &flight.planned);
+        let retired: Vec<Txid> = stranded.filter(|it| self.is_retired(it.signer)).map(|it| it.txid).collect();
+        retired.into_iter().for_each(|txid| self.vault.forsake(txid));
+    }
+
     pub(super) fn count_losses(&mut self) {
         (self.settlement.missing, self.settlement.frozen) = (self.missing(), self.frozen());
     }
