@@ -19,7 +19,7 @@ The rest go with the fixes of their bugs.
 | Excuse | Goes with |
 |---|---|
 | X1, X4: the reserve may write off small coins and crumbs, and `may_overdraw` lets the histories pass | 16. Gone: with prices on, the histories allow no cost to overdraw the reserve |
-| X2: a second rise holds up a retirement. The histories lower fees at their end, and their miner takes any transaction that has a child | 14 |
+| X2: a second rise holds up a retirement. The histories lower fees at their end, and their miner takes any transaction that has a child | 14. Gone: the miner now judges parent and child together, and in `lasting_fees.rs` fees stay up |
 | X3: a handover may overdraw the reserve | 10. Gone with prices on. The histories' operators now top up if they voted for what the reserve did not cover |
 | X5: an amendment stops the log for up to 3.5 s | no bug. It misses a target of speed, and H6 still holds |
 | X6: former replicas' keys can pass the past off as the present. A forged copy is no longer served | 47, which shows why no rule can prevent that |

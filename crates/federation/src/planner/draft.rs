@@ -29,19 +29,17 @@ impl Draft {
         value_of(&self.inputs) - outputs.sum()
     }
 
-    /// Its size, if it is no payout.
     pub(super) fn vbytes(&self) -> u64 {
-        Size::of(self.inputs.len(), self.change.len() as u64).vbytes()
+        let size = Size::of(self.inputs.len(), self.change.len() as u64);
+        self.payments.iter().fold(size, |size, payment| size.with_payment(&payment.script)).vbytes()
     }
 }
 
 impl State {
     /// Fixes a transaction for good. It is never replaced, so it must be valid and standard now.
     pub(super) fn launch(&mut self, draft: Draft) {
-        let fee = draft.fee();
+        let (fee, vbytes) = (draft.fee(), draft.vbytes());
         let Draft { purpose, signer, inputs, payments, change } = draft;
-        let size = Size::of(inputs.len(), change.len() as u64);
-        let vbytes = payments.iter().fold(size, |size, payment| size.with_payment(&payment.script)).vbytes();
         assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
         assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
         self.forget_crumbs(&inputs);

@@ -11,7 +11,7 @@ use super::child::OUTPUTS_FOR_CHILDREN;
 use crate::{
     Epoch, Purpose, State,
     books::signed,
-    coin::Coin,
+    coin::{Coin, value_of},
     deposits::Place,
     reserve::Priority,
     transaction::{DUST, Size},
@@ -22,11 +22,10 @@ const MIN_WORTH: u64 = 4;
 
 impl State {
     pub(super) fn plan_moves(&mut self) {
-        for (signer, coins) in self.take_movable() {
-            for inputs in coins.chunks(self.max_inputs()) {
+        for (signer, moves) in self.take_movable() {
+            for inputs in moves {
                 let deposits = inputs.iter().map(|coin| coin.outpoint).collect();
-                let draft =
-                    self.draft_pieces(Purpose::Move { deposits, parent: None }, signer, inputs.to_vec());
+                let draft = self.draft_pieces(Purpose::Move { deposits, parent: None }, signer, inputs);
                 self.launch(draft.expect("each coin is worth a move of its own"));
             }
         }
@@ -38,10 +37,19 @@ impl State {
         rate.of(Size::of(1, 1).vbytes()) * MIN_WORTH + DUST
     }
 
-    /// Takes the held coins that should move now, largest first. P1: a held coin leaves its record here, once.
-    fn take_movable(&mut self) -> BTreeMap<Epoch, Vec<Coin>> {
+    /// Whether a coin may join this move. Else a stranger's dust could leave a good deposit without its last bid.
+    fn has_room(&self, inputs: &[Coin], coin: Coin) -> bool {
+        let (count, value) = (inputs.len(), value_of(inputs));
+        count < self.max_inputs()
+            && (!self.params.is_dust(&coin)
+                || self.can_carry_dust(count + 1, value + coin.amount)
+                || !self.carry_their_last_bid(count, value))
+    }
+
+    /// Takes the coins of each move that is due, largest first. P1: a held coin leaves its record here, once.
+    fn take_movable(&mut self) -> BTreeMap<Epoch, Vec<Vec<Coin>>> {
         let fee = self.sweep_fee_rate().of(Size::of(1, 1).vbytes());
-        let (mut moving, mut left) = (BTreeMap::<Epoch, Vec<Coin>>::new(), None);
+        let (mut moving, mut left) = (BTreeMap::<Epoch, Vec<Vec<Coin>>>::new(), None);
         let to_move = self.held.to_move.clone();
         for &coin in to_move.iter().rev().take_while(|coin| coin.amount >= fee * MIN_WORTH + DUST) {
             let held = &self.held.all[&coin.outpoint];
@@ -55,13 +63,18 @@ impl State {
             }
             let left = left.get_or_insert_with(|| self.affordable(Priority::Optional, Amount::MAX_MONEY));
             // The coin that starts a move also pays for its further outputs.
-            let starts = moving.get(&epoch).is_none_or(|coins| coins.len() % self.max_inputs() == 0);
+            let starts =
+                moving.get(&epoch).and_then(|moves| moves.last()).is_none_or(|it| !self.has_room(it, coin));
             let outputs = if starts { self.bids_needed().max(OUTPUTS_FOR_CHILDREN) } else { 1 };
             *left -= signed(self.sweep_fee_rate().of(Size::of(1, outputs).vbytes()));
             if left.is_negative() {
                 break;
             }
-            moving.entry(epoch).or_default().push(coin);
+            let moves = moving.entry(epoch).or_default();
+            match moves.last_mut().filter(|_| !starts) {
+                Some(inputs) => inputs.push(coin),
+                None => moves.push(vec![coin]),
+            }
             self.held.to_move.remove(&coin);
             self.held.all[&coin.outpoint].place = Place::Moving;
         }

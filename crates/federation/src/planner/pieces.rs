@@ -61,7 +61,11 @@ impl State {
         };
         let cut = |count| cut_into_change(value, count, size, fee_rate, least(count));
         let change = (fewest..=count).rev().find_map(cut)?;
-        Some(Draft { purpose, signer, inputs, payments: Vec::new(), change })
+        let mut draft = Draft { purpose, signer, inputs, payments: Vec::new(), change };
+        if draft.purpose != Purpose::Split {
+            self.save_for_the_last_bid(&mut draft);
+        }
+        Some(draft)
     }
 
     /// How many of the `wanted` change outputs fit beside `size` within `limit` vbytes, and are worth making from `value`.

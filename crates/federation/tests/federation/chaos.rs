@@ -13,7 +13,7 @@ use std::{
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use federation::{
     Amendment, Event, FeeRate, Height, Params, governance::Action, params::FIXED, settlement::Memo,
-    transaction::DUST,
+    transaction::DUST, vault::Flight,
 };
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha20Rng;
@@ -53,7 +53,7 @@ fn run_seeds(seasoning_blocks: fn(u64) -> u64) {
     run_each_seed(|seed| Chaos::new(seed, seasoning_blocks(seed)).run());
 }
 
-fn run_each_seed(run: impl Fn(u64) + Sync + RefUnwindSafe) {
+pub fn run_each_seed(run: impl Fn(u64) + Sync + RefUnwindSafe) {
     let seeds = std::env::var("CHAOS_SEEDS").unwrap_or("0..48".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse::<u64>().unwrap());
@@ -72,7 +72,7 @@ fn run_each_seed(run: impl Fn(u64) + Sync + RefUnwindSafe) {
 }
 
 /// A number up to `max`, with every order of magnitude as likely as any other.
-fn magnitude(rng: &mut ChaCha20Rng, max: u64) -> u64 {
+pub fn magnitude(rng: &mut ChaCha20Rng, max: u64) -> u64 {
     (max as f64 + 1.0).powf(rng.r#gen()) as u64 - 1
 }
 
@@ -121,14 +121,14 @@ fn random_prices(rng: &mut ChaCha20Rng) -> Params {
 
 type Draw = fn(&mut ChaCha20Rng) -> Params;
 
-struct Chaos {
-    world: World,
+pub struct Chaos {
+    pub world: World,
     /// Others' transactions from lost blocks, which return only much later.
     strays: Vec<Transaction>,
     /// Payments to a key that was not watched yet.
-    premature: BTreeSet<Txid>,
+    pub premature: BTreeSet<Txid>,
     /// Withdrawals and deposits are up to this large.
-    scale: u64,
+    pub scale: u64,
     amendments: Option<Draw>,
 }
 
@@ -148,6 +148,10 @@ impl Chaos {
         world.rng = rng;
         world.twin = Some(world.state.clone());
         world.operators_leave = world.rng.r#gen();
+        Self::of(world, scale)
+    }
+
+    pub fn of(world: World, scale: u64) -> Self {
         Self { world, strays: Vec::new(), premature: BTreeSet::new(), scale, amendments: None }
     }
 
@@ -225,7 +229,7 @@ impl Chaos {
         }
     }
 
-    fn rotate(&mut self) {
+    pub fn rotate(&mut self) {
         let world = &mut self.world;
         if world.state.running_ceremony().is_some() {
             return world.play_phase();
@@ -244,7 +248,7 @@ impl Chaos {
         world.vote(Action::Amend(Amendment { params, ..world.state.amendment() }.into()));
     }
 
-    fn vote(&mut self) {
+    pub fn vote(&mut self) {
         let World { state, rng, .. } = &mut self.world;
         let account = federation::Key([1; 32]);
         let action = match rng.gen_range(0..6) {
@@ -284,8 +288,9 @@ impl Chaos {
         }
     }
 
-    /// Unlike `World::mine`, this mines nothing before its parents, nor anything that is unsigned.
-    fn mine(&mut self) {
+    /// Unlike `World::mine`, this mines nothing before its parents, nor anything that is unsigned. A child helps
+    /// only if it is signed, and the two together pay the market rate.
+    pub fn mine(&mut self) {
         let world = &mut self.world;
         let txids: Vec<Txid> = world.mempool.iter().map(|(tx, ..)| tx.compute_txid()).collect();
         let mut absent: BTreeSet<Txid> = self.strays.iter().map(Transaction::compute_txid).collect();
@@ -294,8 +299,14 @@ impl Chaos {
         for (entry, txid) in std::mem::take(&mut world.mempool).into_iter().zip(txids) {
             let (transaction, rate, signer) = &entry;
             let funded = transaction.input.iter().all(|input| !absent.contains(&input.previous_output.txid));
-            let bumped =
-                world.state.vault().flight_of(&txid).is_some_and(|flight| !flight.children.is_empty());
+            let vault = world.state.vault();
+            let bumped = vault.flight_of(&txid).is_some_and(|Flight { planned, children, .. }| {
+                children.iter().filter_map(|child| vault.flight_of(child)).any(|child| {
+                    let (fee, vbytes) =
+                        (planned.fee + child.planned.fee, planned.vbytes + child.planned.vbytes);
+                    world.signs(child.planned.signer) && fee.to_sat() / vbytes >= world.market.0
+                })
+            });
             if funded && signer.is_none_or(|epoch| world.signs(epoch)) && (*rate >= world.market.0 || bumped)
             {
                 absent.remove(&txid);
@@ -308,7 +319,7 @@ impl Chaos {
         world.mine_these(mined);
     }
 
-    fn advance(&mut self) {
+    pub fn advance(&mut self) {
         self.mine();
         let world = &mut self.world;
         world.report();
@@ -355,7 +366,7 @@ impl Chaos {
     /// The one thing that operators must do: pay in what the alarm asks for, when a retirement waits for nothing but
     /// small or held coins, which may not overdraw the reserve. With prices on they pay only if they voted for a
     /// rotation, an amendment or a rewind that the reserve did not cover.
-    fn top_up_for_small_coins(&mut self) {
+    pub fn top_up_for_small_coins(&mut self) {
         let (world, state) = (&self.world, &self.world.state);
         let (params, active) = (state.params(), state.active().unwrap());
         let old = state.vault().pools().filter(|(epoch, _)| *epoch < active.epoch);
@@ -374,7 +385,7 @@ impl Chaos {
         }
     }
 
-    fn unfinished(&self) -> Option<&'static str> {
+    pub fn unfinished(&self) -> Option<&'static str> {
         let state = &self.world.state;
         let is_live = |epoch| state.epoch(epoch).unwrap().retired_time.is_none();
         let causes = [
@@ -391,7 +402,7 @@ impl Chaos {
     }
 
     /// P4: the ledger has paid what was accepted, no more and no less.
-    fn check_withdrawals(&self) {
+    pub fn check_withdrawals(&self) {
         let accepted = self.world.events.iter().filter_map(|event| match event {
             Event::Accepted { request, .. } => Some(request.amount),
             _ => None,
@@ -402,7 +413,7 @@ impl Chaos {
     }
 
     /// P3: no deposit is classified twice, and every coin that the ledger holds for an epoch is accounted for.
-    fn check_coins(&self) {
+    pub fn check_coins(&self) {
         let (world, state) = (&self.world, &self.world.state);
         let mut classified = BTreeSet::new();
         let mut known: BTreeMap<OutPoint, Amount> = BTreeMap::new();
