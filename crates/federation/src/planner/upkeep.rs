@@ -6,7 +6,7 @@ use super::{MAX_RESHAPED_PER_BLOCK, draft::Draft, float::Liquidity};
 use crate::{
     Purpose, State,
     coin::{Coin, value_of},
-    prices::ORDINARY_INPUTS,
+    prices::{ORDINARY_INPUTS, PIECES_TO_MERGE},
     reserve::Priority,
     transaction::{MAX_PAYOUT_VBYTES, Size},
     vault::Pool,
@@ -85,7 +85,31 @@ impl State {
             draft.filter(|draft| draft.change.len() < draft.inputs.len())
         };
         let gathering = self.coins_to_gather(pool, liquidity, spare).and_then(merge);
-        gathering.or_else(|| merge(self.surplus_coins(pool, spare)?))
+        gathering
+            .or_else(|| merge(self.surplus_coins(pool, spare)?))
+            .or_else(|| merge(self.small_coins_of_a_tiny_vault(pool)?))
+    }
+
+    /// A tiny vault's payouts are often prepaid, and at that rate small coins bring little or nothing. So they are merged
+    /// unasked, however little they hold, and leave no float. A larger vault merges for a request that waits.
+    fn small_coins_of_a_tiny_vault(&self, pool: &Pool) -> Option<Vec<Coin>> {
+        if !self.params.are_prices_on()
+            || self.vault_value() >= self.least_for_children() * PIECES_TO_MERGE * 2
+        {
+            return None;
+        }
+        let is_large = |coin: &Coin| !self.params.is_small(coin);
+        let largest = self.vault.pools().filter_map(|(_, pool)| pool.largest_first().next());
+        let has_large = largest.chain(self.arriving_coins()).any(|coin| is_large(&coin));
+        let least = self.sweep_fee_rate().of(2 * Size::INPUT_VBYTES);
+        let small = pool.largest_first().skip_while(is_large).take_while(|coin| coin.amount >= least);
+        let mut inputs: Vec<Coin> = small.take(self.max_inputs()).collect();
+        self.part_from_dust(&mut inputs);
+        // A merge that fees could outrun for good is worth the risk only if it makes the first large coin.
+        let value = value_of(&inputs);
+        let is_the_only_way = !has_large && self.carry_their_last_bid(1, value);
+        let is_worth_it = is_the_only_way || self.carry_their_last_bid(inputs.len(), value);
+        (is_worth_it && inputs.len() > 1).then_some(inputs)
     }
 
     /// With heavy tails, a few hundred coins that are less than half a piece complete the vault's larger half. Merged,
