@@ -5,22 +5,25 @@
 **How it showed.** With fees that stay up at the end, 20 of 1,500 random histories never retired an epoch, one of them at 4 sat/vB. An abandoned deposit that returned after
 its epoch had retired kept the next epoch from retiring too.
 
-**Cause.** A sweep of small coins had one or two outputs, so as many children. The last bid less than `max_fee_rate` if the reserve or its key's coins were short, and the next
-rise outran it for good. The returning deposit makes its sweep awaited again, although nobody who still runs has its signatures.
+**Cause.** A sweep is sure to be mined only if there are coins for a last child at `max_fee_rate`, under the key that it pays. Nothing saw to that: earlier children spent them, dust made the sweep too large for them, or the key never had any.
+The returning deposit made its sweep awaited again, although nobody who still ran had its signatures.
 
-**Fix.** Since [bug 10](10-rises-in-fees-overdraw-the-reserve.md) a sweep has three bids. The last pays the maximum at the priority of a handover, or else all that its outputs hold. An old key keeps a few coins
-while a small transaction that pays it is in flight, since a child can add only coins of that key. Left to try: wait for no transaction of dust whose key has no such coins, and for nothing that only a retired key could sign or send again.
+**Fix.** `federation/src/planner/last_bid.rs` holds the rules, and [the protocol](../../docs/protocol.md#the-last-bid) their figures.
 
-**Tests.** `two_lasting_rises_do_not_keep_an_epoch_from_retiring`, `a_thin_reserve_does_not_waste_the_last_child_of_a_sweep` and `a_rise_that_a_small_sweep_cannot_pay_for_keeps_no_epoch_from_retiring`
-were all expected failures before. Of the 1,500 histories, 5 still do not retire, at 30 to 480 sat/vB.
+- A sweep's first output holds the last bid, and dust is swept apart from the coins that it would drag down.
+- A sweep that is too poor for that waits until the active key has, or is being sent, coins that can pay for it. A vault's last coins pay the maximum at once, if the reserve may.
+- An old key's child bids the maximum rather than use up those coins for less.
+- No epoch waits for a **forsaken** transaction: dust that lasting fees have outrun and that the reserve covers, or what a retired key signed from an abandoned deposit that then returned. It stays in flight, counts as frozen, and `may-leave` names it. No credited deposit is small enough to be dust.
 
-**Cost.** Up to three coins for each small transaction stay under an old key until that has settled. A sweep's last child may now overdraw the reserve, as its others could. Three outputs make a small sweep larger, so one that must pay for its child alone can bear a lower rate than before:
-a lone deposit of 60,000 sat about 140 sat/vB, and not 270.
+**Tests.** `a_vault_of_one_small_coin_is_handed_over_whatever_fees_do` and `an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement` were expected failures. New are `a_vault_of_small_coins_keeps_the_last_bid_of_its_sweep` and `dust_that_fees_have_outrun_holds_up_neither_better_coins_nor_their_epoch`.
+The histories are now in the project, as `random_histories_end_well_although_fees_stay_up`, and CI runs 48. Of the first 1,500, one still does not retire, at 344 sat/vB, and in one a payout overdraws the reserve ([bug 10](10-rises-in-fees-overdraw-the-reserve.md)).
 
-**Review.** Offering all that its outputs hold brought a new freeze. Fees rose to 40 sat/vB as a handover began, a sweep of small coins spent all three outputs while the new key was still empty, and a rise to 60 held up the epoch for good, beside 20 BTC.
-Such a sweep now waits while another transaction is bringing its key a coin that funds any bid, which can delay it by one settlement. `a_small_sweep_keeps_a_bid_for_when_the_new_key_has_coins` fails without that.
-A coin that comes only after the sweep has offered everything still does not help it.
-A second reader, by reading only, found no two sweeps that wait for each other. The wait has no bound, though: it lasts as long as the other transaction is unsettled, which can be more than one settlement.
+**Cost.** Handing over a vault of under 0.006 BTC can cost the maximum rate on a quiet day: 55,500 sat for one coin. A poor sweep can wait one settlement more. An old key keeps up to three coins for each small transaction that pays it.
 
-**Still open.** An epoch does not retire while fees stay above what a small sweep can pay by itself, if the key that it pays has no larger coin, nor after an abandoned deposit returns:
-`known_bug_14_a_vault_of_one_small_coin_is_handed_over_whatever_fees_do` and `known_bug_14_an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement`.
+**What failed.** Letting dust join a sweep until that could only just pay its last bid would have made a small rise cost the maximum. Good coins in the children of dust that nothing could save were stuck with it.
+
+**Review.** A review of the first fix found a sweep that spent all its bids while a large coin was on its way, and such a sweep now waits for it. The later rules have had no review yet.
+
+**Still open.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that while the key that the sweep pays is active: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
+If that key has been replaced and has too little, the epoch waits for fees to fall: `known_bug_14_a_small_sweep_to_a_key_that_has_been_replaced_is_mined_whatever_fees_do`.
+Left to try: let the active key send such a key a coin, and keep an output for it. That would be the first transaction to pay an old key.
