@@ -62,7 +62,8 @@ impl State {
         let cut = |count| cut_into_change(value, count, size, fee_rate, least(count));
         let change = (fewest..=count).rev().find_map(cut)?;
         let mut draft = Draft { purpose, signer, inputs, payments: Vec::new(), change };
-        if draft.purpose != Purpose::Split {
+        // A large first output would be split again, just when a request waits for the merge.
+        if draft.purpose != Purpose::Split && (draft.purpose != Purpose::Merge || self.is_tiny()) {
             self.save_for_the_last_bid(&mut draft);
         }
         Some(draft)

@@ -90,12 +90,14 @@ impl State {
             .or_else(|| merge(self.small_coins_of_a_tiny_vault(pool)?))
     }
 
+    pub(super) fn is_tiny(&self) -> bool {
+        self.vault_value() < self.least_for_children() * PIECES_TO_MERGE * 2
+    }
+
     /// A tiny vault's payouts are often prepaid, and at that rate small coins bring little or nothing. So they are merged
     /// unasked, however little they hold, and leave no float. A larger vault merges for a request that waits.
     fn small_coins_of_a_tiny_vault(&self, pool: &Pool) -> Option<Vec<Coin>> {
-        if !self.params.are_prices_on()
-            || self.vault_value() >= self.least_for_children() * PIECES_TO_MERGE * 2
-        {
+        if !self.params.are_prices_on() || !self.is_tiny() {
             return None;
         }
         let is_large = |coin: &Coin| !self.params.is_small(coin);
