@@ -404,3 +404,5 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | the same | Chaos `small` 1, `amend` 1 and `braked` 2 with no liars; `lab/outside/run --tamper`; and the two tests of volumes, 60 times each | All passed, and chaos accepted all 6,439 requests |
 | the fixes of bugs 1, 40, 42, 47 and 53 | The check of promises, `amnesia`, seed 5201, with a debug build | **Void.** The binary was older than the checker's format of proofs, so the judge failed at A15. The 30 promises before that held |
 | the same, merged with later fixes | The same, seed 5202 | Nothing was broken. The log stood still for at most 20 s |
+| shortly before `18fcd50` | The check of promises, `market`, seed 200, with the new recommended reserve | The binary was older than the judge's reader of proofs, so A15, M4, M17, H1 and H6 could not be judged, and the report stopped there. M12, M14 and R8 were judged apart, and held with fees at 500 sat/vB |
+| `18fcd50` | The same, seed 201; `lab/outside/run` with `priced` and `amended` | Nothing was broken. The reserve's least was 3.24 BTC, of 3.5 |

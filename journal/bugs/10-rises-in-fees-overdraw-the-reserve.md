@@ -12,13 +12,13 @@ After a first fix, five rises up to 500 sat/vB still took it from 50,000,000 to 
 With prices on, `cover.rs` keeps one sum, the *exposure*: a last child for each flight, and an input at the maximum for each coin. One rule, `State::budget`, says how much of it each cost must leave, and none may take the reserve below zero.
 A withdrawal or deposit that does not fit prepays the maximum, after an alarm. An earlier child is made only if the last stays paid for. The advance, by which withdrawals overlooked an overdraft, is gone.
 
-**Tests.** `a_handover_after_a_rise_leaves_the_coins_to_pay_every_balance` was the expected failure. The four tests in `cover.rs` are new. Every test of the state machine, with the random histories, now checks after each event that no cost overdraws the reserve,
-and after each block that no payout has lost its cover. In `market`, seed 200, with the new recommended reserve and fees up to 500 sat/vB, M12 and R8 held.
+**Tests.** `a_handover_after_a_rise_leaves_the_coins_to_pay_every_balance` was the expected failure. The five tests in `cover.rs` are new. Every test of the state machine, with the random histories, now checks after each event that no cost overdraws the reserve,
+and after each block that no payout has lost its cover. With the new recommended reserve, M12 and R8 held in `market` seed 200, at up to 500 sat/vB, and every checked promise in seed 201.
 
 **Cost.** The recommended reserve on Bitcoin is 35 BTC, and not 10. With less than about 37,000 sat a coin, a deposit costs 36,250 sat. With less than 30,000, a withdrawal costs about 150,000, and is not batched. A thin reserve also stops splits.
 `sweep_cost` is now for the highest rate. The first fix made a lone withdrawal's first child two and a half times as dear. [The benchmark](../../docs/performance.md#the-reserve) has the rest.
 
-**What failed.** Charging whenever the reserve was below 29,000 sat a coin took nine tenths of a small deposit at the recommended reserve. Counting a sweep's outputs beside its inputs doubled the sum in every handover.
+**What failed.** Charging whenever the reserve was below 29,000 sat a coin took nine tenths of a small deposit at the recommended reserve. Counting a sweep's outputs beside its inputs doubled the sum in every handover. A batch that a request closed could spend that request's price on pieces, which history 633 with lasting fees found.
 No rule can both end a handover that costs more than the reserve holds and leave the depositors whole. We chose the depositors: if custodians rotate although the check has failed, the largest coins go first, and the rest may wait for a top-up.
 So may a child, after a rewind or a higher `max_fee_rate` that the reserve does not cover. The rules cannot refuse such a vote, since nodes follow the votes without the books.
 

@@ -16,7 +16,7 @@ The returning deposit made its sweep awaited again, although nobody who still ra
 - No epoch waits for a **forsaken** transaction: dust that lasting fees have outrun and that the reserve covers, or what a retired key signed from an abandoned deposit that then returned. It stays in flight, counts as frozen, and `may-leave` names it. No credited deposit is small enough to be dust.
 
 **Tests.** `a_vault_of_one_small_coin_is_handed_over_whatever_fees_do` and `an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement` were expected failures. New are `a_vault_of_small_coins_keeps_the_last_bid_of_its_sweep` and `dust_that_fees_have_outrun_holds_up_neither_better_coins_nor_their_epoch`.
-The histories are now in the project, as `random_histories_end_well_although_fees_stay_up`, and CI runs 48. Of the first 1,500, one still does not retire, at 344 sat/vB, and in one a payout overdraws the reserve ([bug 10](10-rises-in-fees-overdraw-the-reserve.md)).
+The histories are now in the project, as `random_histories_end_well_although_fees_stay_up`, and CI runs 48. Of the first 1,500, one still does not retire, at 344 sat/vB. In one a payout overdrew the reserve, which is mended under [bug 10](10-rises-in-fees-overdraw-the-reserve.md).
 
 **Cost.** Handing over a vault of under 0.006 BTC can cost the maximum rate on a quiet day: 55,500 sat for one coin. A poor sweep can wait one settlement more. An old key keeps up to three coins for each small transaction that pays it.
 

@@ -102,3 +102,20 @@ fn a_request_that_signed_the_usual_price_waits_for_cover_that_will_come_free() {
     let request = Request { max_fee: usual, ..world.request(10_000) };
     assert!(matches!(world.ask(&request), Some(Event::Refused { reason: Refusal::FeeTooLow, .. })));
 }
+
+/// The second request's price was spent on pieces of the first one's change. Found by a random history.
+#[test]
+fn a_request_that_closes_a_batch_pays_for_none_of_its_pieces() {
+    let params = Params { fee_cover_percent: 125, min_deposit: sats(40_000), ..Params::default() };
+    let mut world = World::unfounded(params, 200 * BTC);
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[100 * BTC; 2], Some(Memo::Reserve));
+    world.settle();
+    for amount in [10_000, 90 * BTC] {
+        let request = Request { max_fee: Some(sats(BTC)), ..world.request(amount) };
+        world.post(&request);
+    }
+    world.step();
+    assert_eq!(world.count(|event| matches!(event, Event::Accepted { .. })), 2);
+    assert_eq!(world.planned().next().unwrap().change.len(), 2);
+}
