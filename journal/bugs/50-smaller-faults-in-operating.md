@@ -10,4 +10,6 @@
 
 **Tests.** `whoever_can_write_a_downloaded_release_cannot_change_what_the_nodes_run` runs the runbook's blocks, and `watch_says_that_an_epoch_has_not_been_proposed` the command. We did not run them on the old code. `a_live_audit_checks_what_there_is_while_the_log_stands_still` failed before its fix, and so did `a_dealer_that_the_ceremony_did_not_wait_for_is_not_listed_as_silent`. The history checker and `lab/outside` require that a dealer is listed as silent exactly if its time was up.
 
-**Cost.** None, but for the disk that the copies take. An audit can now pass while the log stands still, so a script that wants the present must read `may_be_old`. A dealer that is really down is not listed either, if the key is made that soon: it shows as unproven.
+**Cost.** None, but for the disk that the copies take. Without `--ledger` an audit can now pass while the log stands still, so a script that wants the present must read `may_be_old`. A dealer that is really down is not listed either, if the key is made that soon: it shows as unproven.
+
+**Review.** By reading, a proof of reserves could now pass after a theft, against [bug 25](25-audit-passes-after-a-theft.md): one lying replica could show a cut-off auditor only the blocks from before the coins came. With `--ledger`, an audit that may be old now prints what it found, and fails. The live audit's test demands that.

@@ -412,4 +412,8 @@ async fn a_live_audit_checks_what_there_is_while_the_log_stands_still() {
     let report = alice.run("custody audit --genesis genesis.toml || true").await;
     assert!(report.contains(" 0 withdrawals"), "a live audit checks nothing while the log stands still");
     assert!(report.contains("this may be old") && report.contains("Passed"), "{report}");
+    // The replicas that answer may be hiding the blocks with the coins that were stolen.
+    alice
+        .assert_fails("custody audit --genesis genesis.toml --ledger $LEDGER", "the reserves are not proven")
+        .await;
 }
