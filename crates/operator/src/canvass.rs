@@ -42,19 +42,22 @@ pub(crate) async fn until_unanimous<T, G: PartialEq>(
     }
 }
 
-/// For what is proven. Asks until some gateways have an answer, and those are the same by `gist`. An answer stands
-/// until its gateway gives another, so a liar cannot wait for an honest one to miss a round.
+/// For what is proven. Asks until the answers that there are agree by `gist`, and one of them `is_enough`. An answer stands
+/// until its gateway gives another, so a liar cannot wait for an honest one to miss a round. When the time is up, it may
+/// give answers of which none is enough.
 pub(crate) async fn unopposed<T, G: PartialEq>(
     gateways: &Client,
     patience: Duration,
     ask: impl AsyncFn(&Client) -> Result<T>,
     gist: impl Fn(&T) -> G,
+    is_enough: impl Fn(&T) -> bool,
 ) -> Result<Vec<T>> {
     let deadline = Instant::now() + patience;
     let mut answers = ask_each(gateways, &ask).await;
     loop {
         let gists: Vec<_> = answers.iter().flatten().map(&gist).collect();
-        let is_agreed = gists.first().is_some_and(|first| gists.iter().all(|other| other == first));
+        let is_agreed =
+            answers.iter().flatten().any(&is_enough) && gists.windows(2).all(|two| two[0] == two[1]);
         if is_agreed || Instant::now() + ASK_EVERY >= deadline {
             answers.retain(|answer| answer.is_ok() || gists.is_empty());
             return unanimous(answers, gist);
@@ -82,7 +85,7 @@ mod tests {
             call if call % 2 == 1 => Ok("false"),
             _ => anyhow::bail!("no answer"),
         };
-        let answer = unopposed(&Client::new(["", ""]), Duration::from_secs(5), ask, |it| *it).await;
+        let answer = unopposed(&Client::new(["", ""]), Duration::from_secs(5), ask, |it| *it, |_| true).await;
         assert!(answer.is_err_and(|error| error.to_string().contains("contradict")));
     }
 }

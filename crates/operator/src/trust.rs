@@ -4,12 +4,15 @@
 //! [pass](Proof::check_against) against the newest committee that this machine has seen proven, and against the one that
 //! each gateway proves today. An honest gateway can show that long before it has a proof of a request. A liar without such
 //! keys can show only a true committee, against which every fresh proof passes.
+//!
+//! A forger can show a committee of its own, against which the true proof fails. So what a gateway shows can keep us from
+//! believing a proof, and never from hearing it.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use federation::Genesis;
 use federation::proof::{Incumbent, Proof};
 use gateway::{Client, api::SignedRequest};
@@ -28,6 +31,20 @@ pub struct Trust {
     file: PathBuf,
     remembered: Incumbent,
     shown: Vec<Incumbent>,
+}
+
+/// How much a proof counts.
+pub(crate) enum Weight {
+    /// A gateway shows that its signers have been replaced. Either may be the forger, so it still opposes other proofs.
+    Disputed,
+    /// It is enough, with the committee that it names, if that is newer than the remembered one.
+    Full(Option<Incumbent>),
+}
+
+impl Weight {
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(self, Self::Full(_))
+    }
 }
 
 impl Trust {
@@ -51,19 +68,31 @@ impl Trust {
         Arc::new(Self { shown, ..self.clone() })
     }
 
-    /// Fails unless, for each committee that we know of, the proof is signed by that one or by a successor. If it names a
-    /// newer one, that is remembered.
-    pub(crate) fn accept(&self, proof: &Proof) -> Result<()> {
+    /// Fails unless the proof is signed by the remembered committee or by a successor.
+    pub(crate) fn weigh(&self, proof: &Proof) -> Result<Weight> {
         let check = |incumbent| proof.check_against(&self.genesis.id, incumbent);
         check(&self.remembered).with_context(|| format!("going by {}", self.file.display()))?;
-        let mut others = self.shown.iter().filter(|it| **it != self.remembered);
-        others.try_for_each(check).context("the gateways contradict each other about the committee")?;
-        if proof.newest.term.ceremony > self.remembered.term.ceremony
-            && let Err(error) = self.remember(&proof.incumbent(&self.genesis)?)
+        if self.shown.iter().filter(|it| **it != self.remembered).try_for_each(check).is_err() {
+            return Ok(Weight::Disputed);
+        }
+        let is_newer = proof.newest.term.ceremony > self.remembered.term.ceremony;
+        Ok(Weight::Full(is_newer.then(|| proof.incumbent(&self.genesis).ok()).flatten()))
+    }
+
+    /// Takes answers that agree, and gives those that are enough. It remembers the newest committee that they name.
+    pub(crate) fn believe<T>(&self, answers: Vec<(T, Weight)>) -> Result<Vec<T>> {
+        let full = answers.into_iter().filter_map(|(answer, weight)| match weight {
+            Weight::Full(incumbent) => Some((answer, incumbent)),
+            Weight::Disputed => None,
+        });
+        let (answers, named): (Vec<_>, Vec<_>) = full.unzip();
+        ensure!(!answers.is_empty(), "the gateways contradict each other about the committee");
+        if let Some(newest) = named.into_iter().flatten().max_by_key(|it| it.term.ceremony)
+            && let Err(error) = self.remember(&newest)
         {
             eprintln!("Today's committee is not remembered in {}: {error:#}", self.file.display());
         }
-        Ok(())
+        Ok(answers)
     }
 
     fn remember(&self, incumbent: &Incumbent) -> Result<()> {

@@ -15,7 +15,7 @@ use axum::{
     routing::{get, post},
 };
 use federation::{
-    Digest, Key, Statement, Timestamp,
+    CeremonyId, Digest, Key, Statement, Timestamp,
     proof::Proof,
     settlement::Report,
     sheets::{Contents, Header, Mark, Outline, Page},
@@ -58,6 +58,10 @@ enum Lie {
     OldKeysInDisguise,
     /// Is honest, and has no proof of a request yet.
     NotYet,
+    /// Like `OldKeys`, and says that the founders have outlasted every vote.
+    OldKeysForEver,
+    /// Is honest and cut off: it cannot show the present, but still proves a request.
+    CutOff,
 }
 
 struct Liar {
@@ -67,20 +71,25 @@ struct Liar {
     old: OnceLock<(Status, EncodedProof)>,
     /// A true proof from after the handover.
     new: OnceLock<EncodedProof>,
+    /// What the gateway that is cut off has of a request.
+    kept: OnceLock<EncodedProof>,
     founders: (Digest, Vec<Secret>),
 }
 
 impl Liar {
     fn forge(&self, lie: Lie) -> EncodedProof {
         let model = match lie {
-            Lie::OldKeys => self.old.get().unwrap().1.clone(),
+            Lie::OldKeys | Lie::OldKeysForEver => self.old.get().unwrap().1.clone(),
             _ => self.new.get().unwrap().clone(),
         };
         let (proof, mut page) = (Proof::from_bytes(&model.proof).unwrap(), Page::default());
         page.expired = Timestamp(0)..Timestamp(u64::MAX);
         let outline = Outline::of(&[(Mark::default(), page.clone())]);
         let (active, time) = (Some(self.own.0), Timestamp(service::now_ms()));
-        let newest = Header { active, time, contents: outline.hash(), ..proof.newest.clone() };
+        let mut newest = Header { active, time, contents: outline.hash(), ..proof.newest.clone() };
+        if lie == Lie::OldKeysForEver {
+            newest.term.ceremony = CeremonyId(1_000);
+        }
         let report = Report { sheet: newest.hash().0.first_chunk().copied(), ..proof.reports[0].1.clone() };
         let sign = |founder| {
             let entry =
@@ -133,6 +142,8 @@ async fn quote() -> Json<Value> {
 async fn prove_address(State(liar): Shared, Path(lie): Path<Lie>) -> Result<Json<EncodedProof>, StatusCode> {
     let mut answer = match lie {
         Lie::OldKeys | Lie::OldKeysInDisguise => liar.forge(Lie::OldKeys),
+        Lie::OldKeysForEver => liar.forge(lie),
+        Lie::CutOff => return Err(StatusCode::SERVICE_UNAVAILABLE),
         Lie::NotYet => liar.new.get().unwrap().clone(),
         _ => liar.old.get().ok_or(StatusCode::NOT_FOUND)?.1.clone(),
     };
@@ -150,7 +161,16 @@ async fn prove_request(
 ) -> Result<Json<EncodedProof>, StatusCode> {
     let request = match lie {
         Lie::RefusesAndHides | Lie::NotYet => return Err(StatusCode::NOT_FOUND),
-        Lie::OldKeys | Lie::OldKeysInDisguise => return Ok(Json(liar.forge(lie))),
+        Lie::OldKeys | Lie::OldKeysInDisguise | Lie::OldKeysForEver => return Ok(Json(liar.forge(lie))),
+        Lie::CutOff => {
+            if liar.kept.get().is_none()
+                && let Ok(proof) =
+                    liar.honest.proof(Some(&SignedRequest { account, id, ..liar.accepted.clone() })).await
+            {
+                liar.kept.get_or_init(|| proof);
+            }
+            return liar.kept.get().cloned().map(Json).ok_or(StatusCode::NOT_FOUND);
+        }
         Lie::KeepsAndBorrows => liar.accepted.clone(),
         _ => SignedRequest { account, id, ..liar.accepted.clone() },
     };
@@ -216,7 +236,8 @@ async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_g
         SignerKeys::unlock(folder.join("node.key"), Some(&folder.join("passphrase"))).unwrap().identity
     };
     let founders = (*bank.recorder.state().id(), ["s1", "s2", "s3"].map(unlock).into());
-    let liar = Arc::new(Liar { honest, own, accepted, old: OnceLock::new(), new: OnceLock::new(), founders });
+    let (old, new, kept) = Default::default();
+    let liar = Arc::new(Liar { honest, own, accepted, old, new, kept, founders });
     let routes = Router::new()
         .route("/{lie}/v1/withdrawals", post(submit))
         .route("/{lie}/v1/transfers", post(submit))
@@ -265,12 +286,18 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
 
         depositor.forget_the_committee();
         assert_fails(follow(&format!("{forger},lies/NotYet"), "1s").await, "it may yet be paid");
-        assert_eq!(follow(&format!("{forger},{honest}"), "2min").await.unwrap()["proven"], true);
+        assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
 
         // It now remembers today's committee, and needs no honest gateway to see through the forger.
+        assert_eq!(follow(&format!("{forger},{honest}"), "2min").await.unwrap()["proven"], true);
         assert_fails(deposit(forger, "1s").await, "no deposit address is proven");
         assert_fails(follow(forger, "1s").await, "keys that have been replaced");
     }
+
+    // A forger that names a committee of its own must neither silence a true proof, nor be remembered.
+    depositor.forget_the_committee();
+    assert_fails(follow("lies/OldKeysForEver,lies/CutOff", "1s").await, "contradict");
+    assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
 }
 
 async fn lies_about_requests(depositor: &Depositor, pay: &str, name: &str) {
