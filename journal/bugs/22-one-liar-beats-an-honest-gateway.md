@@ -14,6 +14,6 @@
 
 **What failed.** The trial fix asked only that those that answer agree. A liar then wins whenever the honest gateway defers the request, or is catching up. Our first fix kept that rule for balances.
 
-**Review.** By reading, addresses and fates hold. The same reader found that a balance did not, which is mended.
+**Review.** By reading, addresses and fates hold. The same reader found that a balance did not, which is mended. A second reader ran the original case again: none of its four lies is believed. The changed test is stricter, since its old step demanded the bug.
 
 **Still open.** Nothing.

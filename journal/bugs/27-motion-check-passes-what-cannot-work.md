@@ -14,6 +14,6 @@
 
 **What failed.** At first a release counted if it was executable, and a peer address failed only if it was another running replica's. Both passed the cases above that came later.
 
-**Review.** By reading, `motion show` and `motion check` both compare the basis before they print anything. The challenge and the run of `--version` have had no second reader yet.
+**Review.** By reading, `motion show` and `motion check` both compare the basis before they print anything. In the original cases the check fails for the release, for all four peer addresses and for the swapped basis. While a stranger kept 64 whole and half challenges open at each peer port, none of 40 calls from the replicas' address was turned away, and two replicas restarted. By reading, the answer signs 16 bytes in a domain of its own and earns no seat. A stranger cannot choose what is run. It can have a file that fails to start tried again, one attempt at a time.
 
 **Still open.** Nothing. The check shows that a release runs and names its rules, and the rehearsal tries the conversion only on the machine that checks. A faulty build that names the right rules is [a faulty release](../../SECURITY.md#too-many-members-or-custodians-fail), which no check can rule out.

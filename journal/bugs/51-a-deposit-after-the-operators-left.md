@@ -22,4 +22,6 @@ The [runbook's remedy](../../docs/runbook.md#late-deposit) is that enough former
 
 **What failed.** Nothing was built, for the reasons above.
 
+**Review.** By reading, the argument holds: the address has one way to spend, and its signature cannot be made in advance.
+
 **Still open.** A deposit to an old address after its operators have left is reported, but can be spent only if enough of them bring their key files back. `known_bug_51_a_deposit_that_came_after_the_operators_left_can_be_released_without_them`.
