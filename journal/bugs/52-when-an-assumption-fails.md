@@ -1,6 +1,6 @@
 # 52. Coins freeze, or a history is forged, when an assumption fails
 
-**Status:** given up
+**Status:** partly fixed
 
 **How it showed.** SECURITY.md lists these four. All need more than its adversary.
 
@@ -8,21 +8,24 @@
 |---|---|---|
 | more than f replicas' keys are lost | the coins freeze | none |
 | a reorganisation is deeper than `reorg_memory_blocks` | no vote ends the halt | the old chain returns, or a release mends the state |
-| a quorum's clocks jump ahead and are put right | requests expire until real time has caught up | none but waiting |
+| a quorum's clocks jump ahead and are put right | requests expire until real time has caught up | put them right in time |
 | someone holds a past committee's keys, and more than f replicas' | a wiped node believes another history | a later bookmark |
 
-**Cause and why no rule mends it.**
+**Fix.** A running replica doubts a leap of its clock beyond a minute, and votes for nothing until a hundredth of it has passed (`replica/leaps.rs`). Clocks that are put right by then do no harm.
 
-- *Lost replicas.* No node can tell a lost replica from one that is cut off. Whatever lets the rest go on without a quorum lets both sides of a partition go on, and spend the same coins. Only people can know, so it takes a vote off the log, which is a new feature.
+**Why the rest is given up.**
+
+- *Lost replicas.* No node can tell a lost replica from one that is cut off. Whatever lets the rest go on without a quorum lets both sides of a partition spend the same coins. It takes a vote off the log, which is a new feature.
 - *The deep reorganisation.* A rewind must know which deposits it has credited, or it credits them twice. A bounded state forgets some, and founders choose the bound.
-  Forgetting only blocks that held something of ours would pass our test, but in a federation at work nearly every block does, so we did not build that.
-- *The clock.* Expiry is final: an owner who is shown it signs another request, and the state forgets the first. If time went back, both could be paid, and so could any forgotten request again. A bound on each block's step cannot tell a jump from an outage, after which the lagging clock would defer every request as from the future.
-- *The forged history.* The forger holds every key that the true history needed up to the fork, so whatever passes the one passes the other, for a node that knows only the genesis file.
+- *The clock.* To a replica, a leap that lasts looks like waking from sleep, and a wrong clock at its start looks like an outage. The log's time cannot then go back: an owner who is shown an expiry signs another request, and both could be paid.
+- *The forged history.* The forger holds every key that the true history needed up to the fork, so a node that knows only the genesis file cannot tell them apart.
 
-**Tests.** `a_halt_beyond_memory_ends_when_the_old_chain_returns_and_leaves_the_way_to_new_rules_open` and `a_node_with_a_later_bookmark_halts_at_the_forged_history` play the remedies. No release that mends a state has been written. The follower's tests use one real replica, so f is 0.
-The test of the clock plays the log's timestamps, and not the replicas' clocks.
+**Tests.** `a_short_leap_of_every_clock_does_not_move_the_logs_time` fails without the rule, and `the_log_follows_a_leap_of_every_clock_that_lasts` shows that the doubt ends. `a_halt_beyond_memory_ends_when_the_old_chain_returns_and_leaves_the_way_to_new_rules_open` and `a_node_with_a_later_bookmark_halts_at_the_forged_history` play the remedies.
+No release that mends a state has been written. The follower's tests use one replica, so f is 0.
 
-**Cost.** None, since no rule has changed.
+**Cost.** When more than f clocks rightly leap, the log waits for a hundredth of the leap, or for a restart.
 
-**Still open.** All four: `known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost`,
+**Review.** Three arguments hold. The clock's said that nothing can tell a jump from an outage, which is true only of the state machine, so the reviewer built the rule. Nobody else has attacked it.
+
+**Still open.** Three cases, and clocks that stay wrong or are wrong at a start: `known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost`,
 `known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth`, `known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right`, `known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history`.

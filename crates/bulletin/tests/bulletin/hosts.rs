@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulletin::{Admission, AdmitAll, Admitted, Refusal, Replica, ReplicaKey};
+use bulletin::{Admission, AdmitAll, Admitted, Reader, Refusal, Replica, ReplicaKey};
 use tokio::{
     io::AsyncReadExt,
     net::{TcpSocket, TcpStream},
@@ -40,6 +40,36 @@ async fn replicas_vote_again_once_their_clocks_are_put_right() {
         net.set_clock(index, 0);
         load.flows(10).await;
     }
+    load.check(&net).await;
+}
+
+/// All four clocks take a false time from one source, and are put right.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_leap_of_every_clock_does_not_move_the_logs_time() {
+    let mut net = Testnet::new(4).on_faulty_hosts();
+    let load = start(&mut net).await;
+    load.flows(10).await;
+    (0..4).for_each(|index| net.set_clock(index, 7 * 86_400));
+    sleep(Duration::from_secs(3)).await;
+    (0..4).for_each(|index| net.set_clock(index, 0));
+    load.flows(10).await;
+    let log = load.check(&net).await;
+    assert!(log.iter().all(|block| block.timestamp_ms <= service::now_ms()), "the log is in the future");
+}
+
+/// So it is when all the machines wake from five minutes of sleep.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_follows_a_leap_of_every_clock_that_lasts() {
+    let mut net = Testnet::new(4).on_faulty_hosts();
+    let load = start(&mut net).await;
+    load.flows(10).await;
+    (0..4).for_each(|index| net.set_clock(index, 300));
+    let mut reader = Reader::new(net.cluster.clone(), None);
+    eventually("a block with the new time", async {
+        while reader.next().await.unwrap().timestamp_ms < service::now_ms() + 60_000 {}
+    })
+    .await;
+    load.flows(10).await;
     load.check(&net).await;
 }
 

@@ -47,8 +47,8 @@ fn a_halt_beyond_memory_ends_when_the_old_chain_returns_and_leaves_the_way_to_ne
     assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
 }
 
-/// A quorum's clocks were ahead for one block, and have been put right. No block may be earlier than its parent, so the
-/// log's time stands at that block's.
+/// A quorum started with clocks that were ahead, made one block, and has been put right. No block may be earlier than its
+/// parent, so the log's time stands at that block's.
 fn accepts_a_request_after_a_jump(jump_ms: u64) -> bool {
     let mut world = World::small();
     let request = world.request(10_000);
