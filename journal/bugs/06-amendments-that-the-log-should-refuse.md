@@ -18,4 +18,5 @@ New keys are not the only way to end the log: seven replicas bear two lost keys,
 
 **What failed.** Nothing. The test of docs/operating.md used to make motions for a replica that was not running, and for a card with another key, and saw the check fail. It now sees that neither motion can be made, and stops the replica to see the check fail.
 
-**Review.** By reading, no refusal depends on money, so `Succession` finds the same volumes. A signature shows that a key was held when the motion was made. More than f keys that are lost after that, within the motion's 30 days or later, are [bug 52](52-when-an-assumption-fails.md).
+**Review.** `a_replica_that_is_dead_can_be_replaced` is new, and passes on real processes. The changed test had lost the check of a card at whose address another key answers, and has it again.
+By reading: a stranger's signature fits no other domain, a liar who will not sign can be left out, and no refusal depends on money. More than f keys that are lost after signing are [bug 52](52-when-an-assumption-fails.md).

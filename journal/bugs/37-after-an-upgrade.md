@@ -21,4 +21,5 @@ A wiped signer on a pruned log still needs a bookmark to pause, since nothing el
 
 **What failed.** A first trial for (a) made a snapshot due at every activation, and left `pause` waiting for the operator to make a bookmark.
 
-**Review.** Parts (b) and (c) were read: a way forward through several releases goes back to none twice, only the operator can place a bookmark, and a damaged snapshot hides no bookmark.
+**Review.** We ran `lab/upgrade/run` once and the follower's tests of upgrades ten times, and found nothing. The exact position is stricter than five seconds were, and needs no luck.
+By reading: `pause` believes only snapshots with its own signature, no way forward goes back to a release twice, and only the operator can place a bookmark. We did not run `pause` on a pruned log.

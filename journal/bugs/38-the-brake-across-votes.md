@@ -17,3 +17,6 @@ Hence a pause that honest votes alone upheld before the handover is upheld by ho
 **Cost.** Both change the rules. After a handover that drops any voter, t members must withdraw their votes to end the pause, where fewer could before. An account that took more than the new limit still waits until that is forgotten, within two windows.
 
 **What failed.** Nothing. `a_handover_finishes_while_paused_and_pays_all_that_was_accepted` expected two of three votes to be left, which is the attack's own situation. It now expects four.
+
+**Review.** We ran all 16 sets of votes of four members into six committees, with each member in turn as the liar that then withdraws. No pause began or ended at a handover, and none that honest votes had upheld ended after it.
+We ran the bucket's tests, and only read the two checkers. The changed test and checkers are no less strict.

@@ -20,4 +20,7 @@ The attacker can answer a higher limit with more accounts and more money.
 
 **What failed.** We rejected three rules by argument, and built none. A share by account yields to splitting. A share by balance that accrues lets dormant accounts break the limit. The single place is above.
 
+**Review.** The argument holds, by reading, and both tests ran. A rule that holds back accounts with a past more strongly would pass our test, but only changes how many accounts the attacker needs.
+One place that is given by lot needs no queue, but the wait grows with the attacker's accounts, and filling the bucket for it would break M17.
+
 **Still open.** Where an outflow limit is set, one owner of many accounts can keep larger withdrawals deferred for as long as it pays fees, or until custodians raise the limit. Nothing that was accepted is affected. `known_bug_45_one_owner_of_many_accounts_does_not_keep_a_larger_withdrawal_out_for_ever`.

@@ -47,6 +47,26 @@ async fn one_vote_replaces_an_operator_and_its_replica_and_another_changes_the_f
     assert!(founders.assert_pays().await.contains("Its price was 2,911 sat"));
 }
 
+/// The newcomer must sign for the amendment, and must be able to while the log has no replica to spare.
+#[tokio::test]
+async fn a_replica_that_is_dead_can_be_replaced() {
+    let mut founders = Founders::found_without_money().await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+    founders.operators[DAVE].hot.kill("bulletin").await;
+    founders.add_operator().await.hot.step("replica-card").await;
+    founders.hand_out("genesis.toml", 0);
+    founders.hand_out("erin.replica", ERIN);
+    let erin = &mut founders.operators[ERIN];
+    erin.configure_replica().await;
+    erin.hot.start("bulletin");
+    eventually("Erin's replica", async || erin.replica_is_ready().await.then_some(())).await;
+    founders.alice().run("custody motion new amend --remove-replica dave --add-replica erin.replica").await;
+    founders.alice().retry("review").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.alice().await_json("status", "/volume", 1).await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+}
+
 /// None of them leaves a file to vote on.
 async fn refuse_bad_amendments(founders: &Founders) {
     for (options, why) in [
@@ -118,6 +138,14 @@ async fn start_erins_replica(founders: &mut Founders) {
     founders.clear_vote();
     write_card("key", federation::Key(other_key).to_string());
     founders.alice().assert_fails(propose, "replica erin has not signed for this amendment").await;
+
+    // One who stays need not sign, so only the check can tell that another key answers at its new address.
+    let mut at_erins = daves;
+    at_erins["client_address"] = card["client_address"].clone();
+    std::fs::write(founders.alice().file("wrong.replica"), at_erins.to_string()).unwrap();
+    founders.alice().run("custody motion new amend --remove-replica dave --add-replica wrong.replica").await;
+    founders.alice().assert_fails(step("review"), "answers with this card's key").await;
+    founders.clear_vote();
 }
 
 /// Proposes a card for Dave's replica that has this peer address. Gives what the check says.
