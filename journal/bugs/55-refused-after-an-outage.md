@@ -13,3 +13,5 @@
 **Cost.** A request for nearly the whole of a busy vault can get 503 until it expires, where it was refused after `liquidity_patience_ms`.
 
 **What failed.** Nothing.
+
+**Review.** By reading only: the rule gives an attacker no new power, since it could always sign a young request. But anyone can now replay a deferred request until it expires. An outage still uses up the patience of a request that offers less than its price, which is then refused as `fee_too_low`.
