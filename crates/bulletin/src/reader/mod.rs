@@ -119,7 +119,8 @@ impl Reader {
         self.progress.clone()
     }
 
-    /// How far the log goes now. Waits until `f + 1` replicas have answered that it is growing.
+    /// Waits until `f + 1` replicas have answered that the log is growing, and gives the highest of their heads. That may
+    /// lack the newest blocks: see [`crate::Voter`].
     pub async fn live_height(cluster: Cluster) -> u64 {
         // No block will ever come this high, so the reader only asks for heads.
         let reader = Self::start(cluster, u64::MAX - 1, None, Scrutiny::EveryBlock);

@@ -51,6 +51,10 @@ async fn appends_are_read_fetched_and_exported() {
         assert_eq!(block_at(cluster.clone(), second).await.unwrap(), *block(second));
         let mut resumed = Reader::new(cluster.clone(), Some((first, block(first).hash)));
         assert_eq!(resumed.next().await.unwrap(), *block(first + 1));
+        // It asks only for heads, and those of `f + 1` replicas can lack what another has confirmed.
+        for replica in &cluster.replicas {
+            while cluster.height_of(replica).await < Some(last) {}
+        }
         assert!(Reader::live_height(cluster.clone()).await >= last);
 
         let file = folder.path().join("export");

@@ -258,7 +258,7 @@ impl Site {
 
     /// Waits until a checkpoint after the present is signed.
     pub async fn next_checkpoint(&self) -> Checkpoint {
-        let now = patiently(self.federation.live_position()).await.unwrap();
+        let now = patiently(self.federation.current_state()).await.unwrap().position();
         self.fill().await;
         let signed = |state: &State| state.signed_checkpoint().filter(|signed| signed.position > now);
         signed(&*self.state_when(|state| signed(state).is_some()).await).unwrap()

@@ -157,7 +157,7 @@ async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
     let appends = patiently(appends.join_all()).await;
 
     let (mut reader, mut logged) = (Reader::new(&site.federation), BTreeMap::<_, Vec<_>>::new());
-    let end = end.max(patiently(site.federation.live_position()).await.unwrap());
+    let end = end.max(patiently(site.federation.current_state()).await.unwrap().position());
     for position in 1..=end.0 {
         let block = patiently(reader.next()).await.unwrap();
         block.entries.iter().for_each(|entry| logged.entry(entry.to_vec()).or_default().push(position));

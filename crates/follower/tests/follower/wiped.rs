@@ -10,7 +10,7 @@ use follower::{Options, snapshots::Snapshot};
 
 use crate::{
     member::Member,
-    site::{Site, eventually, until},
+    site::{Site, eventually, patiently, until},
 };
 
 /// A source that offers these files and one that it lacks, and answers any other name with `otherwise`.
@@ -24,6 +24,13 @@ pub async fn source(files: Vec<(Checkpoint, Vec<u8>)>, otherwise: Vec<u8>) -> St
     let (url, listener) = (format!("http://{}", ports.address(0)), service::bind(ports.address(0)).unwrap());
     tokio::spawn(async move { (axum::serve(listener, routes).await, ports) });
     url
+}
+
+/// Puts a member's word for a checkpoint on the log. A starting node reads only up to the head, so this waits for that.
+async fn sign(site: &Site, member: &Member, checkpoint: Checkpoint) {
+    let position = site.say(&member.identity, Statement::Checkpoint(checkpoint)).await;
+    let cluster = site.federation.cluster();
+    patiently(async { while cluster.certified_height().await < Some(position.0) {} }).await;
 }
 
 /// A state in which the depositor is rich, and which fits the certified block at `position` in every other way.
@@ -67,13 +74,13 @@ async fn a_retired_committee_cannot_vouch_even_with_its_word_on_the_log() {
     site.make_key(&site.founder).await;
     let handed_over = site.hand_over(&heir).await.position();
     let (name, bytes) = invent(&site, Position(handed_over.0 - 1)).await;
-    site.say(&site.founder.identity, Statement::Checkpoint(name)).await;
+    sign(&site, &site.founder, name).await;
 
     let url = source(vec![(name, bytes)], vec![]).await;
     let start = async || site.recover(Options::default(), &[&url]).await.unwrap().state().position();
     assert_eq!(start().await, Position(0));
     // Only its author was wrong: from the active committee, the same word is taken.
-    site.say(&heir.identity, Statement::Checkpoint(name)).await;
+    sign(&site, &heir, name).await;
     assert_eq!(start().await, name.position);
 }
 
@@ -139,7 +146,7 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
         alter(&site, &state, &[(&true_card.identity.0, &false_card.identity.0)]).await,
         alter(&site, &state, &[(&encoded(true_card), &encoded(false_card))]).await,
     ] {
-        site.say(&forger.identity, Statement::Checkpoint(forged.0)).await;
+        sign(&site, &forger, forged.0).await;
         assert_eq!(starts(forged).await, [Position(0); 2]);
     }
 
@@ -153,6 +160,6 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
     let block = bulletin::block_at(site.federation.cluster(), state.position().0).await.unwrap();
     let genuine = Snapshot { state: Arc::clone(&state), hash: block.hash }.encode();
     assert_eq!(starts(genuine.clone()).await, [Position(0); 2]);
-    site.say(&site.founder.identity, Statement::Checkpoint(genuine.0)).await;
+    sign(&site, &site.founder, genuine.0).await;
     assert_eq!(starts(genuine).await, [state.position(); 2]);
 }
