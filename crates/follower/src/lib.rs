@@ -41,6 +41,7 @@ pub use crate::{
     export::Exported,
     follower::{Follower, Options, Progress},
     genesis::{Federation, MIRRORS},
+    present::Present,
     reader::Reader,
     release::next_release,
     update::Update,

@@ -22,7 +22,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// Tells a reader when it has all that was final when this was made.
 #[derive(Default)]
-pub(crate) struct Present(Option<Poll>);
+pub struct Present(Option<Poll>);
 
 /// One question to each replica of one volume.
 struct Poll {

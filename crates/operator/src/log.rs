@@ -10,7 +10,7 @@ use follower::{Federation, Follower, Hash, Options, Update, snapshots::Snapshot}
 use tokio::time::timeout;
 
 /// The longest silence. Reading a long log may take any time, so long as blocks keep coming.
-const PATIENCE: Duration = Duration::from_secs(15);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
 
 /// A reader and writer of the log.
 pub struct Log {
@@ -46,9 +46,9 @@ impl Log {
         Ok(log)
     }
 
-    /// Reads on to the present. It fails where the rules change.
+    /// Reads on as far as `f + 1` replicas have the log. It fails where the rules change.
     pub(crate) async fn catch_up(&mut self) -> Result<()> {
-        let head = self.head().await?;
+        let head = self.federation.live_position().await?;
         while self.state.position() < head {
             self.read_block().await?;
         }
@@ -69,11 +69,6 @@ impl Log {
     /// The federation that it reads.
     pub(crate) fn federation(&self) -> &Federation {
         &self.federation
-    }
-
-    /// The newest position that the replicas have.
-    pub(crate) async fn head(&self) -> Result<Position> {
-        Ok(self.federation.live_position().await?)
     }
 
     /// Reads on, and gives the events on the way. It stops where this release can go no further.

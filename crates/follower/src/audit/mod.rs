@@ -25,7 +25,7 @@ pub use self::{
     auditor::{Auditor, Counts, Mispriced},
     failure::Failure,
 };
-use crate::{EpochView, Error, Federation, Reader, drafts::Drafts, genesis::patiently, open::Run};
+use crate::{EpochView, Error, Federation, Present, Reader, drafts::Drafts, genesis::patiently, open::Run};
 
 const NOT_PROGRESS: &str =
     "it is damaged, or is not the progress of an audit of this federation under this release";
@@ -51,7 +51,7 @@ pub struct Report {
     pub continued_from: Position,
     /// The last block that was applied.
     pub position: Position,
-    /// Whether a live audit found the log standing still. Replicas that did not answer may then have more of it.
+    /// Whether a live audit found the log standing still, or heard too few replicas. Those that did not answer may then have more of it.
     pub may_be_old: bool,
     /// Every activated epoch, as the gateway shows it.
     pub epochs: Vec<EpochView>,
@@ -64,7 +64,7 @@ pub struct Report {
     pub state: State,
 }
 
-/// Audits the live log, as far as it goes now. If it stands still, that is as far as any replica proves.
+/// Audits all of the live log that was final when this was called. If it stands still, that is as far as any replica proves.
 ///
 /// With a `progress` file the audit goes on from the last one that was sound, and saves its own end there if it is too.
 /// It also does that before it fails with [`Error::Rules`], so that the next release can take over.
@@ -162,6 +162,7 @@ fn save(auditor: &Auditor, path: &Path) -> Result<(), Error> {
 fn read_live(federation: &Federation, auditor: &mut Auditor, may_be_old: &mut bool) -> Result<(), Stop> {
     let state = auditor.state();
     let mut reader = Reader::after(federation, state, auditor.hash());
+    let mut present = Present::default();
     loop {
         let Ok(first) = Handle::current().block_on(patiently(reader.next())) else {
             *may_be_old = Handle::current().block_on(federation.ends_at(auditor.state().position()));
@@ -172,15 +173,21 @@ fn read_live(federation: &Federation, auditor: &mut Auditor, may_be_old: &mut bo
             run.push(block);
             next = if run.is_full() || reader.is_caught_up() { None } else { reader.next().now_or_never() };
         }
-        let is_present = reader.is_caught_up();
+        let caught_up = reader.is_caught_up();
         apply(auditor, run)?;
         match next {
             // Whatever was read beyond a volume's end is void.
             _ if reader.turn_to(auditor.state().volume()) => {}
             Some(Err(Error::Fork(fork))) => return Err(Failure::at(fork.height, fork).into()),
             Some(Err(error)) => return Err(error.into()),
-            _ if is_present => return Ok(()),
-            _ => {}
+            _ => {
+                let state = auditor.state();
+                let reached = present.is_reached(federation, (state.volume(), state.position()), caught_up);
+                *may_be_old = reached.is_err();
+                if reached.unwrap_or(true) {
+                    return Ok(());
+                }
+            }
         }
     }
 }

@@ -9,7 +9,11 @@ use std::{
 
 use bulletin::Hash;
 use ed25519_dalek::{Signer, SigningKey};
-use federation::Position;
+use federation::{Position, Statement};
+use follower::audit;
+use keys::SignerKeys;
+use operator::log::Log;
+use threshold::Secret;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -126,4 +130,28 @@ async fn so_does_an_export() {
     let (site, _ports, confirmed) = confirmed_beyond_the_heads().await;
     let exported = site.federation.export(None, &site.path("export")).await.unwrap();
     assert!(exported.growing && exported.position >= confirmed, "{exported:?} lacks {confirmed}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_an_audit() {
+    let (site, _ports, confirmed) = confirmed_beyond_the_heads().await;
+    let audit::Report { position, may_be_old, .. } = audit::live(&site.federation, None).await.unwrap();
+    assert!(!may_be_old && position >= confirmed, "{position} lacks {confirmed}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_vote_to_pause_that_the_heads_lack_is_really_withdrawn() {
+    let (site, _ports, _) = confirmed_beyond_the_heads().await;
+    let (identity, state) = (&site.founder.identity, site.federation.current_state().await.unwrap());
+    let paused = site.say(identity, Statement::Pause { position: state.position(), pause: true }).await;
+    assert!(site.state_at(paused + 1).await.is_paused());
+
+    let keys =
+        SignerKeys { identity: Secret::from_bytes(&identity.to_bytes()).unwrap(), encryption: Vec::new() };
+    let mut log = Log::start(site.federation.clone()).await.unwrap();
+    operator::pause::vote(&mut log, &keys, false).await.unwrap();
+    assert!(
+        !site.federation.current_state().await.unwrap().is_paused(),
+        "it said that the vote was withdrawn"
+    );
 }
