@@ -18,7 +18,9 @@ fn options() -> Options {
 async fn start(devnet: &Devnet, name: &str) -> Result<Position> {
     devnet.start(name).await?;
     devnet.await_ready(name).await?;
-    let position = Metrics::of(devnet.node(name)?).await?.value("follower_start_position");
+    // A busy host can let one probe time out. The value does not change.
+    let metrics = eventually("its metrics", async || Ok(Metrics::of(devnet.node(name)?).await.ok())).await?;
+    let position = metrics.value("follower_start_position");
     Ok(Position(position.context("no such metric")? as u64))
 }
 
