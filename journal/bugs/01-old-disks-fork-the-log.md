@@ -7,23 +7,25 @@
 **Cause.** Replicas that had forgotten vouched for one another.
 
 **Fix.** A starting replica assumes that it has forgotten. It needs the testimony of `f + 1` replicas that have kept running, or of all the others, and never votes at or below a view that anyone has shown it.
-Signers and gateways make their newest certificate durable before they act on it, and show it to the replicas, also after their own restart (`follower/src/certificates.rs`). One that returns too late halts before it signs or answers.
+Signers and gateways make their newest certificate durable before they act on it, and show it to the replicas, also after a restart. One that returns too late halts.
 [The bulletin](../../docs/bulletin.md#old-and-empty-disks) states the promise.
 
-**Tests.** `bulletin/tests/bulletin/witnesses.rs` and `follower/tests/follower/certificates.rs`. We switched off each part of the fix in turn, and a test failed each time.
-A liar that withholds a block can force an override, but only where its silence would: the block's `f + 1` honest voters must have crashed together (`a_liar_that_withholds_a_block_stops_the_log_only_where_its_silence_would`).
+**Tests.** `bulletin/tests/bulletin/witnesses.rs`, `lost_votes.rs` and `follower/tests/follower/certificates.rs`. We switched off each part of the fix in turn, and a test failed each time.
 
-**Cost.** At a founding, and once fewer than `f + 1` replicas have kept running, the log waits for the last one or for an override. A gateway syncs its disk once for each run of blocks with events, and a signer twice for each anchor, where it was once. We did not measure that.
-Blocks that every replica has lost now stop the log even if all nodes restart.
+**Cost.** At a founding, and once fewer than `f + 1` replicas have kept running, the log waits for the last one or for an override. A gateway syncs its disk for each run of blocks with events, and a signer twice for each anchor. We did not measure that.
+Blocks that every replica has lost now stop the log, and no override lifts that.
 
-**What failed.** A rule that went by heads alone lost the last block in 11 of 50 runs, because a head shows no votes. Three forks remain, in each of which a replica sees exactly what it sees when the log must go on:
+**What failed.** A rule that went by heads alone lost the last block in 11 of 50 runs. Three forks remain:
 
-- *Every voter has lost the block.* The disks are as after an earlier power cut.
+- *Every voter has lost the block.* The disks are as after an earlier power cut. Only a reader can tell, and replicas cannot wait for every gateway, since anyone may run one.
 - *A liar denies the block, and the honest witness lags.* The replica with the old disk sees one restart beside a dead replica.
-- *A late vote.* Two voters are wiped in turn, and each sees one restart beside a dead replica. The third votes in between, having testified before the block reached it. If it withheld votes whenever a peer said that it had restarted, one liar could stop the log at will.
+- *A late vote.* Two voters are wiped in turn, and each sees one restart beside a dead replica. The third testifies, and only then gets the block and votes.
 
-Only a reader can tell the difference. To wait for the signers would not do, since a gateway can confirm a block before any of them has it. Nor can replicas wait for every gateway, since anyone may run one.
+**Review.** Earlier reviews found a fork through a hung disk, and a late notarization that hid a newer one. This one found three faults, each now fixed with a test that failed before.
+Former replicas could plant a false certificate on a node that read the archive, which then halted at its next start. Another federation's file halted a node. And a node never called a silent replica again, as after that host's power cut.
+Sixteen real power cuts under load, of up to all ten nodes, lost none of 1,151 withdrawals.
 
-**Review.** The first two arguments hold. Reviews found a fork through a disk that hung before a vote, and a late notarization that hid a newer one. Both are fixed and tested. Seven tests that assumed the old rule were replaced by ones as strict.
+The first fork has no fix. The other two have fixes that nobody has tried. Against the late vote, a witness could hold back its testimony until it has voted to skip or to finalize every view in which any of the `f + 1` has voted to notarize. That gives a liar no say over votes.
+To wait for `2f + 1` witnesses should end both, but any restart beside a dead replica would then need an override.
 
-**Still open.** In those three cases a confirmed block is replaced if no signer or gateway that acted on it reaches the replicas before they vote. Each of the three tests `known_bug_01_…` first checks that a reader then halts.
+**Still open.** In those three cases a confirmed block is replaced if no signer or gateway that acted on it reaches the replicas before they vote. Each test `known_bug_01_…` first checks that a reader then halts.

@@ -17,7 +17,7 @@ readers halt and that a signer signs nothing for another branch, and `a_gateway_
 
 **What failed.** The rule of bug 1 was run against it, and the log still forked.
 
-**Review.** The argument holds: two runs under one key sign what a liar would, and two of four are more than `f`. The expected failure checks the halt before its own assertion.
+**Review.** The argument holds, also at a second reading: two runs under one key sign what a liar would, and two of four are more than `f`. The expected failure checks the halt before its own assertion.
 
 **Still open.** If more than `f` replicas each run twice and the network splits, both sides can accept withdrawals, until nodes see both histories and halt. Make sure that a replica's old machine stays off.
 Test: `known_bug_03_two_replicas_that_run_twice_fork_nothing`.

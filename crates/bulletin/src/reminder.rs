@@ -34,9 +34,11 @@ impl Cluster {
     pub async fn remind(&self, Certified { certificate, .. }: &Certified) -> Infallible {
         let frame = Request::Show(certificate.clone()).frame();
         let show_until_it_fails = async |address| -> io::Result<Infallible> {
-            let (_frames, mut write) = wire::connect(address, self.namespace).await?;
+            let mut link = wire::connect(address, self.namespace).await?;
             loop {
-                timeout(PATIENCE, write.write_all(&frame)).await??;
+                timeout(PATIENCE, link.1.write_all(&frame)).await??;
+                // Only an answer shows that the link is alive. A host that has lost power closes nothing.
+                timeout(PATIENCE, self.ask_head(None, &mut link)).await??;
                 sleep(SHOW_EVERY).await;
             }
         };

@@ -114,9 +114,11 @@ impl Reader {
         self.sight.borrow().is_caught_up()
     }
 
-    /// A certificate that covers every block of this volume that the replicas have delivered.
+    /// A certificate that covers every block of this volume that the replicas have delivered. An archived volume needs none,
+    /// and what its former replicas send may be of another past.
     pub(crate) fn proof(&self) -> Option<Kept> {
-        Some(Kept { volume: self.volume.number, block: self.blocks.progress().proof()? })
+        let block = self.blocks.progress().proof().filter(|_| self.archived.is_none())?;
+        Some(Kept { volume: self.volume.number, block })
     }
 
     pub(crate) fn sight(&self) -> watch::Receiver<Sight> {

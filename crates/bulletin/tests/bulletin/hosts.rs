@@ -7,10 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulletin::{Admission, AdmitAll, Admitted, Reader, Refusal, Replica, ReplicaKey};
+use bulletin::{Admission, AdmitAll, Admitted, Certified, Reader, Refusal, Replica, ReplicaKey};
 use tokio::{
     io::AsyncReadExt,
-    net::{TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     time::{sleep, timeout},
 };
 
@@ -191,4 +191,18 @@ async fn a_crowd_of_strangers_ends_no_handshake_from_a_known_address() {
         idle.extend(call_from([127, 0, 0, host], port).await);
     }
     assert!(!is_turned_away(call, called).await, "a crowd has filled the peer port");
+}
+
+/// A host that has lost power closes no connection, and TCP may take minutes to learn that it is back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reminder_calls_again_when_a_replica_has_gone_silent() {
+    let (mut cluster, listener) =
+        (Testnet::new(1).cluster.clone(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    cluster.replicas[0].client_address = listener.local_addr().unwrap().to_string();
+    let block = Certified { height: 1, hash: [1; 32], certificate: vec![2; 100].into() };
+    let two_calls = async { (listener.accept().await.unwrap(), listener.accept().await.unwrap()) };
+    tokio::select! {
+        never = cluster.remind(&block) => match never {},
+        _ = eventually("a second call", two_calls) => {}
+    }
 }

@@ -100,3 +100,12 @@ async fn a_gateway_that_returns_too_late_halts_before_it_answers() {
         assert!(matches!(present, Err(Error::Fork(_))), "it took the other history for the present");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_from_another_federation_counts_as_damaged() {
+    let (site, other) = (Site::new(), Site::new());
+    act_and_stop(&other, other.node("node")).await;
+    let (options, _replica) = (site.node("node"), site.corrupt_replica("true"));
+    fs::copy(other.path("node/certificates"), site.path("node/certificates")).unwrap();
+    until(&mut site.follow(options).await, |update| update.caught_up).await.unwrap();
+}

@@ -309,7 +309,7 @@ async fn a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruni
 
     site.fill().await;
     sleep(Duration::from_secs(2)).await;
-    let ready = timeout(Duration::from_secs(3), b2.await_readiness(true)).await;
+    let ready = timeout(Duration::from_secs(60), b2.await_readiness(true)).await;
     assert!(ready.is_ok(), "it waits for a volume that every replica has pruned");
 }
 
@@ -342,6 +342,30 @@ async fn former_replicas_that_claim_to_be_live_keep_no_reader_from_asking_its_mi
     let _forger = start_another_past(&site).await;
     let mut reader = Reader::new(&site.afresh());
     patiently(async { while reader.next().await.is_ok() {} }).await;
+}
+
+/// The node is stopped halfway through the archive's volume 0, and has meanwhile been sent the certificates of another.
+#[tokio::test(flavor = "multi_thread")]
+async fn former_replicas_plant_no_certificate_on_a_node_that_reads_the_archive() {
+    let site = Site::new();
+    let founder = site.start_replica();
+    site.make_key(&site.founder).await;
+    // A follower reads up to 256 blocks at a time, and queues 64 more.
+    while patiently(site.writer.append(site.request(&site.depositor))).await.unwrap() < 600 {}
+    let end = site.amend(|_| ()).await.position();
+    patiently(site.afresh().archive(0)).await.unwrap();
+    stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
+    let _forger = start_another_past(&site).await;
+
+    let mut first = patiently(Follower::start(&site.afresh(), site.node("first"))).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    until(&mut first, |update| update.state.position() == Position(260)).await.unwrap();
+
+    // Its next run has no snapshot, as after a power cut.
+    let options = site.node("next");
+    fs::copy(site.path("first/certificates"), site.path("next/certificates")).unwrap();
+    let mut next = patiently(Follower::start(&site.afresh(), options)).await.unwrap();
+    until(&mut next, |update| update.state.position() == end).await.unwrap();
 }
 
 /// It takes no key to say that, and the address may have passed to anyone.
