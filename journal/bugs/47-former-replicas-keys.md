@@ -20,5 +20,8 @@ a later fact from outside tells it more: a bookmark, or one honest mirror. The s
 No rule of the log can stop the third, since the two logs begin alike and neither sees the other. It takes a quorum of the replicas' keys, run twice, as in [bug 3](03-replicas-that-run-twice.md). A request could name a recent block, but every client would then
 have to read the log before it signs, and sign another message. That is a new interface, and we did not build it. To name only the first block would fail once the disks are copied after it.
 
+**Review.** By reading, nobody can make a replica give up a whole true copy: one that has reached the end goes only if its last hash is not the next volume's. Former replicas can make it set a true part aside.
+By the time that the first test asks, the false copy is already gone, so we added `a_part_of_a_finished_volume_is_not_served`.
+
 **Still open.** Whoever holds the keys of former replicas can pass their volume off as the present to a node with no later bookmark and no honest mirror. One of that volume's own replicas, on a new disk, can serve a false part of it until it has a block of the next. A request counts on both logs of a genesis file
 that was started twice. `known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present`, `known_bug_47_a_request_counts_on_one_log_only_if_a_genesis_file_is_started_twice`.
