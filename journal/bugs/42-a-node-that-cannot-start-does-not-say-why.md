@@ -27,3 +27,4 @@ The new test replaces three that fed made-up statuses to the old code. It checks
 **Review.** The new test had dropped two checks of the old ones: a refusal beside a dying stranger logs nothing, and no other error is waited out. Both are back.
 The wait needs to read the dying process's open files. If another user owns it, or its last thread is already ending, the start fails as "in use", and the unit repeats it.
 All the original cases pass again, with the unit's link made by hand. The unit has never run under systemd.
+An engine's panic no longer says "panicked". The check of promises and chaos still see the exit, and the former now searches the logs for the new words too.
