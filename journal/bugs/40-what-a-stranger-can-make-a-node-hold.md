@@ -29,3 +29,4 @@ and the command peaked at 275 and 404 MiB, since it still reads an answer of up 
 **Review.** (The gateway's part, by reading.) The budget counts the answers' lengths, and not the spare room of their buffers, so they can take up to twice as much. A stranger who has 64 MiB of answers made between two reads of a slow client
 can cut that client off, again and again. That is the cost above: it gets an error, and never a short answer that looks whole.
 No false fate or address passed in 20,000 mutants of proofs with pages, or in all 729 mixtures of nine proofs' paths, outlines and pages. The three original scripts pass again, at 229 MiB for the gateway and 403 MiB for the client.
+At the peer ports, a crowd of addresses made 3,500 calls a second, and rang or half rang on each. None of 40 calls from a replica's address was turned away, and two replicas restarted in 5 s.
