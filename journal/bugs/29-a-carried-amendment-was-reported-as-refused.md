@@ -23,4 +23,4 @@ Now a member that cannot tell repeats the tally: all of it while it has blocks t
 An eviction can therefore outlast its truth while most members cannot look. Leaving their reports out of the tally would do the same, and need a new format.
 `an_eviction_stays_shown_when_members_restart` and `…_when_a_new_committee_takes_over` were the expected failures. `an_eviction_that_restarted_members_have_repeated_ends_when_the_payout_is_back` is new.
 
-**Review.** We read the writer for a refusal that overtakes either volume's answer, also across two amendments, and found none. This did not cover the eviction.
+**Review.** We read the writer for a refusal that overtakes either volume's answer, also across two amendments, and found none. For the eviction we ran the tests and read the rule: a member repeats only what most have said, so liars cannot start an eviction by it.

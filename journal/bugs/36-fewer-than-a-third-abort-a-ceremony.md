@@ -16,3 +16,6 @@ Tests that were staged for the old number now name it, and so do the simulator's
 **Cost.** A key can activate with only t shares proven, and has no margin until the others prove theirs. A phase stops waiting once t members have answered, so a slow member needs an escrow more often. Custodians who prefer the old rule pass `--min-ready`. A new devnet waits up to 10 s for the proofs that it used to need.
 
 **What failed.** A trial also let an unsigned ceremony wait for its absentee. That dropped the bound on a ceremony's length.
+
+**Review.** With n − t members away and cheated, and as many liars among the t that proved, the honest members sign once the liars fall silent: `liars_that_cheat_the_absent…` now also runs at the default, for 4, 7 and 16. Until the absent return, those liars can hold up every payout under the new key. `motion check` fails for a newcomer that does not answer, but now only warns of up to n − t sitting members.
+We read the real-process tests for reliance on the old default. The operating tests asked who may leave straight after the founding, and now wait for the fourth proof. Eighteen cluster tests and three profiles of `lab/outside` passed. Nothing ran with 64 signers.

@@ -23,3 +23,4 @@
 
 **Review.** Three new seeds failed with the first fixes, which only changed their timing: see [bug 17](17-a-stranded-withdrawal-is-never-paid.md) and [bug 49's table](49-tests-that-fail-by-their-own-fault.md).
 A member whose own link is congested now coordinates as if it were the lead, since everyone looks silent to it. We built no attack on that.
+A node without `getrawtransaction` only wastes its member's turn, and payouts go on. One that has it is enough, and with none, what every signer has forgotten is not announced again (`nodes_without_getrawtransaction…`). By reading, a node that lies can only have a transaction with the same txid sent back to itself.

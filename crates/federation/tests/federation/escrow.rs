@@ -82,7 +82,9 @@ impl World {
 
 #[test]
 fn liars_that_cheat_the_absent_and_then_fall_silent_cannot_freeze_the_key() {
-    for (size, liars, min_ready) in [(16, 3, 13), (16, 5, 13), (25, 8, 19)] {
+    // The first three are the default: n − t are away, and as many liars are among the t that prove their shares.
+    let cases = [(4, 1, 3), (7, 2, 5), (16, 5, 11), (16, 3, 13), (16, 5, 13), (25, 8, 19)];
+    for (size, liars, min_ready) in cases {
         let (mut world, liars, away) = (
             World::rotating_to_needing(size.into(), Some(min_ready)),
             seats(0..liars),

@@ -1,11 +1,14 @@
 //! P3: a grace window starts at the activation, however little the log then knew of the ledger.
 
+use std::collections::BTreeMap;
+
 use bitcoin::OutPoint;
 use federation::{
     Epoch, Event, Genesis, Height, MemberIndex, Params, State, Statement,
     epochs::EpochState,
     settlement::{Memo, Observation, Report},
 };
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::world::World;
 
@@ -155,17 +158,27 @@ fn the_next_activation_extends_a_window_only_if_that_has_not_had_its_tips() {
 }
 
 /// Three of four nodes answer at once after the activation, but with the tip from before the outage.
-#[test]
-fn the_window_starts_at_the_activation_even_if_nearly_all_nodes_lag() {
+fn nearly_all_nodes_lag(from_mining_to_activation_ms: u64) {
     let mut world = proven_before_an_outage(World::small());
     let stale = Height(world.tip().0 - OUTAGE);
     let paid = mine_a_deposit(&mut world);
-    // Blocks are stamped in whole seconds.
-    world.wait(1_000);
+    world.wait(from_mining_to_activation_ms);
     activate(&mut world);
     (0..3).for_each(|member| say_tip(&mut world, member, stale));
     world.settle();
     assert!(is_credited(&world, paid), "it was mined before the activation, and is held as late");
+}
+
+#[test]
+fn the_window_starts_at_the_activation_even_if_nearly_all_nodes_lag() {
+    nearly_all_nodes_lag(1_000);
+}
+
+/// Blocks are stamped in whole seconds, and regtest has no margin.
+#[test]
+#[should_panic(expected = "it was mined before the activation, and is held as late")]
+fn known_bug_09_on_regtest_it_does_so_even_if_the_missed_blocks_are_of_the_activations_own_second() {
+    nearly_all_nodes_lag(0);
 }
 
 /// Every node gives the tip from before the outage. Gives the true one.
@@ -247,4 +260,38 @@ fn on_bitcoin_miners_cannot_shorten_a_window_or_keep_it_open_with_false_timestam
     }
     assert_eq!(last(&world, 0), tip + GRACE);
     assert_ne!(world.state.epoch_state(world.state.epoch(Epoch(0)).unwrap()), EpochState::Grace);
+}
+
+/// Timestamps jump both ways, members give any tips, and rotations follow each other closely.
+#[test]
+fn whatever_the_timestamps_no_window_grows_once_a_block_above_it_has_settled_and_a_true_one_ends_it() {
+    for seed in 0..40 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let params = Params { grace_blocks: seed % 3, confirmation_depth: 1 + seed % 2, ..Params::default() };
+        let mut world = World::funded(params, &[150_000; 4]);
+        // The window of each old epoch, from when a block above it had settled.
+        let mut passed = BTreeMap::new();
+        for _ in 0..40 {
+            match rng.gen_range(0..8) {
+                0 if world.state.epochs().count() < 4 => world.rotate(0..4),
+                1 | 2 => {
+                    let tip = Height(world.tip().0.saturating_sub(rng.gen_range(0..6)));
+                    say_tip(&mut world, rng.gen_range(0..4), tip);
+                }
+                3 => world.report(),
+                _ => mine_stamped(&mut world, [-3_600, -3_600, -1, 0, 3_600][rng.gen_range(0..5)]),
+            }
+            for record in world.state.epochs() {
+                let Some(last) = record.last_grace_height else { continue };
+                if world.state.settled_height() > last || passed.contains_key(&record.epoch) {
+                    assert_eq!(*passed.entry(record.epoch).or_insert(last), last, "seed {seed}");
+                }
+            }
+        }
+        world.report();
+        (0..6).for_each(|index| mine_stamped(&mut world, if index == 0 { 0 } else { -3_600 }));
+        world.report();
+        let is_open = |record| world.state.epoch_state(record) == EpochState::Grace;
+        assert!(!world.state.epochs().any(is_open), "seed {seed}");
+    }
 }

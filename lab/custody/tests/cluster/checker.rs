@@ -51,6 +51,12 @@ const LIES: &[Lie] = &[
         history.genesis.charter.committee.min_ready = history.genesis.charter.committee.threshold;
         history.log[0].events.push(Event::CeremonyAborted { ceremony: CeremonyId(0), reason, failed });
     }),
+    (Promise::P2, "before its time was up", |history| {
+        let has_begun = |event: &Event| matches!(event, Event::CeremonyStarted { epoch: federation::Epoch(1), .. });
+        let block = history.log.iter_mut().find(|block| block.events.iter().any(has_begun)).unwrap();
+        let reason = federation::ceremony::Exclusion::Silent;
+        block.events.push(Event::DealerExcluded { ceremony: CeremonyId(1), member: "s5".into(), reason });
+    }),
     (Promise::P2, "never signed", |history| silence(history, |said| matches!(said, Statement::KeyProof { .. }))),
     (Promise::P2, "too few members", |history| silence(history, |said| matches!(said, Statement::ShareProof { .. }))),
     (Promise::P2, "too few custodians", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),

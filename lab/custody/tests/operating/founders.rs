@@ -123,6 +123,8 @@ impl Founders {
         founders.operators.iter_mut().for_each(|operator| operator.hot.start("bulletin"));
         founders.alice().await_json("status", "/caught_up", true).await;
         founders.alice().step("await-founding").await;
+        // The key activates with three proofs, and tests go on to ask who may leave.
+        founders.alice().await_json("status", "/keys/0/margin", 1).await;
         founders
     }
 

@@ -67,6 +67,7 @@ async fn too_few_ready_members_abort_the_ceremony_and_withdrawals_never_notice()
     let ceremony = scenario.hold_ceremony("s1-s5 --min-ready 5").await?;
     assert_eq!((ceremony.abort_reason, ceremony.group_key), (Some(AbortReason::TooFewReady), None));
     assert_eq!(ceremony.failed, ["s5"]);
+    assert!(ceremony.excluded.iter().any(|it| it.member == "s5" && it.reason == Exclusion::Silent));
 
     let after = scenario.api.status().await?;
     assert_eq!(

@@ -75,7 +75,7 @@ async fn signers_and_gateways_come_back_after_every_replica_that_they_knew_is_go
     let mirror = devnet.replica_cards()?.pop().context("there are replicas")?.client_address;
     fs::write(devnet.dir().join(follower::MIRRORS), mirror)?;
 
-    // The ceremony waits for the signer that was down, and the last payout needs the one that is wiped.
+    // The key can activate without the signer that was down. The last payout needs that one, and the one that is wiped.
     for name in ["s2", "g2"] {
         devnet.start(name).await?;
         devnet.await_ready(name).await?;
