@@ -85,8 +85,18 @@ impl State {
 
     /// Whether it can bear the least payout. Otherwise every withdrawal that starts one is prepaid.
     pub fn insures_a_payout(&self) -> bool {
-        let added = self.worst_fee(Size::of(1, 3).vbytes(), true) + self.params.dearest_input();
-        !self.params.are_prices_on() || self.can_pay(Priority::Withdrawal, added)
+        !self.params.are_prices_on() || self.can_pay(Priority::Withdrawal, self.risk_of_the_least_payout())
+    }
+
+    /// Whether a quote must allow for the prepaid price: the reserve could not bear a payout beside the margin of its
+    /// alarm. Other payouts are left out, since a request waits for their cover to come free.
+    pub(crate) fn may_stop_insuring(&self) -> bool {
+        let lasting = (self.exposure() - self.promised()) * ALARM_PERCENT / 100;
+        self.params.are_prices_on() && !self.can_afford(lasting + self.risk_of_the_least_payout())
+    }
+
+    fn risk_of_the_least_payout(&self) -> Amount {
+        self.worst_fee(Size::of(1, 3).vbytes(), true) + self.params.dearest_input()
     }
 
     /// What the reserve can bear on top of all that is set in motion. If it lacks that anyway, saving is pointless, and

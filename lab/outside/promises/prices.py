@@ -94,6 +94,9 @@ def check(facts):
         flat = facts.params_at(position + 1).withdrawal_fee
         doubled = prices(quote, position, flat, clamp(params, 2 * payout_rate[position] + 10), [True])[-1]
         is_bound = max_fee == max(doubled, fee + (fee - flat) // 4)
+        # Near the end of the reserve's cover, the bound is that of the prepaid price.
+        dearer = flat + -(-(max_fee - flat) * 4 // 5)
+        is_bound |= max_fee > doubled and may_be_uninsured(position, 135) and dearer in prices(quote, position, flat, params.max_fee_rate, [True])
         is_due = fee in prices(quote, position, flat, price_rate[position], [True]) or is_prepaid(fee, quote, position, flat)
         yield "quoted", is_bound and is_due, (quote, doubled)
     for deposit in facts.deposits:

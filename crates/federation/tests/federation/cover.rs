@@ -91,7 +91,7 @@ fn the_alarm_comes_before_a_deposit_prepays_and_deposits_make_no_withdrawal_prep
 #[test]
 fn a_request_that_signed_the_usual_price_waits_for_cover_that_will_come_free() {
     let mut world = vault(4_000_000);
-    let usual = world.request(10_000).max_fee;
+    let usual = vault(RECOMMENDED).request(10_000).max_fee;
     assert!(withdraw(&mut world) < 3_000);
     let request = Request { max_fee: usual, ..world.request(10_000) };
     assert!(matches!(world.ask(&request), Some(Event::Deferred { .. })));
@@ -118,4 +118,48 @@ fn a_request_that_closes_a_batch_pays_for_none_of_its_pieces() {
     world.step();
     assert_eq!(world.count(|event| matches!(event, Event::Accepted { .. })), 2);
     assert_eq!(world.planned().next().unwrap().change.len(), 2);
+}
+
+/// Nothing is promised, so no cover will come free. The fees of a handover take the last of it.
+#[test]
+fn a_quote_from_a_thin_reserve_allows_for_the_prepaid_price() {
+    let mut world = vault(4_000_000);
+    let (usual, request) = (world.state.quote(sats(10_000), &recipient()).fee, world.request(10_000));
+    // The command line signs no more than this on a gateway's word.
+    assert!(usual < sats(3_000) && request.max_fee <= Some(sats(200_000)));
+    world.market = FeeRate(50);
+    world.report();
+    world.rotate(4..8);
+    world.report();
+    assert!(!world.state.insures_a_payout(), "the reserve has not lost its cover");
+    let request = Request { max_fee: request.max_fee, ..world.request(10_000) };
+    let decision = world.ask(&request);
+    assert!(matches!(decision, Some(Event::Accepted { .. })), "{decision:?}");
+}
+
+#[test]
+fn no_burst_of_payouts_lifts_the_bound_that_the_recommended_reserve_quotes() {
+    let mut world = vault(RECOMMENDED);
+    let usual = world.request(10_000).max_fee;
+    for _ in 0..30 {
+        withdraw(&mut world);
+        assert_eq!(world.request(10_000).max_fee, usual);
+    }
+}
+
+/// A prepaid payout pays for every input at the highest rate, and another account can make it need many.
+#[test]
+#[should_panic(expected = "a fresh quote was too low")]
+fn known_bug_57_whoever_takes_the_large_coin_takes_no_prepaid_price_above_its_quote() {
+    let params =
+        Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 20, ..Params::default() };
+    let mut world = World::unfounded(params, BTC + 100 * 500_000);
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[&[BTC][..], &[500_000; 100]].concat(), Some(Memo::Reserve));
+    world.settle();
+    let request = world.request(5_000_000);
+    assert!(matches!(world.withdraw(BTC - 400_000), Event::Accepted { .. }));
+    let decision = world.ask(&request);
+    let is_too_low = matches!(decision, Some(Event::Refused { reason: Refusal::FeeTooLow, .. }));
+    assert!(!is_too_low, "a fresh quote was too low: {:?}, {decision:?}", request.max_fee);
 }
