@@ -27,3 +27,4 @@ The histories are now in the project, as `random_histories_end_well_although_fee
 **Still open.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that while the key that the sweep pays is active: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
 If that key has been replaced and has too little, the epoch waits for fees to fall: `known_bug_14_a_small_sweep_to_a_key_that_has_been_replaced_is_mined_whatever_fees_do`.
 Left to try: let the active key send such a key a coin, and keep an output for it. That would be the first transaction to pay an old key.
+With flat fees, which only regtest allows, a write-off waits for an overdrawn reserve, as in history 1007476: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.

@@ -14,7 +14,7 @@ The histories' excuse `may_overdraw` is deleted. Histories 1002591, 1003332, 100
 
 **Cost.** A join is paid for sooner. The rest is bug 10's.
 
-**What failed.** History 1007476 still fails. It has flat fees, so none of this applies: the write-off of a coin of 337 sat waits for the reserve, and the history's operators top up only for smaller coins. Either that write-off overdraws the reserve
-or somebody pays for it, and the test forbids both. It stays under [bug 49](49-tests-that-fail-by-their-own-fault.md).
+**What failed.** The case of history 1007476 remains. It has flat fees, so none of this applies: the write-off of a coin of 337 sat waits for the reserve, and the history's operators top up only for smaller coins. Either that write-off overdraws the reserve
+or somebody pays for it, and the test forbids both. Its expected failure is under [bug 14](14-an-epoch-never-retires.md).
 
 **Still open.** Nothing with prices on. A crumb whose key has no coin large enough to join it to can still be written off, with money that the reserve has kept for it.

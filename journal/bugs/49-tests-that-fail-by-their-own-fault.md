@@ -16,7 +16,7 @@
 | the check of promises, A14, seed 116 | It judged every answer by the highest bookmark that `status` had shown | Each `archived` is judged by the bookmark that it names, which an operator must have made. No decided request may ever be `expired` or 404 |
 | the history checker | It judged a rewound deposit by a grace window that was fixed after its credit | Such a deposit is judged as the key then stood, and every other as before |
 | thin-links seeds 1000744 and 710120 | Ceremonies get 2 or 4 s for a phase at 250 kbit/s, where founders give at least 10 s | `--real-deadline` plays the same scripts with 10 s. Without it nothing has changed, so a new seed can still fail in this way |
-| history 1007476 | With `max_fee_rate` at 1, a retirement waits for the reserve because of a coin of 337 sat, which is not small by the rules and cannot be swept alone | Left failing. A handover must end without a top-up (bug 14), and mending the test would widen an excuse |
+| history 1007476 | With `max_fee_rate` at 1, a retirement waits for the reserve because of a coin of 337 sat, which is not small by the rules and cannot be swept alone | The test was right: a handover must end without a top-up. The seed passes on later code, but the case remains, and has an expected failure under [bug 14](14-an-epoch-never-retires.md) |
 | histories 1002591, 1003332, 1005364, 1005732 and 1008864 | `may_overdraw` means to excuse dust that paid nothing, and misses held dust | They pass. The reserve really was overdrawn, which bug 16's fix has ended, and the excuse is deleted |
 | thin-links seed 700154, at one commit | A restarted member needed 224 s to catch up, most likely because repeated reports filled its link | Open. It passes on later code, by chance |
 | chaos `braked` 9101 and `hostile` 9201; one wait of 12 s in [a control](../30-greedy-parties.md#with-the-smaller-budget) | Not known. The first two ran on a saturated disk, and the third left no logs | Open |
