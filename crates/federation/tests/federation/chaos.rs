@@ -376,7 +376,12 @@ impl Chaos {
         let wanted =
             (state.sweep_cost() + params.reserve_floor).to_sat() as i64 - state.books().reserve.to_sat();
         if params.are_prices_on() {
-            if world.is_underfunded && self.unfinished().is_some() && is_idle && wanted > 0 {
+            let may_wait = match self.unfinished() {
+                // P4: only an amendment or a rewind can take a payout's own cover, as `World` checks.
+                Some("a withdrawal") => state.reserve().to_sat() < state.promised().to_sat() as i64,
+                cause => matches!(cause, Some("a retirement" | "a flight")),
+            };
+            if world.is_underfunded && may_wait && is_idle && wanted > 0 {
                 self.world.top_up();
             }
         } else if self.unfinished() == Some("a retirement") && only_small && is_idle && wanted > 0 {

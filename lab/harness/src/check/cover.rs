@@ -22,7 +22,7 @@ pub(super) struct Cover {
     spare: i64,
     least: u64,
     most: u64,
-    /// After a rewind the events do not tell what is missing, or in flight again.
+    /// After a rewind that undid a deposit, the events do not tell what is missing.
     is_known: bool,
 }
 
@@ -43,6 +43,7 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
     let (books, mut all) = (books(history), Vec::new());
     let (mut coins, mut moved, mut batched, mut is_known) = (0_i64, 0, 0_u64, true);
     let (mut flights, mut apart) = (HashMap::new(), HashSet::new());
+    let (mut ever_flown, mut flown_again, mut last_deposit) = (0, 0, None);
     for block in &history.log {
         let (params, mut settled): (&Params, _) = (terms.at(block.position), Vec::new());
         let inputs_of_a_sweep = (params.block_vbytes / 4 / INPUT_VBYTES).min(200);
@@ -51,10 +52,17 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
             let sweeps = most * INPUT_VBYTES + most.div_ceil(inputs_of_a_sweep) * SWEEP_VBYTES;
             // The open batch, and the one that a request would start.
             let batches = 2 * PAYOUT_VBYTES + (batched + 1) * PAYMENT_VBYTES;
-            let [least, most] = [least * INPUT_VBYTES, sweeps + batches + flights.values().sum::<u64>()]
-                .map(|vbytes| params.max_fee_rate.of(vbytes).to_sat());
+            let [least, most] =
+                [least * INPUT_VBYTES, sweeps + batches + flown_again + flights.values().sum::<u64>()]
+                    .map(|vbytes| params.max_fee_rate.of(vbytes).to_sat());
             let spare = books[all.len()].reserve - params.reserve_floor.to_sat() as i64;
             all.push(Cover { spare, least, most, is_known });
+            if let Event::DepositCredited { deposit }
+            | Event::DepositHeld { deposit, .. }
+            | Event::ReserveFunded { deposit } = event
+            {
+                last_deposit = last_deposit.max(Some(deposit.height));
+            }
             match event {
                 Event::DepositCredited { .. } | Event::ReserveFunded { .. } => coins += 1,
                 Event::DepositHeld { deposit, reason } => {
@@ -79,9 +87,13 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
                     // Its outputs count twice in the block in which it settles.
                     let vbytes = transaction.vbytes + CHILD_VBYTES + made as u64 * 2 * INPUT_VBYTES;
                     flights.insert(transaction.txid, vbytes);
+                    ever_flown += vbytes;
                 }
                 Event::Settled { transaction, .. } => settled.push(transaction.txid),
-                Event::Resumed { .. } => is_known = false,
+                Event::Resumed { height } => {
+                    is_known &= last_deposit <= Some(*height);
+                    flown_again = ever_flown;
+                }
                 _ => {}
             }
         }
