@@ -406,3 +406,6 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | the same, merged with later fixes | The same, seed 5202 | Nothing was broken. The log stood still for at most 20 s |
 | shortly before `18fcd50` | The check of promises, `market`, seed 200, with the new recommended reserve | The binary was older than the judge's reader of proofs, so A15, M4, M17, H1 and H6 could not be judged, and the report stopped there. M12, M14 and R8 were judged apart, and held with fees at 500 sat/vB |
 | `18fcd50` | The same, seed 201; `lab/outside/run` with `priced` and `amended` | Nothing was broken. The reserve's least was 3.24 BTC, of 3.5 |
+| `78a1694` | The check of promises, `market` with `--thin-reserve`, seeds 109 and 210, side by side on four vCPUs of a busy host, by a reader who had not written the fix. The recorder was at most 1.3 s late | Nothing was broken. The reserve's least was 0.17 and 0.30 BTC, of 0.5 |
+| `78a1694` | The original cases of bugs 10 and 11 on real processes, with their thin reserves | The gift of dust, 10 and 30 pinned payouts, and the partition passed. Those payouts are now prepaid, so the reserve grew. The script of three small rises was **void** and was stopped: it waits for a sweep with two outputs. With three it passed, and left 70,192,000 sat of 87,500,000, and cost the recommended reserve the same |
+| the same, with bug 57's fix | `market` with `--thin-reserve`, seed 211; the 30 pinned payouts with the recommended reserve; `lab/outside` with `priced` | Nothing was broken. The reserve's least was 0.39 BTC, and the pinned payouts took 333,720 sat from it |

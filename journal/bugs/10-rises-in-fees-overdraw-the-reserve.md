@@ -24,4 +24,8 @@ So may a child, after a rewind or a higher `max_fee_rate` that the reserve does 
 
 **Review.** A reader followed the first fix's bids through, and found no fault but one that is mended under [bug 14](14-an-epoch-never-retires.md).
 
+**The changed tests.** Another reader tightened five: the histories top up for a withdrawal only if a vote took its own cover; two tests of small vaults have their thin reserve, or a bound on the price, again;
+bug 11's has the least gift that is kept; and the checker of prices excuses only a rewind that undid a deposit. With the old reserve of 0.5 BTC, [`market` kept every promise](../verification.md#reviews-and-runs) on seeds 109, 210 and 211.
+A thin reserve is dear: from coins of 40,000 sat, 7,400,000 sat cost 2,436,625. It also broke M4, which is [bug 57](57-a-prepaid-price-outruns-its-quote.md).
+
 **Still open.** Nothing of this bug. Flat fees, which only regtest allows, can still overdraw the reserve.

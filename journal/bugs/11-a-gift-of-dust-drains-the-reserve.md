@@ -10,7 +10,7 @@ With three bids for each sweep, two small rises still cost eight times a gift, a
 **Fix.** With prices on, a gift that is worth less than its input at `max_fee_rate` never becomes one of our coins. It is reported as `reserve_funded` and, at once, as `coin_left`. So it costs nothing, and counts in no sum.
 Coins that settle while the opening balances are not yet covered are kept, since they back those. They count in [bug 10's](10-rises-in-fees-overdraw-the-reserve.md) exposure like any other coin. No deposit to an account is affected.
 
-**Tests.** `rises_do_not_make_a_gift_of_dust_cost_more_than_it_brought` replaces the expected failure, which waited for the dust to be swept. It has that gift and those rises, a third rise, and gifts of 3,000 and 28,999 sat,
+**Tests.** `rises_do_not_make_a_gift_of_dust_cost_more_than_it_brought` replaces the expected failure, which waited for the dust to be swept. It has that gift and those rises, a third rise, and gifts of 3,000, 28,999 and 29,000 sat,
 and the reserve must end no poorer than without the gift. `small_rises_do_not_make_a_sweep_of_any_coins_pay_the_maximum` now sweeps the least gift that is kept.
 
 **Cost.** A payment of less than 29,000 sat to the reserve is lost. `custody account deposit --reserve` already asked for at least `min_deposit`, which is more. A gift just above the bound can still cost more than it brought, by the earlier children of its sweep,
