@@ -27,7 +27,10 @@ between two reports, and batches then stay open for some tenths of a second. Ste
 **What failed.** With only the bound on inputs, signers still did the work six or seven times over. Holding the batch for a flat 30 s failed `passed_payouts_of_a_frozen_committee_hold_up_no_others`,
 and a flat second let two tests of the brake fill the queue.
 
-**Review.** A review of the bound on inputs found the slow ledger node. Three checks changed with the bound on payouts. M14 accepts a full queue as a cause of the deferral, and `lab/outside` knows the longer gap.
-In `we_do_not_bid_against_our_own_backlog` members now report, so that its 46 payouts are planned as before.
+**Review.** A first review found the slow ledger node. A second, by reading, found no way to hold up acceptance for longer than `max_backlog_ms` already does, or a handover by more than the 30 s. A depositor who pays for
+many payouts can have others deferred between two reports. M14 now accepts a full queue as a cause of the deferral, and `lab/outside` knows the longer gap. Both follow the rule.
+
+With the larger batches, `we_do_not_bid_against_our_own_backlog` lost 0.03 BTC, and had been changed to avoid them. That was an older bug: the last child could overshoot our 60% of a block, be passed over, and draw
+the highest bid. Ten large payouts lost 0.33 BTC in blocks of 20,000 vB. The share now counts the parent that is next in line. The test is as it was, and has that case too.
 
 **Still open.** Nothing within those conditions.
