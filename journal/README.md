@@ -31,7 +31,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 18 | [What a peer may ask](18-what-a-peer-may-ask.md) | A peer may ask a signer for only as much work as the log has planned. |
 | 19 | [Coordinating payouts](19-coordinating-payouts.md) | Each key's committee has a lead in each region, and stand-bys step in by waves. |
 | 20 | [Scheduling sweeps](20-scheduling-sweeps.md) | Every member coordinates part of a sweep, and takes over another's once all but a few have finished theirs. |
-| 21 | [Nonces and priorities](21-nonces-and-priorities.md) | A sweep's nonces are made ahead, and its threads yield to a payout at once. |
+| 21 | [Nonces and priorities](21-nonces-and-priorities.md) | A sweep's threads yield to a payout at once. Its nonces were made ahead, until bug 44. |
 | 22 | [The gateway's index](22-gateway-index.md) | The index is a prefix of the log that never syncs, and the API refuses what it does not understand. |
 | 23 | [The client and overload](23-client-and-overload.md) | A client sends each request to all its gateways and keeps a fixed window, and a gateway shares its room fairly among accounts. |
 | 24 | [The cost of a request](24-cost-of-a-request.md) | Every node checks every request, in batches, and blocks grow under a heavy load. |

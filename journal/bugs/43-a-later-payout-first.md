@@ -27,5 +27,8 @@ So the two minutes held in that one case, whose payouts had few inputs. We did n
 
 By arithmetic, that trial also pays no more than about 2,500 withdrawals a second, and makes each wait up to a second longer. It was not run on real processes.
 
-**Still open.** One lying member can have a later payout broadcast and mined before an earlier one. Both are paid. What is left to try is the second trial with the ranking, and with each of those 22 tests replaced by one as strict.
+**Review.** We only read the second trial. Its rule does keep the order, since every quorum has an honest member. But its 44 s need the honest members to outrank the liars, and one slow spell undoes that for two minutes.
+Twelve payouts in turn, at 21 timeouts each, would then break the two minutes. The tests that allow a payout 200 ms have no replacement that is as strict. The lost 0.04 BTC may have been the overshoot in [bug 30](30-large-withdrawals.md).
+
+**Still open.** One lying member can have a later payout broadcast and mined before an earlier one. Both are paid. What is left to try is the second trial, with a queue so short that liars can stall each payout within the two minutes.
 `known_bug_43_one_lying_member_cannot_have_a_later_payout_broadcast_and_mined_first`

@@ -14,13 +14,16 @@ the victim's share. The copies are deterministic replays with a fresh generator 
 **Cost.** A sweep makes its nonces as it goes. When that was last measured it [took twice as long](../21-nonces-and-priorities.md#nonces-ahead-or-on-demand), but signatures then cost more than they do now.
 The figures for sweeps in the README and in docs/performance.md are from before this change. A signer needs up to 27 MiB less.
 
-**What failed.** What remains cannot be prevented with FROST. A signer publishes its nonce in one round and answers in the next, so there is a moment at which its memory holds a share and an unused nonce, and a lying coordinator chooses how long that lasts.
+**What failed.** No signer can prevent what remains by itself. A signer publishes its nonce in one round and answers in the next, so there is a moment at which its memory holds a share and an unused nonce, and a lying coordinator chooses how long that lasts.
 A copy from that moment has the same memory as the original, the link's keys included, and can be given the same clock and disk. To it, the coordinator's request is the first. The original must answer such a request, or nothing would ever be signed, so the copy answers too.
 
 - Fresh randomness comes too late, since the nonce is already public. Adding a common random offset to nonces would not be safe.
 - Letting nonces expire, or watching for a jump of the clock, stops only a restore that shows on the clock. It would catch accidents, and promise nothing.
 - A witness outside the machine, such as the log or a hardware counter, would have to record each nonce before its answer leaves. Nonces that are derived from the message, with a proof of that, would do too.
-  Either is another signing protocol, and the first adds a round through the log to every session.
+  Either is another signing protocol, and the first adds a round through the log to every session. Neither has been tried.
 
-**Still open.** If a signer's memory is restored three times from one image, a member that keeps its link open across the restore can work out its share. Never snapshot or restore a running signer.
+**Review.** By reading, a nonce is made in one place, for one link, and the merged test has both earlier cases. The argument above rules out a fix inside the signer, and not one with a witness.
+The original counts as one of the three copies.
+
+**Still open.** If a signer's memory is restored twice from one image, a member that keeps its link open across the restore can work out its share. Never snapshot or restore a running signer.
 `known_bug_44_copies_of_a_signer_reveal_nothing_on_a_link_that_outlives_the_restore`
