@@ -33,7 +33,7 @@ The rest go with the fixes of their bugs.
 | The simulator lowers fees for an orphan that can get no child | 17 |
 | The history checker holds a balance only against its own position. Only `lab/promises` judges whether it is stale | 18 |
 
-**Tests.** `a_true_history_passes_and_each_lie_about_it_is_caught`, `a_run_fails_if_one_honest_request_is_refused`, `operators_may_leave_before_a_deep_reorganisation`, and the falsification `M14 old fees`. CI plays `--leavers`. [The runs](../verification.md#reviews-and-runs) are in the journal.
+**Tests.** `a_true_history_passes_and_each_lie_about_it_is_caught`, `a_run_fails_if_one_honest_request_is_refused`, and the falsification `M14 old fees`. CI plays `--leavers`. [The runs](../verification.md#reviews-and-runs) are in the journal.
 
 **Cost.** None to the system.
 
@@ -41,4 +41,4 @@ The rest go with the fixes of their bugs.
 
 **Review.** Second readers found the change for halts, and those to the checks of U2 and B12, as strict or stricter.
 
-**Still open.** The table. Each row that names a bug is shown by that bug's expected failure.
+**Still open.** The rows that are not marked as gone. X7 and X12 to X14 have outlived most of their bugs, and nobody has yet tried the tests without them. Without `--leavers`, the simulator still keeps operators for a deep reorganisation: `known_bug_48_operators_may_leave_before_a_deep_reorganisation`.

@@ -22,8 +22,7 @@
 | chaos `braked` 9101 and `hostile` 9201; one wait of 12 s in [a control](../30-greedy-parties.md#with-the-smaller-budget) | Not known. The first two ran on a saturated disk, and the third left no logs | Open |
 | two races "in the tests' own timing" | Not known. The journal never named the tests, nor does the commit that noted them (`a5b84ee`) | Open |
 
-**Tests.** The fuzzer's input is `lab/fuzz/inputs/child-of-a-lost-parent`. The others are the falsifications `A14 later` and `A14 invented`, `only_a_rewound_deposit_from_before_the_activation_may_lie_above_its_window`, and
-`a_ceremony_on_thin_links_has_as_long_as_founders_would_give_it`. CI plays thin links with both deadlines. No test shows the ports.
+**Tests.** The fuzzer's input is `lab/fuzz/inputs/child-of-a-lost-parent`. The others are the falsifications `A14 later` and `A14 invented`, and `only_a_rewound_deposit_from_before_the_activation_may_lie_above_its_window`. CI plays thin links with both deadlines. No test shows the ports.
 
 **Cost.** None to the system. No limit, seed or workload has changed.
 
@@ -31,4 +30,4 @@
 
 **Review.** A second reader found that the changes to the fuzzer, the dashboard's search and the count of an eviction correct tests that were wrong.
 
-**Still open.** The rows marked open. None can be made to fail at will, so none has an expected failure.
+**Still open.** The rows marked open. None of them can be made to fail at will. The deadline that thin links have by default is `known_bug_49_a_ceremony_on_thin_links_has_as_long_as_founders_would_give_it`.
