@@ -1,65 +1,68 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 54, 20 are fixed, 23 are partly fixed, and 11 are open. The [README](../../README.md#known-issues) says what is left of the last two kinds, the worst first.
+Of 57, 41 are fixed, 11 are partly fixed, 2 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
 |---|---|---|---|
-| 1 | [Replicas with old or empty disks fork the log](01-old-disks-fork-the-log.md) | partly fixed | At a founding, and once fewer than f + 1 replicas have kept running, the log waits for the last one or for an override. Three new frames. |
+| 1 | [Replicas with old or empty disks fork the log](01-old-disks-fork-the-log.md) | partly fixed | At a founding, and once fewer than f + 1 replicas have kept running, the log waits for the last one or for an override. Blocks that every replica has lost stop it. Signers and gateways sync one more file. |
 | 2 | [One liar forks a growing log with the votes of replicas that are wiped one at a time](02-a-liar-collects-wiped-replicas-votes.md) | fixed | Nothing beyond bug 1's. |
-| 3 | [Two replicas that run twice fork the log](03-replicas-that-run-twice.md) | open |  |
+| 3 | [Two replicas that run twice fork the log](03-replicas-that-run-twice.md) | given up |  |
 | 4 | [Following the runbook lost finished volumes for good](04-last-copy-of-a-volume.md) | fixed | A rebuilt replica is ready only once it has copied the finished volumes. A replica's health is signed. |
 | 5 | [`log archive` and `log export` reported a success that was false](05-false-success-of-the-archive.md) | fixed | `archive` reads the whole archive at each run, and fails while the log stands still. |
-| 6 | [The log carries amendments that it should refuse](06-amendments-that-the-log-should-refuse.md) | partly fixed | Two new refusals in the rules. |
+| 6 | [The log carries amendments that it should refuse](06-amendments-that-the-log-should-refuse.md) | fixed | Three new refusals in the rules. A new replica must run, and sign, before the motion is made. |
 | 7 | [One failed write made a gateway delete its index](07-a-full-disk-deleted-the-index.md) | fixed | A lasting I/O error stops the node. A damaged index uses disk until its operator deletes it. |
 | 8 | [`log export --out` overwrote a key file](08-export-overwrites-a-key.md) | fixed | An export replaces an earlier one only if it holds all of its blocks. |
-| 9 | [The grace window ended before the new key was active](09-grace-window.md) | partly fixed | The last grace height can rise after an activation, and settlement can then wait 3 s. A new field in reports, and a new event. |
-| 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | partly fixed | In `bench vault`'s `year`, payouts pay 1.73 times the market and not 1.44, and the reserve gains 43.5 BTC and not 70.6. A handover takes up to 8,000 vB more. |
-| 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | partly fixed | Two more outputs for each sweep of dust. |
+| 9 | [The grace window ended before the new key was active](09-grace-window.md) | partly fixed | The last grace height can rise after an activation. On a public network a handover takes about three hours longer. New fields in reports, and a new event. |
+| 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | fixed | The recommended reserve is 35 BTC, and not 10. With too little, users prepay the highest rate, and a handover can wait for a top-up. A lone withdrawal's first child is two and a half times as dear. |
+| 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | fixed | A payment of less than 29,000 sat to the reserve is lost. |
 | 12 | [An epoch retired while a reorganisation could still undo its work](12-retirement-before-seasoning.md) | fixed | A handover takes `seasoning_blocks` longer, about 11 hours on Bitcoin. A lost deposit takes a vote before its epoch retires. |
-| 13 | [Held deposits became impossible to release](13-held-deposits-that-could-not-be-released.md) | partly fixed | Anyone can keep the old operators for longer with a small late deposit. |
-| 14 | [An epoch never retires](14-an-epoch-never-retires.md) | partly fixed | A lone small sweep can bear a lower fee rate. |
-| 15 | [An accepted withdrawal is never mined](15-an-accepted-withdrawal-is-never-mined.md) | partly fixed | A payout ties up at least 0.008 BTC, and the vault's last coins cost 150,000 sat or more. A new deferral, `fees_too_high`. |
-| 16 | [Crumbs of credited deposits are left under a retired key](16-crumbs-under-a-retired-key.md) | open |  |
+| 13 | [Held deposits became impossible to release](13-held-deposits-that-could-not-be-released.md) | fixed | Anyone can keep the old operators for longer with a small late deposit. A move can cost the reserve all that was paid in. |
+| 14 | [An epoch never retires](14-an-epoch-never-retires.md) | partly fixed | Handing over a vault of under 0.006 BTC can cost the highest rate. |
+| 15 | [An accepted withdrawal is never mined](15-an-accepted-withdrawal-is-never-mined.md) | fixed | A payout ties up at least 0.008 BTC, and the vault's last coins cost 150,000 sat or more. A new deferral, `fees_too_high`. |
+| 16 | [Crumbs of credited deposits are left under a retired key](16-crumbs-under-a-retired-key.md) | fixed | Nothing beyond bug 10's. |
 | 17 | [A withdrawal that a deep reorganisation strands is never paid](17-a-stranded-withdrawal-is-never-paid.md) | open |  |
 | 18 | [A gateway gave the past as the present](18-the-past-as-the-present.md) | fixed | A read takes a round trip to the replicas, and needs n − f of them. On loopback its median went from 1.7 to 3.0 ms. |
 | 19 | [Cursors skipped deposits, and the example bridge lost them](19-cursors-that-skip.md) | fixed | New cursors, and the index is rebuilt once. |
 | 20 | [One lying gateway makes `account follow` call a paid request refused](20-follow-calls-a-paid-request-refused.md) | fixed | A silent gateway adds 5 to 10 s to a command, and withholds a payout's progress from `follow`. |
 | 21 | [One lying quote makes a withdrawal of 1.3 BTC cost 0.45 BTC](21-a-lying-quote-lifts-the-bound.md) | fixed | A price above the client's ceiling needs `--max-fee`. |
-| 22 | [Without the genesis file, one liar beats an honest gateway](22-one-liar-beats-an-honest-gateway.md) | partly fixed | Without `--genesis`, every named gateway must answer. |
+| 22 | [Without the genesis file, one liar beats an honest gateway](22-one-liar-beats-an-honest-gateway.md) | fixed | A balance needs every named gateway, and without `--genesis` so does an address. |
 | 23 | [Margins count nodes that cannot sign or vote](23-margins-count-nodes-that-cannot-sign-or-vote.md) | fixed | A new field in reports. A signer is ready later. |
 | 24 | [The audit failed an honest log](24-audit-fails-an-honest-log.md) | fixed | New fields in the audit's report and progress. |
 | 25 | [The proof of reserves passed after a theft, and with a shortfall](25-audit-passes-after-a-theft.md) | fixed | An audit of an export may need `--as-of`. |
-| 26 | [The keys of a past or aborted committee forge proofs](26-old-keys-forge-proofs.md) | partly fixed | A liar can leave a depositor without an answer for a while. |
-| 27 | [`motion check` passes what cannot work, and the cold machine signs what it does not show](27-motion-check-passes-what-cannot-work.md) | partly fixed | Custodians have one more line to compare. |
+| 26 | [The keys of a past or aborted committee forge proofs](26-old-keys-forge-proofs.md) | partly fixed, and the rest given up | A new format of sheets, and a file at the client. A silent gateway adds 5 s, and a forger can withhold an answer. |
+| 27 | [`motion check` passes what cannot work, and the cold machine signs what it does not show](27-motion-check-passes-what-cannot-work.md) | fixed | A new question on the peer port, and nodes run the next release's `--version`. |
 | 28 | [Small wrong answers](28-small-wrong-answers.md) | fixed | A new rule for payees. Checking an `abandon` takes a ledger node. |
-| 29 | [A carried amendment was reported as refused, and an eviction is not shown](29-a-carried-amendment-was-reported-as-refused.md) | partly fixed | A refusal at a change of volume can come 5 s later. |
-| 30 | [Withdrawals of many coins waited over two minutes](30-large-withdrawals.md) | partly fixed | A burst of large withdrawals is deferred as `awaiting_signatures`. |
-| 31 | [Liars held a payout for over two minutes](31-poisoned-sessions.md) | partly fixed | After a stall, a member's next session waits for its answer to be checked. |
+| 29 | [A carried amendment was reported as refused, and an eviction was not shown](29-a-carried-amendment-was-reported-as-refused.md) | fixed | A refusal at a change of volume can come 5 s later. An eviction stays shown while most members cannot look. |
+| 30 | [Withdrawals waited over two minutes behind other payouts](30-large-withdrawals.md) | fixed | A burst of large withdrawals, or of more than about 9,000 small ones, is deferred as `awaiting_signatures`. |
+| 31 | [Liars held a payout for over two minutes](31-poisoned-sessions.md) | fixed | A member that was late once is asked last for two minutes. |
 | 32 | [One replica's dead name server stopped all entries](32-a-dead-name-server.md) | fixed | One thread for each lookup. |
 | 33 | [A clock that was put right muted its replica](33-a-clock-that-was-put-right.md) | fixed | Replicas cannot link to those of an older build. |
 | 34 | [A change of volume could panic a replica](34-a-change-of-volume-panicked-a-replica.md) | fixed | The next volume waits for the old engine's last task. |
 | 35 | [A handover starved beside ordinary work](35-starved-handover.md) | fixed | Payouts wait longer on a host that a sweep fills. |
-| 36 | [Fewer than a third can abort a ceremony](36-fewer-than-a-third-abort-a-ceremony.md) | open |  |
-| 37 | [The brake and the way back after an upgrade](37-after-an-upgrade.md) | partly fixed | A node may keep one more snapshot. |
-| 38 | [A lower outflow limit locks the vault, and a liar can have a handover end a pause](38-the-brake-across-votes.md) | open |  |
-| 39 | [What miners had lost was not announced again, and two smaller stalls](39-not-announced-again.md) | partly fixed | More submissions of transactions that wait, and more reports for a backlog of blocks. |
-| 40 | [What a stranger can make a node hold](40-what-a-stranger-can-make-a-node-hold.md) | partly fixed | A client that stalls in a long answer can lose it. |
+| 36 | [Fewer than a third could abort a ceremony](36-fewer-than-a-third-abort-a-ceremony.md) | fixed | A key can activate with no margin, until the other members prove their shares. |
+| 37 | [The brake and the way back after an upgrade](37-after-an-upgrade.md) | fixed | After the first amendment, one more snapshot in each handover. |
+| 38 | [A lower outflow limit locks the vault, and a liar can have a handover end a pause](38-the-brake-across-votes.md) | fixed | After a handover that drops a voter, t members must end a pause. |
+| 39 | [What miners had lost was not announced again, and two smaller stalls](39-not-announced-again.md) | fixed | More submissions and reports. Signers also call their ledger node's `getrawtransaction`. |
+| 40 | [What a stranger can make a node hold](40-what-a-stranger-can-make-a-node-hold.md) | fixed | Sheets have pages, and the index is rebuilt once. A client that stalls in a long answer can lose it. |
 | 41 | [A solvent vault deferred requests when blocks slowed down](41-slow-blocks.md) | fixed | While a payout is stuck, batches close less often. |
-| 42 | [A node that could not start did not say why](42-a-node-that-cannot-start-does-not-say-why.md) | partly fixed | A predecessor that takes over two minutes to die fails the start. |
+| 42 | [A node that could not start did not say why](42-a-node-that-cannot-start-does-not-say-why.md) | fixed | A predecessor that takes over two minutes to die fails the start. |
 | 43 | [One lying member has a later payout mined first](43-a-later-payout-first.md) | open |  |
-| 44 | [Three copies of a signer's memory give its share away](44-restored-memory.md) | open |  |
-| 45 | [One owner of many accounts keeps larger withdrawals out](45-many-accounts-shut-out-a-larger-withdrawal.md) | open |  |
+| 44 | [Three copies of a signer's memory give its share away](44-restored-memory.md) | partly fixed | A sweep makes its nonces as it goes. |
+| 45 | [One owner of many accounts keeps larger withdrawals out](45-many-accounts-shut-out-a-larger-withdrawal.md) | given up |  |
 | 46 | [Whoever pays can keep requests out of the log, and a lying leader can overspend](46-filling-the-log.md) | partly fixed | A voter reads the blocks that it missed before its next vote. |
-| 47 | [Former replicas' keys give a false past](47-former-replicas-keys.md) | partly fixed | One more read for each finished volume at a start. |
+| 47 | [Former replicas' keys give a false past](47-former-replicas-keys.md) | partly fixed | A part of a finished volume is not served. |
 | 48 | [Our checkers excuse bugs](48-checkers-that-excuse-bugs.md) | partly fixed | Nothing. |
 | 49 | [Tests fail now and then, or by their own fault](49-tests-that-fail-by-their-own-fault.md) | partly fixed | Nothing. |
-| 50 | [A link to the release, and three smaller faults in operating](50-smaller-faults-in-operating.md) | partly fixed | Nothing. |
-| 51 | [A deposit to an old address after its operators have left](51-a-deposit-after-the-operators-left.md) | open |  |
-| 52 | [Coins freeze, or a history is forged, when an assumption fails](52-when-an-assumption-fails.md) | open |  |
-| 53 | [A rebuilt replica is never ready once the others have forgotten their pruning](53-a-rebuilt-replica-is-never-ready.md) | open |  |
+| 50 | [A link to the release, and three smaller faults in operating](50-smaller-faults-in-operating.md) | fixed | Without `--ledger`, an audit can pass on a log that it says may be old. |
+| 51 | [A deposit to an old address after its operators have left](51-a-deposit-after-the-operators-left.md) | given up |  |
+| 52 | [Coins freeze, or a history is forged, when an assumption fails](52-when-an-assumption-fails.md) | partly fixed | When more than f clocks rightly leap ahead, the log waits for a hundredth of the leap, or for a restart. |
+| 53 | [A rebuilt replica is never ready once the others have forgotten their pruning](53-a-rebuilt-replica-is-never-ready.md) | fixed | Nothing. |
 | 54 | [Founders waited for a dead replica at an early amendment](54-founders-wait-at-an-early-amendment.md) | fixed | Nothing. |
+| 55 | [A request that an outage has held up is refused if coins are in flight](55-refused-after-an-outage.md) | fixed | A request for nearly the whole of a busy vault can get 503 until it expires. |
+| 56 | [Commands took the past for the present](56-commands-took-the-past-for-the-present.md) | fixed | A command waits for about one more block, and needs n − f replicas within reach. |
+| 57 | [With a thin reserve, a prepaid price outruns its quote](57-a-prepaid-price-outruns-its-quote.md) | partly fixed | With a thin reserve, whoever signs the quoted bound may pay the prepaid price. |
 
 ## What the fixes cost together
 
