@@ -1,6 +1,6 @@
 # 10. Small rises in fees send depositors' money to miners
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** With the reserve that we then recommended, 30 pinned payouts and a rise from 1 to 10 sat/vB took it from 12,500,000 to −7,219,150 sat. Three small rises in a handover did the like.
 After a first fix, five rises up to 500 sat/vB still took it from 50,000,000 to −20,185,450 sat (`market`, seed 109).
@@ -12,7 +12,7 @@ After a first fix, five rises up to 500 sat/vB still took it from 50,000,000 to 
 With prices on, `cover.rs` keeps one sum, the *exposure*: a last child for each flight, and an input at the maximum for each coin. One rule, `State::budget`, says how much of it each cost must leave, and none may take the reserve below zero.
 A withdrawal or deposit that does not fit prepays the maximum, after an alarm. An earlier child is made only if the last stays paid for. The advance, by which withdrawals overlooked an overdraft, is gone.
 
-**Tests.** `a_handover_after_a_rise_leaves_the_coins_to_pay_every_balance` was the expected failure. The five tests in `cover.rs` are new. Every test of the state machine, with the random histories, now checks after each event that no cost overdraws the reserve,
+**Tests.** `a_handover_after_a_rise_leaves_the_coins_to_pay_every_balance` was the expected failure. The tests in `cover.rs` are new. Every test of the state machine, with the random histories, now checks after each event that no cost overdraws the reserve,
 and after each block that no payout has lost its cover. With the new recommended reserve, M12 and R8 held in `market` seed 200, at up to 500 sat/vB, and every checked promise in seed 201.
 
 **Cost.** The recommended reserve on Bitcoin is 35 BTC, and not 10. With less than about 37,000 sat a coin, a deposit costs 36,250 sat. With less than 30,000, a withdrawal costs about 150,000, and is not batched. A thin reserve also stops splits.
@@ -22,10 +22,12 @@ and after each block that no payout has lost its cover. With the new recommended
 No rule can both end a handover that costs more than the reserve holds and leave the depositors whole. We chose the depositors: if custodians rotate although the check has failed, the largest coins go first, and the rest may wait for a top-up.
 So may a child, after a rewind or a higher `max_fee_rate` that the reserve does not cover. The rules cannot refuse such a vote, since nodes follow the votes without the books.
 
-**Review.** A reader followed the first fix's bids through, and found no fault but one that is mended under [bug 14](14-an-epoch-never-retires.md).
+**Review.** Running attacks found two faults, each now with a test that fails without its fix. Each payout leaves a coin, and merges began only at `max_coins`, so 1,700 ordinary withdrawals or a flood of deposits made users prepay. A short reserve now has coins merged.
+And a deposit in each block of the grace window got a sweep each, which stalled a handover that began with `sweep_cost`. Such small sweeps now wait for cover, or for the window's end. No cost overdrew the reserve in the new random histories, some with amendments and rewinds.
 
 **The changed tests.** Another reader tightened five: the histories top up for a withdrawal only if a vote took its own cover; two tests of small vaults have their thin reserve, or a bound on the price, again;
 bug 11's has the least gift that is kept; and the checker of prices excuses only a rewind that undid a deposit. With the old reserve of 0.5 BTC, [`market` kept every promise](../verification.md#reviews-and-runs) on seeds 109, 210 and 211.
 A thin reserve is dear: from coins of 40,000 sat, 7,400,000 sat cost 2,436,625. It also broke M4, which is [bug 57](57-a-prepaid-price-outruns-its-quote.md).
 
-**Still open.** Nothing of this bug. Flat fees, which only regtest allows, can still overdraw the reserve.
+**Still open.** No money is lost, but 3,000 gifts of 29,000 sat stall a handover that began with just `sweep_cost`, if fees go to the maximum, until a top-up: `known_bug_10_the_least_gifts_stall_no_handover_that_began_with_sweep_cost`. With the recommended reserve it ends.
+Left to try: have each coin bring its share of a sweep, and not only its input. Flat fees, which only regtest allows, can still overdraw the reserve.

@@ -19,4 +19,6 @@ though never more than three times.
 **What failed.** A trial let an epoch retire without any sweep that was worth less than its last child, which abandoned credited deposits too. We did not try spending dust whenever the reserve can insure it:
 a rich reserve could, and would lose as much as before.
 
+**Review.** Gifts of just 29,000 sat were run against a handover. They overdrew nothing, but can stall one with a thin reserve, which is open under bug 10.
+
 **Still open.** Nothing.

@@ -17,4 +17,6 @@ The histories' excuse `may_overdraw` is deleted. Histories 1002591, 1003332, 100
 **What failed.** The case of history 1007476 remains. It has flat fees, so none of this applies: the write-off of a coin of 337 sat waits for the reserve, and the history's operators top up only for smaller coins. Either that write-off overdraws the reserve
 or somebody pays for it, and the test forbids both. Its expected failure is under [bug 14](14-an-epoch-never-retires.md).
 
+**Review.** The rule was read, and 1,500 new random histories with prices on overdrew nothing.
+
 **Still open.** Nothing with prices on. A crumb whose key has no coin large enough to join it to can still be written off, with money that the reserve has kept for it.

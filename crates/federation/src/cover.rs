@@ -5,7 +5,8 @@
 //! it must leave in the reserve. What does not fit is prepaid by its user, or else waits.
 //!
 //! So the money for an accepted payout's last child is always there. So is the money for a handover that began with
-//! [`State::sweep_cost`]. One that began with less goes on for as long as the reserve can pay, and then waits for more.
+//! [`State::sweep_cost`], unless thousands of coins come meanwhile that bring no more than their input.
+//! One that began with less goes on for as long as the reserve can pay, and then waits for more.
 
 use bitcoin::{Amount, SignedAmount};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Epoch, State,
     books::signed,
+    epochs::EpochState,
     reserve::Priority,
     transaction::{MAX_CHILD_VBYTES, Size},
 };
@@ -56,7 +58,24 @@ impl State {
             return self.exposure();
         }
         let old = self.cost_to_sweep(|epoch| epoch < self.active_epoch(), self.risks.old_coins);
-        self.promised() + self.risks.others + old
+        // One more deposit may need a sweep of its own.
+        let open = self.unretired_epochs().filter(|it| self.is_in_grace(it.epoch)).count() as u64;
+        self.promised() + self.risks.others + old + self.each_sweep() * open
+    }
+
+    /// Whether deposits to this old key are still credited.
+    pub(crate) fn is_in_grace(&self, epoch: Epoch) -> bool {
+        self.epoch_state(self.activated(epoch)) == EpochState::Grace
+    }
+
+    /// Whether the reserve can bear one more sweep for the same coins.
+    pub(crate) fn insures_another_sweep(&self) -> bool {
+        !self.params.are_prices_on() || self.reserve >= signed(self.committed() + self.each_sweep())
+    }
+
+    /// The most that a sweep costs besides its inputs.
+    fn each_sweep(&self) -> Amount {
+        self.worst_fee(Size::of(0, CHILD_INPUTS as u64).vbytes(), false)
     }
 
     /// What the reserve should hold above its floor.
@@ -121,8 +140,7 @@ impl State {
         let free = self.vault.pools().map(|(epoch, pool)| (epoch, pool.count()));
         let young = self.young_tallies().iter().map(|(epoch, young)| (*epoch, young.count));
         let coins = more + free.chain(young).filter(|it| counts(it.0)).map(|it| it.1).sum::<u64>();
-        let each_sweep = self.worst_fee(Size::of(0, CHILD_INPUTS as u64).vbytes(), false);
-        self.params.dearest_input() * coins + each_sweep * coins.div_ceil(self.max_inputs() as u64)
+        self.params.dearest_input() * coins + self.each_sweep() * coins.div_ceil(self.max_inputs() as u64)
     }
 
     /// Runs whenever a flight has begun or ended, or the parameters have changed.

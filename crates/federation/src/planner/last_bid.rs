@@ -20,7 +20,8 @@ use crate::{
 };
 
 impl Params {
-    /// Whether a coin is worth less than its input at the highest rate. No credited deposit is.
+    /// Whether a coin is worth less than its input at the highest rate. No credited deposit is, unless that rate has
+    /// been raised since.
     pub(super) fn is_dust(&self, coin: &Coin) -> bool {
         coin.amount < self.dearest_input()
     }

@@ -142,10 +142,15 @@ impl State {
         (value_of(&inputs) >= self.piece()).then_some(inputs)
     }
 
-    /// The smallest coins, if there are too many. Every deposit adds one, and so does nearly every payout.
+    /// The smallest coins, if there are too many. Every deposit adds one, and so does nearly every payout. More than the
+    /// reserve can insure are too many as well, or whoever made them would have everyone prepay for good.
     fn surplus_coins(&self, pool: &Pool, spare: Amount) -> Option<Vec<Coin>> {
         let percent = if self.are_fees_low() { CHEAP_COINS_PERCENT } else { 100 };
-        if pool.count() <= self.params.max_coins * percent / 100 {
+        let mut most = self.params.max_coins * percent / 100;
+        if self.params.are_prices_on() && !self.can_afford(self.full_cover()) {
+            most = most.min(self.params.pool_coins + self.max_inputs() as u64);
+        }
+        if pool.count() <= most {
             return None;
         }
         let worthwhile = pool.smallest_from(self.sweep_fee_rate().of(2 * Size::INPUT_VBYTES));

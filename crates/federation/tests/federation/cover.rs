@@ -8,8 +8,11 @@ use crate::world::{BTC, World, recipient, sats};
 const RECOMMENDED: u64 = 100 * 50_000 + 100 * 500_000;
 
 fn vault(reserve: u64) -> World {
-    let params =
-        Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 100, ..Params::default() };
+    vault_with(Params::default(), reserve)
+}
+
+fn vault_with(params: Params, reserve: u64) -> World {
+    let params = Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 100, ..params };
     let mut world = World::unfounded(params, 100 * BTC - reserve);
     world.finish_ceremony();
     world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
@@ -29,6 +32,20 @@ fn withdraw(world: &mut World) -> u64 {
     world.wait(2_000);
     world.report();
     quote.fee.to_sat()
+}
+
+fn mine_the_last_alone(world: &mut World) {
+    let (transaction, ..) = world.mempool.pop().unwrap();
+    world.mine_these(vec![transaction]);
+    world.report();
+}
+
+fn settle_the_last_alone(world: &mut World) {
+    mine_the_last_alone(world);
+    for _ in 1..world.state.params().confirmation_depth {
+        world.mine_these(Vec::new());
+        world.report();
+    }
 }
 
 /// No block takes anything, and every rise comes just after the children for the last one.
@@ -77,13 +94,15 @@ fn the_alarm_comes_before_a_deposit_prepays_and_deposits_make_no_withdrawal_prep
     let usual = world.state.deposit_fee(sats(40_000));
     while world.state.deposit_fee(sats(40_000)) == usual {
         warned += u64::from(is_alarmed(&world));
+        // No merge is mined, since those would keep the reserve's cover.
         world.pay(&world.address(0), &[40_000; 20], Some(Memo::Account(world.account())));
-        world.settle();
+        settle_the_last_alone(&mut world);
+        assert!(world.tip().0 < 1_000, "no deposit has prepaid");
     }
     assert!(warned >= 3 && usual < sats(300));
     let (_, account) = world.stranger();
     world.pay(&world.address(0), &[40_000; 1_000], Some(Memo::Account(account)));
-    world.settle();
+    settle_the_last_alone(&mut world);
     assert_eq!(world.balance(account), 1_000 * (40_000 - 58 * 500 * 125 / 100));
     assert!(withdraw(&mut world) < 3_000);
 }
@@ -162,4 +181,65 @@ fn known_bug_57_whoever_takes_the_large_coin_takes_no_prepaid_price_above_its_qu
     let decision = world.ask(&request);
     let is_too_low = matches!(decision, Some(Event::Refused { reason: Refusal::FeeTooLow, .. }));
     assert!(!is_too_low, "a fresh quote was too low: {:?}, {decision:?}", request.max_fee);
+}
+
+/// Each deposit used to get a sweep of its own, with a last child that nobody had paid for.
+#[test]
+fn a_deposit_in_each_block_of_the_grace_window_stalls_no_handover_that_began_with_sweep_cost() {
+    for amount in [40_000, 200_000] {
+        for rates in [&[5, 13, 29, 500][..], &[500]] {
+            let params = Params { grace_blocks: 144, ..Params::default() };
+            let mut world = vault_with(params, vault(0).state.sweep_cost().to_sat());
+            world.rotate(4..8);
+            for _ in 0..100 {
+                world.pay(&world.address(0), &[amount], Some(Memo::Account(world.account())));
+                mine_the_last_alone(&mut world);
+            }
+            rise_through(&mut world, rates);
+            world.advance(260);
+            assert!(world.is_retired(0), "deposits of {amount} sat, and rises to {rates:?}");
+        }
+    }
+}
+
+/// A gift of 29,000 sat brings what its input can cost, but not its share of the rest of a sweep.
+#[test]
+#[should_panic(expected = "3000 gifts have stalled the handover")]
+fn known_bug_10_the_least_gifts_stall_no_handover_that_began_with_sweep_cost() {
+    for gifts in [200, 3_000] {
+        let mut world = vault(vault(0).state.sweep_cost().to_sat());
+        world.rotate(4..8);
+        world.pay(&world.address(0), &vec![29_000; gifts], Some(Memo::Reserve));
+        mine_the_last_alone(&mut world);
+        rise_through(&mut world, &[500]);
+        world.advance(400);
+        assert!(world.is_retired(0), "{gifts} gifts have stalled the handover");
+    }
+}
+
+/// Each payout leaves one more coin, and those used to be merged only at `max_coins`.
+#[test]
+fn the_coins_that_ordinary_withdrawals_leave_make_nobody_prepay() {
+    let mut world = vault(RECOMMENDED);
+    for count in 0..2_400 {
+        let decision = world.withdraw(330);
+        assert!(
+            matches!(decision, Event::Accepted { fee, .. } if fee < sats(3_000)),
+            "{count}: {decision:?}"
+        );
+        world.wait(250);
+        if count % 4 == 0 {
+            world.advance(1);
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_deposits_is_merged_until_the_next_need_not_prepay() {
+    let mut world = vault(RECOMMENDED);
+    world.pay(&world.address(0), &[40_000; 2_000], Some(Memo::Account(world.account())));
+    world.settle();
+    assert!(!world.state.insures_a_deposit());
+    world.advance(20);
+    assert!(world.state.insures_a_deposit() && !is_alarmed(&world));
 }

@@ -222,7 +222,13 @@ fn priced(params: Params, coins: &[u64]) -> World {
 #[test]
 fn an_oversized_request_waits_for_a_merge_only_if_it_is_ordinary_and_patient() {
     for (pool_coins, ordinary) in [(20, 150_000_000), (1_000, 75_000_000)] {
-        let mut world = priced(Params { pool_coins, ..Params::default() }, &[BTC / 400; 4_000]);
+        // The reserve insures all these coins, so none is merged unasked.
+        let params = Params { fee_cover_percent: 100, pool_coins, ..Params::default() };
+        let mut world = World::unfounded(params, 8 * BTC);
+        world.finish_ceremony();
+        world.pay(&world.address(0), &[BTC / 400; 4_000], Some(Memo::Reserve));
+        world.settle();
+        world.settle();
         for (amount, age_ms, waits) in
             [(ordinary, 0, false), (ordinary - 1, 20_000, false), (ordinary - 1, 0, true)]
         {
