@@ -11,7 +11,7 @@
 | a quorum's clocks jump ahead and are put right | requests expire until real time has caught up | put them right in time |
 | someone holds a past committee's keys, and more than f replicas' | a wiped node believes another history | a later bookmark |
 
-**Fix.** A running replica doubts a leap of its clock beyond a minute, and votes for nothing until a hundredth of it has passed (`replica/leaps.rs`). Clocks that are put right by then do no harm.
+**Fix.** A running replica doubts a leap of its clock beyond a minute, and votes for nothing until a hundredth of it has passed, or f + 1 other leaders have that time (`replica/leaps.rs`). Clocks that are put right by then do no harm.
 
 **Why the rest is given up.**
 
@@ -23,9 +23,9 @@
 **Tests.** `a_short_leap_of_every_clock_does_not_move_the_logs_time` fails without the rule, and `the_log_follows_a_leap_of_every_clock_that_lasts` shows that the doubt ends. `a_halt_beyond_memory_ends_when_the_old_chain_returns_and_leaves_the_way_to_new_rules_open` and `a_node_with_a_later_bookmark_halts_at_the_forged_history` play the remedies.
 No release that mends a state has been written. The follower's tests use one replica, so f is 0.
 
-**Cost.** When more than f clocks rightly leap, the log waits for a hundredth of the leap, or for a restart.
+**Cost.** When more than f clocks rightly leap, the log can wait for a hundredth of the leap, or for a restart. With the preset `regions`, one such clock beside a dead replica can be enough.
 
-**Review.** Three arguments hold. The clock's said that nothing can tell a jump from an outage, which is true only of the state machine, so the reviewer built the rule. Nobody else has attacked it.
+**Review.** Three arguments hold, and the first reviewer built the clock's rule. The second found that one dead replica and one that woke stopped the log, hence the leaders' word (`a_replica_that_the_log_needs_believes_a_leap_to_the_others_time`), and that `/readyz` hid the doubt (`a_replica_that_doubts_its_clock_is_not_ready`). Bug 33's case still passes. `/readyz` still overlooks a wrong clock that is not in doubt, though `status` does not.
 
 **Still open.** Three cases, and clocks that stay wrong or are wrong at a start: `known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost`,
 `known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth`, `known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right`, `known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history`.

@@ -1,8 +1,10 @@
 //! The log's time never comes back, so a replica is slow to believe that its clock has leapt ahead.
 //!
 //! A running process can tell a leap from an outage, since its steady clock counts only the outage. The leap may still be
-//! true, as when a machine wakes, so it is believed in the end. Until then the replica votes for nothing, and a clock that
-//! is put right meanwhile has done no harm.
+//! true, as when a machine wakes, so it is believed in the end, or once enough other replicas have the same time. Until then
+//! the replica votes for nothing, and a clock that is put right meanwhile has done no harm.
+
+use std::collections::HashSet;
 
 use tokio::time::Instant;
 
@@ -16,6 +18,8 @@ pub(super) struct Leaps {
     /// The last reading that agreed with the log, and when it was taken.
     agreed: Option<(u64, Instant)>,
     is_in_doubt: bool,
+    /// The leaders that have had this replica's time during this doubt, by their places in the cluster.
+    seconders: HashSet<usize>,
 }
 
 impl Leaps {
@@ -34,8 +38,22 @@ impl Leaps {
                  and restart the replica only if the clock is right"
             );
         }
+        if !is_in_doubt {
+            self.seconders.clear();
+        }
         self.is_in_doubt = is_in_doubt;
         !is_in_doubt
+    }
+
+    /// This leader's proposal fits a reading that is in doubt. Tells whether that ends the doubt, which takes more leaders
+    /// than can lie. The log may be unable to move without this replica, and so to agree with its clock.
+    pub fn is_seconded(&mut self, now_ms: u64, at: Instant, leader: usize, max_faulty: usize) -> bool {
+        self.seconders.insert(leader);
+        let is_seconded = self.seconders.len() > max_faulty;
+        if is_seconded {
+            *self = Self { agreed: Some((now_ms, at)), ..Self::default() };
+        }
+        is_seconded
     }
 }
 
@@ -62,5 +80,19 @@ mod tests {
         assert!(believes(2 * DAY_MS, 1, 2 * DAY_MS), "this machine alone has slept");
         assert!(believes(0, 1, DAY_MS), "a clock that was set back moves nothing");
         assert!(Leaps::default().believes(2 * DAY_MS, start, DAY_MS), "a start after an outage");
+    }
+
+    #[test]
+    fn more_leaders_than_can_lie_end_one_doubt() {
+        let (at, mut leaps) = (Instant::now(), Leaps::default());
+        for leader in [1, 1, 2] {
+            assert!(leaps.believes(DAY_MS, at, DAY_MS));
+            assert!(!leaps.believes(2 * DAY_MS, at, DAY_MS));
+            assert!(!leaps.is_seconded(2 * DAY_MS, at, leader, 1), "an earlier doubt's leader counts");
+        }
+        assert!(!leaps.is_seconded(2 * DAY_MS, at, 2, 1), "one liar counts twice");
+        assert!(leaps.is_seconded(2 * DAY_MS, at, 1, 1));
+        assert!(leaps.believes(2 * DAY_MS, at, DAY_MS));
+        assert!(!leaps.believes(3 * DAY_MS, at, DAY_MS));
     }
 }

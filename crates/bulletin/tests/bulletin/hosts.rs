@@ -3,7 +3,10 @@
 use std::{
     fs,
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -71,6 +74,53 @@ async fn the_log_follows_a_leap_of_every_clock_that_lasts() {
     .await;
     load.flows(10).await;
     load.check(&net).await;
+}
+
+/// One replica is dead, so the log stands still while another's machine sleeps for a week. The other two are restarted only
+/// so that the week is no leap to them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_the_log_needs_believes_a_leap_to_the_others_time() {
+    let mut net = Testnet::new(4).on_faulty_hosts();
+    let load = start(&mut net).await;
+    net.kill(3);
+    load.flows(10).await;
+    for index in [1, 2] {
+        net.kill(index);
+        net.set_clock(index, 7 * 86_400);
+        net.start(index);
+        until_voting(&net, index, 2).await;
+    }
+    net.set_clock(0, 7 * 86_400);
+    load.flows(10).await;
+    load.check(&net).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_doubts_its_clock_is_not_ready() {
+    static AHEAD_MS: AtomicU64 = AtomicU64::new(0);
+    let mut net = Testnet::new(4);
+    let Setup { mut config, cluster, key, .. } = net.setups[0].clone();
+    config.clock = || service::now_ms() + AHEAD_MS.load(Ordering::Relaxed);
+    let replica = Replica::start(config, cluster, ReplicaKey::from_bytes(key), Arc::new(AdmitAll)).unwrap();
+    let status = replica.status();
+    (1..4).for_each(|index| net.start(index));
+    for index in 1..4 {
+        until_voting(&net, index, 1).await;
+    }
+    until("the replica to be ready", || status.keeps_up()).await;
+    // With another one down, it has surely voted by its true clock.
+    net.kill(3);
+    let load = Load::start(&net.cluster).await;
+    load.flows(10).await;
+    net.start(3);
+    until_voting(&net, 3, 2).await;
+    load.flows(10).await;
+
+    AHEAD_MS.store(7 * 86_400_000, Ordering::Relaxed);
+    until("the replica to say that it is not ready", || !status.keeps_up()).await;
+    load.flows(10).await;
+    AHEAD_MS.store(0, Ordering::Relaxed);
+    until("the replica to be ready again", || status.keeps_up()).await;
 }
 
 /// Each replica keeps asking its mirrors for blocks, and here one of its peers has such a name too.
