@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** an independent tester of the log, and the independent check of promises, at `d894cfd`.
+
 **How it showed.** Of four replicas, one lagged, one was paused, and two came back with old or empty disks. They went on from an older block, and a paid withdrawal read 404. Nobody lied.
 
 **Cause.** Replicas that had forgotten vouched for one another.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the log, at `d894cfd`.
+
 **How it showed.** A liar kept a notarization from a view that had failed. Later a wiped replica heard only the liar and one honest replica's heads, took the log to stand still, and voted to finalize that old block.
 A second wipe, at any later time, completed a certificate for another block 1.
 

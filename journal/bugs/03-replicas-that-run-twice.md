@@ -2,6 +2,8 @@
 
 **Status:** given up
 
+**Found by:** an independent tester of the log, at `d894cfd`.
+
 **How it showed.** Two of four replicas each ran twice, and the network split. Each side had a quorum, and two gateways accepted 15 and 16 million sat from an account of 20 million. When the split healed, the nodes halted.
 
 **Cause.** Two processes with one key sign different things in one view, exactly as a liar does. SECURITY.md allowed any node to run twice without counting it among the `f`.

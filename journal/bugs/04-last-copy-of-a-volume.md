@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the log, at `d894cfd`.
+
 **How it showed.** Four replicas got new disks one at a time, each once the last said `ready`. With a bookmark that took 3 to 6 s, long before the finished volumes were copied, so no copy was left.
 `log prune` on such a replica gave up a volume that nobody had archived. `may-leave` let a removed replica go as soon as the next volume had one block.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** independent testers of the log and of disks and operating, at `d894cfd`.
+
 **How it showed.** `log archive` said "The archive has every finished volume" with a file cut in half, with no replica answering, and after an upgrade. `log export` copied the cut file into an export that no audit accepts.
 `prune` deleted a volume on the strength of a file that was only in the page cache, and a power cut then left nothing. One pruned volume that was missing kept all later ones from being saved.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the log, at `d894cfd`.
+
 **How it showed.** Custodians voted for replicas whose keys were gone. The amendment was carried, the new volume never began, and no vote could get back, so all coins were frozen. The state machine also accepted an amendment that skipped a version of the rules, and one that turned prices off on a real network. Each needs a threshold of careless custodians.
 
 **Cause.** Only `custody motion check` asked whether the new replicas run, and nothing makes a custodian run it. `check_amendment` refused older rules but not later ones, and left the check of prices to `genesis assemble`.

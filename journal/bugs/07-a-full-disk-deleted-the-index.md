@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of disks and operating, at `d894cfd`.
+
 **How it showed.** One `fsync` failed with ENOSPC as a gateway started. It deleted its sound index and began again at the newest bookmark, so a withdrawal that it had confirmed was now `archived`.
 
 **Cause.** `Index::open` took every error for damage. Every node did the same with its snapshots: one that could not be read counted as empty, and was deleted.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of disks and operating, at `d894cfd`.
+
 **How it showed.** `log export --out custodian.key` destroyed the key. By reading, it could also replace a file of the archive, and it wrote over `OUT.draft`, `OUT.part` and `OUT.part.partial`, as `audit --progress` did over `FILE.tmp`.
 
 **Cause.** The export was renamed on to its path unseen, and drafts had fixed names beside it.

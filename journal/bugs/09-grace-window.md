@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** independent testers of the money rules and of the signer, and the independent check of promises, at `d894cfd`.
+
 **How it showed.** The log paused while a key was being proven, or the signers' ledger nodes were cut off or behind. A deposit to the only published address was mined meanwhile. The key then activated with a last grace height below that block, and the deposit was held as late. That broke P3 with nobody lying.
 
 **Cause.** The window was counted from the tips in the share proofs, which can be of any age.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** our own list of known weaknesses. The independent check of promises and an independent tester of the money rules reproduced it at `d894cfd`.
+
 **How it showed.** With the reserve that we then recommended, 30 pinned payouts and a rise from 1 to 10 sat/vB took it from 12,500,000 to −7,219,150 sat. Three small rises in a handover did the like.
 After a first fix, five rises up to 500 sat/vB still took it from 50,000,000 to −20,185,450 sat (`market`, seed 109).
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the money rules, at `d894cfd`.
+
 **How it showed.** 8,000 coins of 330 sat under the reserve's memo, and a lasting rise from 1 to 3 sat/vB just after they were swept, cost the reserve 2.3 BTC. That is 88 times the gift.
 With three bids for each sweep, two small rises still cost eight times a gift, and three cost eighty times.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the money rules, and an independent tester who ran fresh seeds and repeated the tests, at `d894cfd`.
+
 **How it showed.** `may-leave` said "Yes, for good", and the old signers stopped. A reorganisation within `seasoning_blocks` then undid the sweep, and nobody could send it again: nothing was free, 18 BTC were owed, and the books said that nothing was missing. In another run a credited 50 BTC was undone, and mined again after its epoch had retired, with the same result.
 
 **Cause.** An epoch retired as soon as its last spend had settled, and it ignored orphaned deposits. The books counted coins under a retired key like any others.

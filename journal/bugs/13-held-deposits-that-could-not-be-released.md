@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** independent testers of the signer and of the money rules, and the independent check of promises, at `d894cfd`. Our own list of known weaknesses already had the case of `may-leave`.
+
 **How it showed.** `may-leave` said "Yes, for good" while a late 5 BTC was still seasoning, and after two operators had left nobody could move it. A coinbase was left under a retired key likewise. A stranger's 2,000 sat blocked the release of an unrelated 1 BTC. Rises in fees froze a late deposit's move. And when a move's money went on to a second retired key, the books took it for the depositors', deferred all requests, and allowed its release.
 
 **Cause.** `may-leave` asked only whether an epoch had retired, and no epoch waits for a held deposit. A held deposit knew only the transaction that first brought its money among the ordinary coins. A move's child could take only half of the outputs that were left.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** our own list of known weaknesses. An independent tester of the money rules reproduced it at `d894cfd`.
+
 **How it showed.** With fees that stay up at the end, 20 of 1,500 random histories never retired an epoch, one of them at 4 sat/vB. An abandoned deposit that returned after
 its epoch had retired kept the next epoch from retiring too.
 

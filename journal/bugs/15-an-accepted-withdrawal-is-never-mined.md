@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the money rules, and the independent check of promises, at `d894cfd`.
+
 **How it showed.** In a handover of a vault of 0.08 BTC, fees went from 1 to 5 to 12 sat/vB, and a payout paid 10 for ever. So ended 8 of 1,500 random histories in which fees stay up.
 With the mempool's floor above `max_fee_rate`, a withdrawal was confirmed that no ledger would take. After the first fix, a vault of ten coins of 40,000 sat refused every withdrawal.
 

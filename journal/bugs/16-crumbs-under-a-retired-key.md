@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** our own list of known weaknesses, for the crumbs, which an independent tester of the money rules reproduced at `d894cfd`. The rest came from an independent tester's fresh seeds.
+
 **How it showed.** A credited deposit of 40,000 sat was swept alone as fees rose to 150 sat/vB. What was left of it was written off in the next handover, at 450 sat/vB. In a few
 random histories, moves and write-offs also overdrew the reserve, and `sweep_cost` was less than the handover took.
 

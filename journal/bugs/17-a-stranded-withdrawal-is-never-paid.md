@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by:** our own list of known weaknesses. An independent tester of the money rules reproduced it at `d894cfd`, and so did another's fresh seeds.
+
 **How it showed.** A payout spent a deposit that a reorganisation deeper than `seasoning_blocks` then took away. The custodians abandoned the deposit and paid in all that was
 missing, and none of the 0.25 BTC was paid. A payout that is undone after its change was spent also waits for as long as fees stay up.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the independent check of promises, and an independent tester of the gateway, client and audit, at `d894cfd`.
+
 **How it showed.** A gateway that was cut off from the replicas said 404 of a withdrawal that another had confirmed. It gave an old balance and an old list with a 200, and for two seconds a
 replaced deposit address with `caught_up: true`. Our client and the example bridge kept to it, so the bridge failed a funded order. A healthy gateway that was one block behind did the same on a small scale.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the gateway, client and audit, at `d894cfd`.
+
 **How it showed.** The `next` of an empty list of deposits was `0`. A gateway that had started from a bookmark answered that with a 200 that left out the past, so the example bridge never credited a deposit of 5,000,000 sat.
 A cursor among held deposits meant another place at another bookmark. A reader that had missed nothing got `archived` for ever. An account's withdrawals skipped one that was signed early and decided late (part of bug 28).
 By reading we found three more: a released deposit appeared behind the cursors of `status=credited` and of its new account, an account's withdrawals never said `archived`, and a list that was read backwards just ended at the bookmark.

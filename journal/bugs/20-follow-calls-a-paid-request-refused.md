@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the gateway, client and audit, at `d894cfd`.
+
 **How it showed.** With a liar listed before an honest gateway, `custody account follow --genesis` printed "is refused" and exited with 0, for a request that it had just proven accepted. Its user would sign again and pay twice. A liar's error text also reached the terminal with its escape codes.
 
 **Cause.** `follow` read one gateway, and stopped at any status that sorts after its goal, which `refused` does. Errors printed a gateway's words as they came.

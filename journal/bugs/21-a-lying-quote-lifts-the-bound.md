@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** our own list of known weaknesses. An independent tester of the gateway, client and audit reproduced it at `d894cfd`.
+
 **How it showed.** An attacker tied up the vault's large coins for 38,300 sat, and one gateway quoted a huge `max_fee`. The victim's withdrawal was accepted as an oversized payout, at a price of 45,102,875 sat. With an honest gateway alone it waited, and paid about 2,260.
 
 **Cause.** `custody account` signed the highest bound that any gateway quoted.

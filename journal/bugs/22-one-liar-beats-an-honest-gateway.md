@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** our own list of known weaknesses. An independent tester of the gateway, client and audit reproduced it at `d894cfd`, and found the case of the 400.
+
 **How it showed.** `account deposit` showed the first gateway's address. `account withdraw` said "accepted for good" after the honest gateway had refused, and "nothing was paid" on a lone liar's word. When every gateway answered 400 `unknown_account`, it called that the end, and the liar sent the request once the account had money. `account balance` showed a liar's number, with or without the genesis file.
 
 **Cause.** Reads asked one gateway, and a delivery took the first 200. Rule 4 of "A good client" counted a 400 as a refusal.

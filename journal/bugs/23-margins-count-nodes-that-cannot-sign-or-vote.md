@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of disks and operating, at `d894cfd`.
+
 **How it showed.** `/readyz` said ready, `status` said "1 more may fail", and `may-leave --briefly carol` said yes. Once carol stopped, the federation stood still. The node that was counted was (a) a signer restored from a key file older than its card, which `config check` also passed; (b) a replica that could not vote; or (c) a signer that its peers could not reach.
 
 **Cause.** A member counted if it had once proven its share and still reported, and it reported with no share and no links. `config check` looked only at the founders' cards. A replica called itself live while its own reader kept its log fresh.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the gateway, client and audit, and another who ran fresh seeds, at `d894cfd`.
+
 **How it showed.** One transfer whose memo was written with `OP_PUSHDATA4` made every audit end with "wrongly charged", for ever. So did a request in the block of an activation, just after a vote had raised `min_fee_rate`.
 Nothing later was checked, and the ledger was never asked. With `--ledger` it cried theft if one block was replaced during its look-ups, and for ever after a lost deposit had been paid in.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the gateway, client and audit, at `d894cfd`.
+
 **How it showed.** `audit --ledger` passed 100 blocks after a mined payout's change was stolen, and on an export that was made after the whole vault was. It also passed with 4 BTC of coins for 5 BTC of balances.
 
 **Cause.** Change was looked up only once it had settled, which the thieves can prevent. For an export, every spend counted as newer than the log. The books' `shortfall` was printed, and not judged.

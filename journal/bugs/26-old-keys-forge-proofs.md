@@ -2,6 +2,8 @@
 
 **Status:** partly fixed, and the rest given up
 
+**Found by:** our own list of known weaknesses. An independent tester of the gateway, client and audit reproduced it at `d894cfd`.
+
 **How it showed.** With three of four keys of the retired founders, of their custodians, or of a committee whose ceremony was aborted, a gateway had `account deposit --genesis` show its own address, even beside an honest gateway. The same keys proved that a paid request had expired.
 
 **Cause.** A proof could come from any committee that was ever voted for, and the client believed the quickest.

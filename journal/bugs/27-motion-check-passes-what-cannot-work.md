@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of disks and operating, at `d894cfd`.
+
 **How it showed.** Every line of `motion check` said ok for an upgrade whose release could not be executed, or was a build with other rules, and the vote made the nodes exit. It also passed four new replicas whose cards named the old processes' peer ports, and the log stood still. Any other program's port passed too. The cold machine signed a file whose `basis` had been swapped, and printed the same text as for the true one.
 
 **Cause.** A node called a release installed if a file had its name. A peer address was checked with a bare TCP connection. The motion's id does not cover the basis, and nothing printed or checked that.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the gateway, client and audit, at `d894cfd`. Our own table of findings already had six of the cases.
+
 **How it showed, and the fixes.**
 
 | Wrong | Cause | Fix |

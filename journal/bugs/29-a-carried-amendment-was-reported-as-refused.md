@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester who ran fresh seeds and repeated the tests, at `d894cfd`.
+
 **How it showed.** A test of the audit failed now and then with "the entry can no longer have any effect", for a motion that had been carried. `custody pause` would have given the same error for a vote that had been counted.
 Apart from that, three simulator seeds (1003843, 1003908 and 1002576) had an evicted payout that was not shown as evicted.
 

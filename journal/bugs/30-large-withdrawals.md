@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of large withdrawals, at `d894cfd`.
+
 **How it showed.** With 64 signers on ten cores and no fault, 24 withdrawals of 1,500 coins each were accepted at once in a handover. Many were unpaid after 136 s, and so was every small one behind them.
 Later, in virtual time, a small payout waited 138 s behind others, because the ledger node was 1.4 s away.
 

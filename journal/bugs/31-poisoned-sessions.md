@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the signer, at `d894cfd`.
+
 **How it showed.** In virtual time, at 43-of-64 in four regions, 21 liars held one payout for 64 s. With two honest members 400 ms slower it was 124 s, which breaks P4.
 Later, three liars of ten held a queue of 400 payouts for 23 s, where one timeout each came to 8 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the log, at `d894cfd`.
+
 **How it showed.** One replica of four was down, and lookups of its name timed out. Withdrawals waited 9 s, then 55 s, and then for good. Votes pass through the same admission, so that replica could not be voted out.
 
 **Cause.** A call gives up after 2 s, but its lookup cannot be cancelled, and kept a blocking thread of the runtime for 30 s. The retries soon held all twelve, and those threads also admit entries and write the log.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the log, at `d894cfd`.
+
 **How it showed.** One replica's clock was ten minutes fast for 4 s, and later another's. With all four clocks right again, no withdrawal was accepted in 60 s, until the first replica was restarted.
 
 **Cause.** The consensus library measures its rate limits and timers with the system's clock. After a step back they stood still until the clock had caught up with its old reading.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the independent check of promises, at `d894cfd`.
+
 **How it showed.** Once in about 140 amendments, a replica exited with `unable to prune journal: BlobMissing`. Every replica runs this risk at the same moment.
 
 **Cause.** At the end of a volume we aborted the engine's top task, waited for that task alone, and deleted the volume's votes. Its other tasks end only at their next pause. One that had just lost its

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** our own list of known weaknesses. An independent tester of the signer reproduced it at `d894cfd`, and so did another who repeated the tests.
+
 **How it showed.** Four signers shared one processor with 48 busy loops. Their ceremony took 0.9 s, but after 572 s they had swept only 400 of 4,000 coins.
 Tests with a handover failed on busy hosts for the same reason, and a killed signer could outlive its signal by 30 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** our own list of known weaknesses. An independent tester of the signer reproduced it at `d894cfd`.
+
 **How it showed.** Members that did everything but prove their shares aborted a ceremony: 1 of 4, 2 of 7, 4 of 16, or 16 of 64. Five liars of 16 beside one member that was away for 11 s also aborted one, and nobody was named. The old committee carried on, so no money was at risk.
 
 **Cause.** `Committee::new` put the default `min_ready` a quarter of the way from the threshold to everyone, so that a key would not start life one failure from frozen. That many proofs were then needed.

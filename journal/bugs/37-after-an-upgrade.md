@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of disks and operating, at `d894cfd`.
+
 **How it showed.** (a) After a vote that upgraded and rotated, `pause`, `motion` and `log bookmark` all failed until the next snapshot, which can be hours away. (b) A gateway that had lost its index after an upgrade made 641 hand-overs between
 two releases in 30 s. (c) A replica that was down through an upgrade and a pruning ignored its fresh bookmark.
 

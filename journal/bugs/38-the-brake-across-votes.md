@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the money rules, at `d894cfd`.
+
 **How it showed.** 20 BTC were withdrawn, the bucket refilled, and a vote lowered the limit from 40 BTC to 1. Nobody could then withdraw 10,000 sat for 16 windows. Separately, two honest members of four paused, and a liar added its vote. One honest voter was rotated out, the liar withdrew its vote, and the pause was over.
 
 **Cause.** `outflow.rs` worked out the past refill again at the new rate, and did not cap the old debt. `hand_over_pause` counted the liar's vote among those that were left, and so found enough.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of the signer, at `d894cfd`.
+
 **How it showed.** There were three cases, all in virtual time.
 
 1. Members' nodes held a sweep that paid enough, and a hundred blocks passed it over, but nobody submitted it again. The same happened to a payout after the signers had restarted one by one.

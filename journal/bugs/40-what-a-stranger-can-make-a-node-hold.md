@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** independent testers of the gateway and of the log, at `d894cfd`. Our own list of known weaknesses already had the long sheet.
+
 **How it showed.** There are four faults.
 - With 64 idle connections from one address, a stranger has a replica's peer port turn the other replicas away. After two restarts a withdrawal then waited 10 to 25 s.
 - 1,500 connections that never read their answers took a gateway from 52 to 534 MiB.

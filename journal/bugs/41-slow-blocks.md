@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** our own list of known weaknesses. An independent tester of the money rules and the check of promises reproduced it at `d894cfd`.
+
 **How it showed.** When blocks slowed from 1 s to 30 s in a handover, 708 of 3,000 small requests were not accepted. On real processes, a vault of 9 BTC with blocks 20 times as slow once refused 20 requests as `insufficient_liquidity`, during two handovers.
 
 **Cause.** Each payout keeps a coin in flight, so payouts are spaced to make the free coins last until the first settles. The planner learnt of slower blocks only when a payout had settled, and the coins were gone by then.

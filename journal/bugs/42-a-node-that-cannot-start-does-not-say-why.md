@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** our own table of findings, for the hang, which independent testers reproduced at `d894cfd`. An independent tester of disks and operating found the rest.
+
 **How it showed.** There were three faults.
 - A node that was started twice hung in silence, for as long as any process of the same name on the host was dying. That also failed a test on busy hosts.
 - Of 175 damaged files in a replica's folder, 28 made it panic at every start, in words that name no folder.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by:** our own list of known weaknesses. An independent tester of the signer reproduced it at `d894cfd`.
+
 **How it showed.** In virtual time, the lead of four members skipped one payout, had the next one signed, and submitted it. The later payout was mined a block before
 the earlier one. The liar needed no help from the network. Both were paid, so only P4's order broke.
 

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** our own list of known weaknesses. An independent tester of the signer reproduced it at `d894cfd`.
+
 **How it showed.** One member opened a new link to each of three copies of another signer's memory, and had each sign once. All three used the same nonce, and the three answers gave
 the victim's share. The copies are deterministic replays with a fresh generator each, and not real snapshots. Restoring a signer's memory is outside SECURITY.md's adversary.
 

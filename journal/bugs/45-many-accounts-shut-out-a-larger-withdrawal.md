@@ -2,6 +2,8 @@
 
 **Status:** given up
 
+**Found by:** our own list of known weaknesses. An independent tester of the money rules reproduced it at `d894cfd`.
+
 **How it showed.** With an outflow limit, one owner of 30 accounts took all that the limit allowed. Another depositor's withdrawal of a twentieth of the limit was deferred for all five windows of the test. With k accounts the owner keeps out everything above the limit ÷ 2k, for as long as it pays the fees.
 
 **Cause.** The bucket is shared by account, and accounts cost little. A deferred request leaves nothing behind, so it never gets nearer to its turn.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** our own list of known weaknesses, which argued it without a run.
+
 **How it showed.** SECURITY.md argued three attacks that nobody had built. We have now built them on a replica's own queues and token buckets, without a network, and all three work.
 
 - 1,400 accounts that each keep one paid request waiting fill a queue of 1,280. A newcomer that asks before every block is still out after a minute. Beside 1,000 accounts it gets in.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** our own list of known weaknesses, which argued it without a run.
+
 **How it showed.** Three tests run it. The key of a replica that has left certifies another volume 0, and a new replica copies and serves that. With no honest mirror in reach, a command takes that volume
 for the present. And a request counts on both logs of a genesis file that was started twice.
 

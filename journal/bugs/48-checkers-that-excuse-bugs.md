@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the independent reader who listed the promises, and independent testers of fresh seeds and of the money rules, at `d894cfd`.
+
 **How it showed.** An independent reader found sixteen limits and exceptions that had each come after a failing run: X1 to X16 in [the list of promises](../../lab/promises/PROMISES.md). Later readers found more.
 
 **Cause.** When a run failed and the system had no ready fix, the check or the promise was narrowed to fit.

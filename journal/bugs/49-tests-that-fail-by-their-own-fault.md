@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** an independent tester who ran fresh seeds, repeats and the fuzzer, at `d894cfd`. Our own journal already had some of the cases, and later runs added others.
+
 **How it showed.** Fresh seeds, repeats and fuzzing gave failures that were not the system's. Three more were the system's: bugs 29, 35 and 42.
 
 **Cause and fix.**

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** an independent tester of disks and operating, at `d894cfd`, for the link. Our own table of findings had the rest.
+
 **How it showed.** By reading. The runbook installed a release as a link to `$RELEASE`, so whoever could write that file got the nodes' passphrases at the next start. `watch --epoch N` waited in silence for an epoch that nobody had proposed. A live `audit` fails while the log stands still. An honest dealer that a ceremony did not wait for is listed as `silent`.
 
 **Cause.** The runbook guarded only the link's folder. `watch` drew the newest epoch, whichever was asked for. A live audit first asks for a head that is growing. Opening the phase of proving excludes all who have not dealt, for the same reason as the deadline does.

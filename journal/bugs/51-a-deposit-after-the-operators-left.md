@@ -2,6 +2,8 @@
 
 **Status:** given up
 
+**Found by:** our own list of known weaknesses.
+
 **How it showed.** A deposit to a retired key is held and reported, and a move is planned for it. If more than n − t of that key's operators have left, nobody signs the move, and the custodians cannot release the deposit.
 
 **Cause.** Anyone can pay an address for ever, and only a threshold of its key's shares can spend from it. Each handover makes a new key, and the new committee has no share of the old one.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** our own list of known weaknesses.
+
 **How it showed.** SECURITY.md lists these four. All need more than its adversary.
 
 | If | Then | Remedy |

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the check of promises, in the profile `market` with seed 115, at `3c1e8c4`.
+
 **How it showed.** The check of promises, `market`, seed 115, broke R1. Replicas had pruned with the archive in reach. Two of today's four then came back from disks that were older than their pruning, and a third was wiped.
 That one caught up and voted within seconds, but was not ready a minute after the last fault. It waited for finished volumes that none of today's replicas had. Nobody lied, and nothing was lost.
 

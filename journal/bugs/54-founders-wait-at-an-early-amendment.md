@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the short `bench decade` of CI, at `5c12100`.
+
 **How it showed.** The short `bench decade` of CI stood still in its first rotation, in four runs of four. It founds a federation, kills one replica, and carries an amendment, all within two seconds on a fast host.
 The other three replicas then waited for the dead one, although none of them had ever been down.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** a reading of the refusals that chaos could meet. Who read them is not recorded.
+
 **How it showed.** By reading which refusals chaos could meet, and then in the state machine. A small vault's signers were away for 31 s, and a request was deferred as `overloaded`. When they were back, it was refused for good as `insufficient_liquidity`, although the vault paid the same amount one settlement later. That breaks M14. No money is lost: the depositor has to sign a new request.
 
 **Cause.** A request waited for coins in flight only until it was `liquidity_patience_ms` old. That time ran from its id, also while a pause, the outflow limit, a backlog or a stopped log kept it out. [Bug 30](30-large-withdrawals.md) made exceptions only for sweeps and for `awaiting_signatures`.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** a test that failed once in CI. The review of the first fix found two more commands.
+
 **How it showed.** CI failed once in `fund_and_votes_need_no_miner_and_bear_dead_nodes`. `devnet fund` had seen all 44 splits settle, and a state that was read afterwards still had 14 in flight.
 That is the number at the last settlement but one, and the planner makes no more after the last. The test did not fail again in 180 runs on a busy host.
 

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** a reading of bug 10's fix. Who read it is not recorded.
+
 **How it showed.** By reading [bug 10's](10-rises-in-fees-overdraw-the-reserve.md) fix, which caused it, and then in the state machine. A quote's bound was 5,860 sat. A handover's fees then took the last of the reserve's cover,
 and the request was refused as `fee_too_low`, at a price of 152,875. In a second case the reserve insured nothing, and another account took the one large coin: the bound was 222,093 sat, and the price 515,375.
 Both break M4. No money is lost: the depositor asks for a new quote.
