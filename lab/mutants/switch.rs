@@ -2,6 +2,9 @@
 
 use std::{cell::{Cell, RefCell}, collections::BTreeSet, env, fs::OpenOptions, io::Write, sync::LazyLock};
 
+// MUTANT turns one mutant on, and MUTANTS_REACHED records which are reached. Both are off so that one build serves
+// for all, where a build for each would take hours. Only `lab/mutants/run` sets them, and a run takes about ten
+// minutes on 12 cores (journal/34-pinning-the-rules.md).
 static MUTANT: LazyLock<Option<u32>> = LazyLock::new(|| env::var("MUTANT").ok()?.parse().ok());
 static REACHED_FILE: LazyLock<Option<String>> = LazyLock::new(|| env::var("MUTANTS_REACHED").ok());
 

@@ -42,9 +42,15 @@ def parse():
     add("--block-ms", type=int, default=400, help="between the ledger's blocks")
     add("--depth", type=int, default=4, help="confirmations, at least 2")
     add("--phase-ms", type=int, default=1500, help="a ceremony's deadlines; short, so that faults abort some")
+    # Turn it on to study a run that passes. It is off so that such runs leave no bulk behind. The gain was not
+    # measured. No journal entry covers it; see lab/outside/README.md.
     add("--keep", action="store_true", help="keep the record and the nodes' logs, as a failure does")
     add("--check", type=Path, metavar="RECORD", help="only check this record")
+    # Turn it on after changing a clause, to show that each can still fail. It is off because it tests the checker,
+    # and not the system. The gain was not measured. See journal/28-fault-tests.md.
     add("--tamper", action="store_true", help="also falsify the record, and expect each check to notice")
+    # Turn it on after changing a command or the API. It is off because it replaces the run with faults. The gain was
+    # not measured. journal/verification.md has its runs.
     add("--interface", action="store_true", help="instead, hold the commands and the API to their interface")
     add("--devnet", default="", metavar="WORDS", help="more options for `custody devnet init`")
     add("--init", type=Path, metavar="FOLDER", help="only write a devnet to FOLDER/net, for nodes that run elsewhere")

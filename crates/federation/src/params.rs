@@ -105,13 +105,26 @@ impl Default for Params {
             confirmation_depth: 6,
             grace_blocks: 8,
             reorg_memory_blocks: 64,
+            // Off here so that a devnet's timings stay comparable. `genesis assemble` turns it on; keep it on for
+            // real coins. In 300 histories that end with a rewind of 10 blocks, 0 left 154 of 9,000 withdrawals
+            // unpaid, and 10 left none. A deposit's coin and a retirement wait for it (journal/10-seasoning.md).
             seasoning_blocks: 0,
             block_interval_ms: 1_000,
             block_vbytes: 1_000_000,
             min_deposit: Amount::from_sat(30_000),
             withdrawal_fee: Amount::from_sat(1_000),
+            // Off here, which gives a devnet flat fees and trusts its depositors. `genesis assemble` chooses 125, and
+            // only regtest may have less than 100. In a simulated year the reserve lost 178 BTC with 0 and gained 20
+            // BTC with 100, while the mean price rose from 1,000 to 10,847 sat (journal/31-prices.md).
             fee_cover_percent: 0,
+            // A floor keeps part of the reserve from new withdrawals and deposits. The gain was not measured. It is
+            // off, and no reason for that is recorded. Set it to hold a sum back, if users may prepay, or with flat
+            // fees be refused, that much sooner. No journal entry weighs it; see docs/operating.md, "Parameters".
             reserve_floor: Amount::ZERO,
+            // A limit buys operators time to pause in an emergency. The gain was not measured. It is off because the
+            // sum is the founders' choice, which `genesis assemble` demands off regtest. Its price is that one owner
+            // of many accounts can use it up. With real coins, set it to what you could bear to lose before a pause,
+            // and to at least twice your busiest day (journal/41-the-brake.md, docs/operating.md).
             outflow_limit: Amount::ZERO,
             outflow_window_s: DAY_MS / 1_000,
             min_fee_rate: FeeRate(1),

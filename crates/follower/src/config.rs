@@ -15,9 +15,16 @@ use crate::{Error, Federation};
 pub struct Config {
     /// The genesis file. The opening balances lie beside it.
     pub genesis: PathBuf,
+    // Reaches a replica that has moved, with no amendment. It is empty because the volume's addresses are normally
+    // right. Set it when one has changed and the log cannot carry a vote. The gain was not measured. No journal entry
+    // covers it; see docs/runbook.md.
     /// Client addresses by replica name, where this node must use others than a volume lists.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub replicas: BTreeMap<String, String>,
+    // Lets a wiped node start from a signed snapshot. With 5 million withdrawals on the log, a wiped signer was back
+    // in 5.7 s in the last run (journal/16-anchor-and-restarts.md); that entry has no replay to compare with. It is
+    // off because the sources are addresses that only the operator knows. Set it once a replay would take too long
+    // (journal/17-trusting-a-snapshot.md).
     /// Without this, a node that has no snapshot of its own replays from the newest bookmark, or from genesis.
     pub recovery: Option<Recovery>,
 }

@@ -23,6 +23,9 @@ pub struct Config {
     /// The mean time between blocks. With 0, blocks are only mined on request.
     #[serde(default = "default_block_interval_ms")]
     pub block_interval_ms: u64,
+    // `exponential` gives gaps as in real mining, so turn it on to test what very short and very long ones do. The
+    // gain was not measured. It is off, and no reason for that is recorded. No journal entry covers it; see
+    // docs/ledger.md.
     /// How the time between blocks varies.
     #[serde(default)]
     pub block_timing: BlockTiming,

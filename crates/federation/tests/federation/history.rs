@@ -4,6 +4,9 @@ use std::{env, fs::OpenOptions, io::Write, thread};
 
 use federation::{Digest, Event, State};
 
+// It is off because only the test of the recording needs the digests, and that test sets it. The recording caught
+// 1,082 of 1,209 mutants, and playing the tests again takes about 57 s of processor time
+// (journal/34-pinning-the-rules.md).
 /// Names the file to which each world adds a line when it ends: its test, and its digest. Without it nothing is hashed.
 pub const PLAYED: &str = "PLAYED_HISTORIES";
 /// The whole state is hashed after every block while it is smaller than this, and a larger one that much more seldom.

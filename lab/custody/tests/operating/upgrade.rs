@@ -79,6 +79,9 @@ async fn install_for_all_but_dave(founders: &Founders) {
         assert!(machine.step("install-release").await.contains(&format!("(rules {})", RULES.next())));
     };
     install(alice).await;
+    // This switch of `next-rules.patch` breaks the conversion, to show that the review notices. It is off because the
+    // rest of the test needs a sound release, so only this step sets it. The gain was not measured. See
+    // journal/37-upgrades-and-the-decade.md for the review.
     let broken = format!("export UPGRADE_FORGETS_TO_CONVERT=1\n{}", step("review"));
     alice.assert_fails(&broken, "cannot convert the snapshot").await;
     alice.assert_fails(step("review"), "of 4 are ready, and it takes 3").await;

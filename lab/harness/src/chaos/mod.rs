@@ -70,6 +70,8 @@ pub struct Plan {
     /// With the greedy profile: make only the attacks whose names start like this, such as `member` or `outsider.replays`.
     #[arg(long, value_delimiter = ',', value_name = "ATTACKS", conflicts_with = "faults")]
     pub only: Vec<String>,
+    // Turn it on beside a greedy run, to learn what the attacks cost: 6 to 12 times the usual control's worst waits.
+    // It is off because it tests no attack (journal/30-greedy-parties.md).
     /// With the greedy profile: do the same with nobody greedy, to compare the waits.
     #[arg(long, conflicts_with_all = ["faults", "only"])]
     pub control: bool,

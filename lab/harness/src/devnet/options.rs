@@ -62,6 +62,9 @@ pub struct Options {
     /// The first of the consecutive ports that nodes listen on [default: free ones].
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
+    // It is off because a devnet is normally on one host. Turn it on when replicas are far apart. On 74 machines the
+    // worst 5 s p99 fell from 716 to 461 ms, in one run and partly through other changes
+    // (journal/15-leading-the-log.md).
     /// Give the bulletin and the batches their timing for nodes in several regions, with the replicas far apart or near.
     #[arg(long)]
     pub regions: bool,

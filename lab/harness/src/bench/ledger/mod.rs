@@ -46,6 +46,8 @@ pub struct Plan {
     /// Clients that wait for each block and fetch it.
     #[arg(long, default_value_t = 64)]
     watchers: u32,
+    // Turn it on to time the ledger on a host that it shares with signers. It is off, and no reason for that is
+    // recorded. It only measures; journal/25-stand-in-ledger.md has runs with 32.
     /// Threads that spin at low priority, as signers do during a sweep.
     #[arg(long, default_value_t = 0)]
     busy_threads: u32,

@@ -43,6 +43,9 @@ pub struct Plan {
     /// The reserve to start with. By default it is 35 BTC for year and hostile-clients, and 800 for the others.
     #[arg(long, value_name = "BTC", value_parser = clap::value_parser!(u64).range(0..=4_000))]
     pub reserve_btc: Option<u64>,
+    // Turn it on to see whether the bids bear late estimates. It is off, and no reason for that is recorded. With 3,
+    // 347 withdrawals of one `year` took more than three blocks, and none more than twelve
+    // (journal/08-raising-a-fee.md).
     /// By how many blocks the members' fee estimates lag behind the market, as Bitcoin Core's do.
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub estimate_lag: u64,
