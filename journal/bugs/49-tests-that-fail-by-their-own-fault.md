@@ -10,26 +10,27 @@
 
 | Test | Cause | Now |
 |---|---|---|
-| the fuzz target `state_machine` | It mined a child whose parent was lost | It mines nothing before its parents |
-| the dashboard's check | An address can spell "null" | Whole addresses are taken out first |
-| `each_replica_is_rolled_back_in_turn` | It copied a replica's folder before the signal had stopped all its threads, and a file vanished | A pause waits until they have stopped |
+| the fuzz target `state_machine` | It mined a child whose parent was lost | Parents come first |
+| the dashboard's check | An address can spell "null" | Addresses are taken out first |
+| `each_replica_is_rolled_back_in_turn` | It copied a folder before all the replica's threads had stopped | A pause waits for them |
 | a devnet's ports | Another devnet could take a dead node's | Checks that kill nodes hold the locks |
-| simulator seeds 1003843 and 1003908 | The judge missed a payout's brief return between two evictions | Its count starts again whenever the ledger takes the payout |
-| the check of promises, A14, seed 116 | It judged every answer by the highest bookmark that `status` had shown | Each `archived` is judged by the bookmark that it names, which an operator must have made. No decided request may ever be `expired` or 404 |
-| the history checker | It judged a rewound deposit by a grace window that was fixed after its credit | Such a deposit is judged as the key then stood, and every other as before |
-| thin-links seeds 1000744 and 710120 | Ceremonies get 2 or 4 s for a phase at 250 kbit/s, where founders give at least 10 s | `--real-deadline` plays the same scripts with 10 s. Without it nothing has changed, so a new seed can still fail in this way |
-| history 1007476 | With `max_fee_rate` at 1, a retirement waits for the reserve because of a coin of 337 sat, which is not small by the rules and cannot be swept alone | The test was right: a handover must end without a top-up. The seed passes on later code, but the case remains, and has an expected failure under [bug 14](14-an-epoch-never-retires.md) |
-| histories 1002591, 1003332, 1005364, 1005732 and 1008864 | `may_overdraw` means to excuse dust that paid nothing, and misses held dust | They pass. The reserve really was overdrawn, which bug 16's fix has ended, and the excuse is deleted |
-| thin-links seed 700154, at one commit | A restarted member needed 224 s to catch up, most likely because repeated reports filled its link | Open. It passes on later code, by chance |
-| chaos `braked` 9101 and `hostile` 9201; one wait of 12 s in [a control](../30-greedy-parties.md#with-the-smaller-budget) | Not known. The first two ran on a saturated disk, and the third left no logs | Open |
-| two races "in the tests' own timing" | Not known. The journal never named the tests, nor does the commit that noted them (`a5b84ee`) | Open |
+| simulator seeds 1003843 and 1003908 | The judge missed a payout's return between two evictions | Its count restarts whenever the ledger takes the payout |
+| the check of promises, A14, seed 116 | It judged every answer by the highest bookmark shown | Each `archived` is judged by the bookmark that it names, which an operator must have made. No decided request may be `expired` or 404 |
+| the history checker | It judged a rewound deposit by a grace window fixed after its credit | That deposit is judged as the key then stood |
+| thin-links seeds 1000744 and 710120 | A ceremony's phase gets 2 or 4 s at 250 kbit/s, where founders give at least 10 s | `--real-deadline` gives 10 s. Without it a new seed can still fail |
+| history 1007476 | With `max_fee_rate` at 1, a coin of 337 sat is not small and cannot be swept alone, so a retirement waits for the reserve | The test was right. The seed now passes, but the case is an expected failure of [bug 14](14-an-epoch-never-retires.md) |
+| histories 1002591, 1003332, 1005364, 1005732 and 1008864 | `may_overdraw` missed held dust | Bug 16's fix ended the overdraft, and the excuse is deleted |
 
-**Tests.** The fuzzer's input is `lab/fuzz/inputs/child-of-a-lost-parent`. The others are the falsifications `A14 later` and `A14 invented`, and `only_a_rewound_deposit_from_before_the_activation_may_lie_above_its_window`. CI plays thin links with both deadlines. No test shows the ports.
+**Tests.** `lab/fuzz/inputs/child-of-a-lost-parent`, the falsifications `A14 later` and `A14 invented`, and `only_a_rewound_deposit_from_before_the_activation_may_lie_above_its_window`. CI plays thin links with both deadlines. No test shows the ports.
 
 **Cost.** None to the system. No limit, seed or workload has changed.
 
 **What failed.** Letting the histories' operators top up for larger coins hid a retirement that really waits, and was undone. Seed 116 was not judged again.
 
-**Review.** A second reader found that the changes to the fuzzer, the dashboard's search and the count of an eviction correct tests that were wrong.
+**Review.** A second reader agreed that the fuzzer, the dashboard's search and the count of an eviction were wrong.
 
-**Still open.** The rows marked open. None of them can be made to fail at will. The deadline that thin links have by default is `known_bug_49_a_ceremony_on_thin_links_has_as_long_as_founders_would_give_it`.
+**Still open.** Thin links' default deadline is `known_bug_49_a_ceremony_on_thin_links_has_as_long_as_founders_would_give_it`. The rest cannot be made to fail at will.
+
+- In thin-links seed 700154, at one commit, a restarted member needed 224 s to catch up, most likely because repeated reports filled its link. It passes on later code, by chance.
+- Chaos `braked` 9101 and `hostile` 9201 failed on a saturated disk, and [a control](../30-greedy-parties.md#with-the-smaller-budget) that left no logs had a wait of 12 s. The causes are not known.
+- Two races "in the tests' own timing" were noted in `a5b84ee`, but nobody named the tests.
