@@ -28,6 +28,6 @@ Former replicas could plant a false certificate on a node that read the archive,
 Sixteen real power cuts under load, of up to all ten nodes, lost none of 1,151 withdrawals.
 
 The first fork has no fix. The other two have fixes that nobody has tried. Against the late vote, a witness could hold back its testimony until it has voted to skip or to finalize every view in which any of the `f + 1` has voted to notarize. That gives a liar no say over votes.
-To wait for `2f + 1` witnesses should end both, but any restart beside a dead replica would then need an override.
+To wait for `2f + 1` witnesses should end both, but any restart beside a dead replica would then need an override. The changed tests only add cases.
 
 **Still open.** In those three cases a confirmed block is replaced if no signer or gateway that acted on it reaches the replicas before they vote. Each test `known_bug_01_…` first checks that a reader then halts.

@@ -22,6 +22,6 @@ On regtest the margin is 0, since blocks may come only on request.
 **What failed.** Two trials estimated the missed blocks from the clock, and made windows of thousands of blocks. The first rule alone left the window short when t nodes lagged.
 
 **Review.** In 40 random histories with jumping timestamps, lagging tips and quick rotations, no window grew once a block above it had settled, and one true timestamp ended each. `lab/outside` passed in three profiles. It and `lab/harness` check each rise against the reports or the block's timestamp.
-By reading: more than n − t liars can make a window endless, and so can miners who let no true timestamp stand. A ledger whose clock lags the log's lengthens it by that much. The activation's time is its block's timestamp, so an outage between that block's proposal and its becoming final uses up the margin, and then only the first rule holds.
+By reading: more than n − t liars can make a window endless, and so can miners who let no true timestamp stand. A ledger whose clock lags the log's lengthens it by that much. The activation's time is its block's timestamp, so an outage between that block's proposal and its becoming final uses up the margin, and then only the first rule holds. Another reader found the changed tests stricter, as are those of bugs 36, 39 and 50 beside them.
 
 **Still open.** On regtest, if t members' nodes lag, blocks of the activation's own second or stamped ahead of it still use up the window (`known_bug_09_on_regtest_…`, the original staging). Counting that second as earlier would not help with blocks that a burst of mining has stamped ahead.

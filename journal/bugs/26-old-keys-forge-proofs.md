@@ -17,5 +17,6 @@
 **What failed.** The trial fix told the committee from a proof's signers. That is ambiguous when two committees share a threshold, and could pin a client to an aborted one.
 
 **Review.** The first version had a new hole. A cut-off honest gateway cannot name today's committee, but still proves a payment. A forger's invented committee then had that proof thrown out, and the client said "nothing was paid". Such a proof now still opposes, and nothing is remembered from a dispute. The last step of `lies_with_old_keys` shows it. In the original case, brought up to date, all three forgers succeed alone, and none beside an honest gateway. By reading, a liar without keys can show only a true incumbent, and the argument below holds.
+A second attack, on real processes, got round that in two commands. The forger first proves the truth, and is remembered. It then calls a paid request unpaid, against a cut-off gateway's true proof. The test was also eased: a new client no longer has to get the truth from an honest gateway beside a forger, and does not get it.
 
 **Still open.** If no honest gateway gives any proof in time, a threshold of a past committee's keys can deceive a client, unless that has already seen that committee replaced (`known_bug_26_the_keys_of_a_retired_committee_prove_no_address`). No fix is possible. Let those keys continue the history from a moment at which they served: all that the client has ever received is then just as in a true world where that happened, and where it must believe them. A limit on a committee's age fails, since its custodians can invent a chain of backdated successors. To wait for every gateway would let one dead gateway block all proofs, and would not help among liars only.

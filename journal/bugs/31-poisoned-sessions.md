@@ -28,5 +28,6 @@ Merely asking late members last does not help, since slow honest ones would then
 
 **Review.** A first review found the queue. A second ran 21 liars that refuse just before the timeout. They held a payout for 41 s. If they had first made every coordinator try honest members during a slow spell, it was 82 s,
 because those then ranked as silent, behind the liars. Now a refusal counts as a slow answer, and a slow answer makes nobody silent. Both cases take 30 s. The last two tests in the file show them.
+On real processes, with one of four signers paused or killed in turn, 96 payouts waited 1 s at most. No liar took part. The older tests are as strict as before.
 
 **Still open.** Nothing that we have shown to break the two minutes. By reading, liars cost their timeouts again for each lot of payouts while honest members have lately been slower than they. Each coordinator learns for itself, and forgets at a restart.

@@ -24,7 +24,7 @@
 
 **What failed.** Leavers who went at the retirement, without asking `may-leave`, failed 8 of 400 seeds, so that advice is needed. Two easings are forced and stay: a higher fee in `costs.rs` (bug 10), and a deferral while the whale's smaller crumbs are merged (bug 15).
 
-**Review.** Second readers found the changes for halts, U2 and B12 at least as strict.
+**Review.** Second readers found the changes for halts, U2 and B12 at least as strict. So are the two restored expected failures.
 
 **Still open.** Without `--leavers`, the simulator still keeps operators for a deep reorganisation: `known_bug_48_operators_may_leave_before_a_deep_reorganisation`. These remain too. X7 and X12 to X14 have outlived most of their bugs, and nobody has tried the tests without them.
 

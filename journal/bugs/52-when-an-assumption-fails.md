@@ -28,6 +28,7 @@ No release that mends a state has been written. The follower's tests use one rep
 **Cost.** When more than f clocks rightly leap, the log can wait for a hundredth of the leap, or for a restart. With the preset `regions`, one such clock beside a dead replica can be enough.
 
 **Review.** Three arguments hold, and the first reviewer built the clock's rule. The second found that one dead replica and one that woke stopped the log, hence the leaders' word (`a_replica_that_the_log_needs_believes_a_leap_to_the_others_time`), and that `/readyz` hid the doubt (`a_replica_that_doubts_its_clock_is_not_ready`). Bug 33's case still passes. `/readyz` still overlooks a wrong clock that is not in doubt, though `status` does not.
+On real processes, a third found no wrong answer, and no stall from one wrong clock, a restart or an outage. A day's leap of all clocks that was undone did no harm, so the rule is better than none. An hour's sleep cost 34 s more, and with `regions` a leader that woke beside a dead replica stopped the log until its restart.
 
 **Still open.** Three cases, and clocks that stay wrong or are wrong at a start: `known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost`,
 `known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth`, `known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right`, `known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history`.

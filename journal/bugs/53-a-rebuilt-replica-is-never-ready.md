@@ -19,5 +19,6 @@ A liar gains nothing: to say "pruned" now has the effect that "lacking" had. `pr
 **What failed.** We weighed having replicas write down the others' word that a volume is pruned. That would still fail when many disks go back at once, and this rule needs no memory.
 
 **Review.** By reading, bug 4 stays shut. A silent replica, or an honest one with a copy, still holds readiness back, and a liar could always say "lacking". The test gave readiness 3 s, which suited an expected failure. It now waits for a minute, since without the fix readiness never comes.
+Another reader agreed: the limit is twenty times as long, but is R1's own, and the faulty rule had no timer.
 
 **Still open.** Nothing. A replica still waits for a silent one that may have the last copy, as bug 4 requires, until that answers or its own operator prunes the volume.

@@ -19,5 +19,7 @@ Payouts in flight are left out of that test, since a request waits for their cov
 
 **What failed.** No bound can mend the second case. At 36,250 sat an input, the ceiling of 200,000 sat pays for one further input, and another account can make a payout need 170.
 
+**Review.** The clause `quoted` is as strict as before in today's profiles, whose reserves are too rich to reach its new case. With a thin reserve it would take either bound, and so would not notice the fix missing.
+
 **Still open.** The second case: `known_bug_57_whoever_takes_the_large_coin_takes_no_prepaid_price_above_its_quote`. Left to try: defer such a request and merge coins for it, as for an oversized payout,
 or charge it only up to its input cap, where the cover that its inputs set free pays for the rest. The first case also remains for a prepaid price above the client's ceiling, and if the reserve loses the whole margin between a quote and its request.
