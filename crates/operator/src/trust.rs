@@ -5,14 +5,14 @@
 //! each gateway proves today. An honest gateway can show that long before it has a proof of a request. A liar without such
 //! keys can show only a true committee, against which every fresh proof passes.
 //!
-//! A forger can show a committee of its own, against which the true proof fails. So what a gateway shows can keep us from
-//! believing a proof, and never from hearing it.
+//! A forger can show a committee of its own, against which the true proof fails, and may once have had it remembered. So
+//! a committee, shown or remembered, can keep us from believing a proof, and never from hearing it.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use federation::Genesis;
 use federation::proof::{Incumbent, Proof};
 use gateway::{Client, api::SignedRequest};
@@ -35,8 +35,9 @@ pub struct Trust {
 
 /// How much a proof counts.
 pub(crate) enum Weight {
-    /// A gateway shows that its signers have been replaced. Either may be the forger, so it still opposes other proofs.
-    Disputed,
+    /// A gateway or our memory says that its signers have been replaced. Either may be the forger's word, so it still
+    /// opposes other proofs.
+    Disputed(anyhow::Error),
     /// It is enough, with the committee that it names, if that is newer than the remembered one.
     Full(Option<Incumbent>),
 }
@@ -68,31 +69,41 @@ impl Trust {
         Arc::new(Self { shown, ..self.clone() })
     }
 
-    /// Fails unless the proof is signed by the remembered committee or by a successor.
-    pub(crate) fn weigh(&self, proof: &Proof) -> Result<Weight> {
+    /// A proof is enough if it is signed by every committee that we know of, or by a successor.
+    pub(crate) fn weigh(&self, proof: &Proof) -> Weight {
         let check = |incumbent| proof.check_against(&self.genesis.id, incumbent);
-        check(&self.remembered).with_context(|| format!("going by {}", self.file.display()))?;
+        if let Err(error) = check(&self.remembered) {
+            return Weight::Disputed(anyhow!(error).context(format!("going by {}", self.file.display())));
+        }
         if self.shown.iter().filter(|it| **it != self.remembered).try_for_each(check).is_err() {
-            return Ok(Weight::Disputed);
+            return Weight::Disputed(anyhow!("the gateways contradict each other about the committee"));
         }
         let is_newer = proof.newest.term.ceremony > self.remembered.term.ceremony;
-        Ok(Weight::Full(is_newer.then(|| proof.incumbent(&self.genesis).ok()).flatten()))
+        Weight::Full(is_newer.then(|| proof.incumbent(&self.genesis).ok()).flatten())
     }
 
-    /// Takes answers that agree, and gives those that are enough. It remembers the newest committee that they name.
+    /// Takes answers that agree, and gives those that are enough. If all are, it remembers the newest committee that
+    /// they name.
     pub(crate) fn believe<T>(&self, answers: Vec<(T, Weight)>) -> Result<Vec<T>> {
-        let full = answers.into_iter().filter_map(|(answer, weight)| match weight {
-            Weight::Full(incumbent) => Some((answer, incumbent)),
-            Weight::Disputed => None,
-        });
-        let (answers, named): (Vec<_>, Vec<_>) = full.unzip();
-        ensure!(!answers.is_empty(), "the gateways contradict each other about the committee");
-        if let Some(newest) = named.into_iter().flatten().max_by_key(|it| it.term.ceremony)
+        let (mut believed, mut named, mut dispute) = (Vec::new(), Vec::new(), None);
+        for (answer, weight) in answers {
+            match weight {
+                Weight::Full(incumbent) => {
+                    believed.push(answer);
+                    named.extend(incumbent);
+                }
+                Weight::Disputed(why) => dispute = Some(why),
+            }
+        }
+        if let Some(why) = dispute {
+            return if believed.is_empty() { Err(why) } else { Ok(believed) };
+        }
+        if let Some(newest) = named.into_iter().max_by_key(|it| it.term.ceremony)
             && let Err(error) = self.remember(&newest)
         {
             eprintln!("Today's committee is not remembered in {}: {error:#}", self.file.display());
         }
-        Ok(answers)
+        Ok(believed)
     }
 
     fn remember(&self, incumbent: &Incumbent) -> Result<()> {

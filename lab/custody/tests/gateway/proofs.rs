@@ -286,10 +286,13 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
 
         depositor.forget_the_committee();
         assert_fails(follow(&format!("{forger},lies/NotYet"), "1s").await, "it may yet be paid");
+        assert_fails(follow(&format!("{forger},lies/CutOff"), "1s").await, "contradict");
         assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
 
-        // It now remembers today's committee, and needs no honest gateway to see through the forger.
-        assert_eq!(follow(&format!("{forger},{honest}"), "2min").await.unwrap()["proven"], true);
+        // It now remembers today's committee, and needs no honest gateway to disbelieve the forger. But it cannot know
+        // that its memory is true, so the forger can still withhold an answer.
+        assert_fails(follow(&format!("{forger},lies/CutOff"), "1s").await, "contradict");
+        assert_eq!(follow(honest, "2min").await.unwrap()["proven"], true);
         assert_fails(deposit(forger, "1s").await, "no deposit address is proven");
         assert_fails(follow(forger, "1s").await, "keys that have been replaced");
     }
@@ -298,6 +301,18 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
     depositor.forget_the_committee();
     assert_fails(follow("lies/OldKeysForEver,lies/CutOff", "1s").await, "contradict");
     assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
+
+    // Nor is it remembered for telling the truth beside a true proof: this request really has expired.
+    depositor.forget_the_committee();
+    let expired = "follow w-kept --patience 1s --gateway lies/OldKeysForEver,lies/Refuses";
+    assert_fails(depositor.check(expired).await, "nothing was paid");
+    assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
+
+    // If it was the only gateway once, it is remembered. Even then it silences no true proof.
+    depositor.forget_the_committee();
+    assert_fails(follow("lies/OldKeysForEver", "2min").await, "nothing was paid");
+    assert_fails(follow("lies/CutOff", "1s").await, "committee-");
+    assert_fails(follow("lies/OldKeysForEver,lies/CutOff", "1s").await, "contradict");
 }
 
 async fn lies_about_requests(depositor: &Depositor, pay: &str, name: &str) {
@@ -363,7 +378,10 @@ async fn lies_about_addresses(depositor: &Depositor, liar: &Liar) {
     let active = state.address(&state.active().unwrap().group_key).to_string();
     assert_eq!(depositor.check(&one_is_honest).await.unwrap()["address"], active);
 
-    // The old proof passes against the genesis file, but not against the committee that has been seen since.
+    // While the old proof is young enough, it is not believed against the committee that has been seen since. It still
+    // opposes the new one.
+    let old_proof = deposit("lies/OldAddress --max-age 1h --patience 1s");
+    assert_fails(depositor.check(&old_proof).await, "keys that have been replaced");
     let two_proofs = deposit(&format!("lies/OldAddress,{}", devnet.manifest().gateways[1]));
-    assert_eq!(depositor.check(&format!("{two_proofs} --max-age 1h")).await.unwrap()["address"], active);
+    assert_fails(depositor.check(&format!("{two_proofs} --max-age 1h --patience 5s")).await, "contradict");
 }
