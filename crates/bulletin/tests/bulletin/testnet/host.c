@@ -30,16 +30,17 @@ int getaddrinfo(const char *name, const char *port, const struct addrinfo *hints
 }
 
 // While $HANG_FILE exists, a write to the engine's votes hangs, and $HANG_FILE.begun says so. It is the one after which its file
-// has as many bytes that are not 0 as $HANG_FILE has bytes, give or take 50.
+// has as many bytes that are not 0 as $HANG_FILE has bytes, give or take 50. If $HANG_FILE is empty, it is the write of a proposed
+// block that hangs.
 static void hang_if_due(int file) {
     char link[64], path[4096] = "", bytes[16384];
     struct stat wanted;
     if (stat(getenv("HANG_FILE"), &wanted) != 0) return;
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "-votes/")) return;
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, wanted.st_size ? "-votes/" : "-verified-")) return;
     ssize_t length = pread(file, bytes, sizeof bytes, 0), used = 0;
     while (length > 0) used += bytes[--length] != 0;
-    if (labs(used - wanted.st_size) > 50) return;
+    if (wanted.st_size ? labs(used - wanted.st_size) > 50 : used < 40) return;
     snprintf(path, sizeof path, "%s.begun", getenv("HANG_FILE"));
     close(creat(path, 0600));
     while (access(getenv("HANG_FILE"), F_OK) == 0) usleep(10000);

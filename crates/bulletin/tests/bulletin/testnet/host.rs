@@ -32,6 +32,11 @@ impl Testnet {
         service::write_atomically(self.hang_file(index), vec![0; at_bytes]).unwrap();
     }
 
+    /// The same, when it next stores a proposed block.
+    pub fn hang_disk_at_a_block(&self, index: usize) {
+        self.hang_disk(index, 0);
+    }
+
     pub fn disk_has_hung(&self, index: usize) -> bool {
         self.hang_file(index).with_extension("begun").exists()
     }
