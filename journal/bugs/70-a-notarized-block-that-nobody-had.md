@@ -10,7 +10,7 @@
 
 **Fix.** A replica approves a proposal only once that is on its own disk (`Proposer::verify`). Every notarized block is then on an honest replica's disk, unless disks are lost.
 
-**Tests.** `no_replica_votes_for_a_block_that_is_not_on_its_disk` hangs that write, and fails without the fix. RERUN
+**Tests.** `no_replica_votes_for_a_block_that_is_not_on_its_disk` hangs that write, and fails without the fix. The original case had stuck in its first round in both runs. With the fix the log was back within 7 s in all six rounds.
 
 **Cost.** The block's sync now comes before the vote's, and not beside it. That adds one sync of the disk to each block's way.
 

@@ -84,7 +84,8 @@ impl State {
     }
 
     /// All that the books count on, and that descends from a deposit that is off the ledger. The good coins that a
-    /// stranded transaction spends are part of it, since P1 gives them to no other.
+    /// stranded transaction spends are part of it, since P1 gives them to no other. A lost deposit that is still held was
+    /// credited to nobody and cannot be released, so its debt is lost with it.
     pub(crate) fn missing(&self) -> Amount {
         if self.vault.orphans().next().is_none() {
             return Amount::ZERO;
@@ -102,6 +103,8 @@ impl State {
         // The open batch will be one transaction, so one lost coin strands it all.
         let batch = || self.planner.reserved_coins().map(|(_, coin)| coin);
         let batched = if batch().any(is_lost) { batch().map(|coin| coin.amount).sum() } else { Amount::ZERO };
-        coins + unpaid + batched
+        let unowed =
+            self.held_deposits().map(|held| &held.deposit).filter(|it| lost.contains(&it.outpoint.txid));
+        (coins + unpaid + batched).checked_sub(unowed.map(|it| it.amount - it.fee).sum()).unwrap_or_default()
     }
 }

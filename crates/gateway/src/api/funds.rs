@@ -128,7 +128,8 @@ pub struct Reserves {
     /// Whether the equation holds. Its two sides are kept apart.
     pub balanced: bool,
     /// What the figures above overstate, unless the deposits that a deep reorganisation took away come back: the
-    /// coins that descend from them, and the withdrawals that were to be paid from those.
+    /// coins that descend from them, and the withdrawals that were to be paid from those. A lost deposit that is still
+    /// held is owed to nobody, so its part of `held` is taken off.
     #[schema(value_type = u64)]
     pub missing: Amount,
     /// What the figures above count on that only a retired key can spend, apart from held deposits.
