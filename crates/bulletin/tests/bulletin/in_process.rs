@@ -6,6 +6,11 @@ use bulletin::{
     AdmitAll, Cluster, Config, Reader, Replica, ReplicaInfo, ReplicaKey, Writer, block_at, export,
 };
 
+use crate::{
+    load::eventually,
+    testnet::{Setup, Testnet},
+};
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn appends_are_read_fetched_and_exported() {
     let (folder, ports) = (tempfile::tempdir().unwrap(), service::free_ports(8).unwrap());
@@ -63,4 +68,20 @@ async fn appends_are_read_fetched_and_exported() {
         assert_eq!(exported, blocks[..last as usize]);
     };
     tokio::time::timeout(Duration::from_secs(120), scenario).await.unwrap();
+}
+
+/// All replicas stop at the same block for a new release. If none kept it, they would have to vote in the old volume again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_is_told_to_stop_first_writes_the_blocks_that_it_has_served() {
+    for _ in 0..5 {
+        let net = Testnet::new(1);
+        let Setup { config, cluster, key, .. } = net.setups[0].clone();
+        let blocks = config.data_dir.join("log/blocks");
+        let replica =
+            Replica::start(config, cluster, ReplicaKey::from_bytes(key), Arc::new(AdmitAll)).unwrap();
+        eventually("an append", Writer::new(net.cluster.clone()).append("the last word")).await.unwrap();
+        tokio::task::spawn_blocking(|| drop(replica)).await.unwrap();
+        let is_kept = std::fs::read(blocks).unwrap().windows(13).any(|bytes| bytes == b"the last word");
+        assert!(is_kept, "a block that was served is not in the log's file");
+    }
 }
