@@ -13,6 +13,7 @@
 | the fuzz target `state_machine` | It mined a child whose parent was lost | Parents come first |
 | the dashboard's check | An address can spell "null" | Addresses are taken out first |
 | `each_replica_is_rolled_back_in_turn` | It copied a folder before all the replica's threads had stopped | A pause waits for them |
+| `a_leader_gets_no_more_than_its_share…` | On a slow host all the liar's blocks are overfull, so its attack never took place | A less greedy liar then plays too, under the same bound |
 | a devnet's ports | Another devnet could take a dead node's | Checks that kill nodes hold the locks |
 | simulator seeds 1003843 and 1003908 | The judge missed a payout's return between two evictions | Its count restarts whenever the ledger takes the payout |
 | the check of promises, A14, seed 116 | It judged every answer by the highest bookmark shown | Each `archived` is judged by the bookmark that it names, which an operator must have made. No decided request may be `expired` or 404 |

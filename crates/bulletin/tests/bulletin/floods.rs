@@ -91,12 +91,18 @@ async fn an_overfull_block_never_becomes_final() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_gets_no_more_than_its_share_with_small_entries_or_with_large_ones() {
-    for junk_bytes in [20, 100_000] {
-        let (log, seconds) = flood(testnet(8, false), junk_bytes).await;
+    let passed_bytes = async |times, junk_bytes| {
+        let (log, seconds) = flood(testnet(times, false), junk_bytes).await;
         let junk = log.iter().flat_map(|block| &block.entries).filter(|entry| is_junk(entry));
         let junk: usize = junk.map(|entry| cost(entry)).sum();
         let allowed = MAX_BLOCK_BYTES + (seconds * f64::from(BYTES_PER_S) / 4.0) as usize;
-        assert!((1..=allowed).contains(&junk), "{junk} bytes in {seconds} s");
+        assert!(junk <= allowed, "{junk} bytes in {seconds} s");
+        junk
+    };
+    for junk_bytes in [20, 100_000] {
+        // Where its turns are half a second apart, every block of the greedier liar is overfull, which shows nothing of the rate.
+        let is_shown = passed_bytes(8, junk_bytes).await > 0 || passed_bytes(2, junk_bytes).await > 0;
+        assert!(is_shown, "no junk of {junk_bytes} bytes reached the log");
     }
 }
 
