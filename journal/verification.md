@@ -409,3 +409,13 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `78a1694` | The check of promises, `market` with `--thin-reserve`, seeds 109 and 210, side by side on four vCPUs of a busy host, by a reader who had not written the fix. The recorder was at most 1.3 s late | Nothing was broken. The reserve's least was 0.17 and 0.30 BTC, of 0.5 |
 | `78a1694` | The original cases of bugs 10 and 11 on real processes, with their thin reserves | The gift of dust, 10 and 30 pinned payouts, and the partition passed. Those payouts are now prepaid, so the reserve grew. The script of three small rises was **void** and was stopped: it waits for a sweep with two outputs. With three it passed, and left 70,192,000 sat of 87,500,000, and cost the recommended reserve the same |
 | the same, with bug 57's fix | `market` with `--thin-reserve`, seed 211; the 30 pinned payouts with the recommended reserve; `lab/outside` with `priced` | Nothing was broken. The reserve's least was 0.39 BTC, and the pinned payouts took 333,720 sat from it |
+| `0a77f3c` | The check of promises on the release build, by a reader who had written none of the code: `amnesia` 130; `market` 131 with `--small --thin-reserve`; `storm` 134 with `--leave --replicas 7`; `storm` 137 with `--tamper`; `amnesia` 139 with `--replicas 7`; `market` 143 with `--small --leave`; `market` 154 with `--replicas 7`. These and the next six rows ran two at a time on six vCPUs of a very busy host, with their data on its disk. The recorder was at most 2 s late | Nothing was broken, and each of the 63 checks noticed its falsification. The longest wait was 35.5 s, of which 29.9 s were in outages |
+| `0a77f3c` | The same, `amnesia` 151 with `--thin-reserve` | **Failed** M13 (4 of 163), by one block. All replicas were killed as a volume opened, and the log stood still for 24 s after their restart. The host's disk was stalling, and that is the likely cause: with their data in memory, 11 such restarts each took under 2 s |
+| `0a77f3c` | The check with more clients: six cursors followed across all gateways, live audits, bad destinations, and every read held against the present with no allowance. And with more faults: damaged files (`storm` 138); wrong clocks and lossy links (`storm` 133); lossy links (`amnesia` 142 with `--regions --leave`); fees above the maximum and gifts to the reserve (`market` 135, also with extreme amounts, and 141 with `--thin-reserve`); committees of 4 to 11 and other amended parameters (`storm` 146); two signers dead for good (`market` 147); 40 requests a second (`storm` 150 with `--small`) | Nothing was broken. Live audits failed only while the ledger was down or the log stood still |
+| `0a77f3c` | The same, with an upgrade to new rules in the storm: `storm` 145 and 148 | 145 was **void**: a stray `CUSTODY_` variable of ours stopped every signer under the new release. In 148 nothing was broken, but the old release could not export the log, so B2, B3, B13, M4, M17 and L3 had no evidence |
+| `0a77f3c` | The same, with failing, full and slow disks: `storm` 136 | The line of R2 **failed**, since it takes a replica's exit on its own failing disk for a panic. R4 was **broken**: a replica that cannot write its blocks names no file. That repeated on a small federation, where a signer named its file |
+| `0a77f3c` | The same, with damaged files, failing disks and wrong clocks together: `storm` 152 | **Broke** L5 (93 s), and so B11 (no activation within 150 s). After all replicas had restarted, three waited for the fourth, whose damaged file stopped it at each start. That is the cost of bug 1's fix, and nobody gave the override. The line of R2 failed on those exits |
+| `0a77f3c` | The same, with amended parameters, spikes and gifts: `market` 149 with `--small --thin-reserve` | B11, M9, M13 and 3,791 answers under M14 **failed** outside their promises: an amendment had lowered `max_fee_rate` to 100, fees stayed at 500, and the judge knows only the first maximum. It **broke** L5 (34 s): one replica was down again before the log had resumed from a restart of all (bug 1's cost), while the host's disk was stalling. It **broke** M14 twice, with no fault: a request with no bound was deferred as `coins_in_flight` for want of cover, and then refused as `fee_too_low` |
+| `0a77f3c` | About 210 random damages, one at a time, to a stopped gateway's index and a stopped replica's files (seeds 140 and 144); then chosen bits | The random ones gave no panic and no wrong answer that we saw. In seed 140 the comparison wrongly included each item's position, which spoilt 15 trials. Chosen bits **broke** R3 in 2 of 2 runs: one in the number of a batch in the index's journal goes unnoticed, and the gateway shows a released deposit as held, or a settled withdrawal as broadcast. Another such bit made it panic. One in a replica's `volumes.json` **broke** R1 in 2 of 2 runs: it hangs, or says that keys have leaked. The controls passed |
+| `0a77f3c` | Four flipped bits in the blocks and indexes of running replicas | With one such replica, 326 audits and 25 rebuilds of another replica passed. With three, 42 rebuilds passed. With all four, 3 of 94 audits **failed** while the log grew, and in 3 of 6 other runs a wiped node was not ready within 60 s. We did not find why. No replica said that its blocks were damaged |
+| `0a77f3c` | The original cases of bugs 1 to 42 on real processes, but for those of bugs 25 and 30 | 53 passed as they are, and bug 3's **failed**, as expected. Five were stale. One of bug 28 looks for words that its alarm no longer has. Two of bug 9 and one of bug 13 were **void**, and passed once mended. That of three small rises was **void** twice, the second time for a cause that we do not know, and then passed seven times with three outputs. Bug 6's now stops in the command, before the log, and in bug 21's the request stays undecided, so those two show less than they did. Bug 25's needs a build that lies |
