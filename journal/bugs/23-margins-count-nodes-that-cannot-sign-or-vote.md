@@ -8,7 +8,7 @@
 
 **Cause.** A member counted if it had once proven its share and still reported, which needs no share and no links. `config check` looked only at the founders' cards. A replica called itself live while its own reader kept its log fresh.
 
-**Fix.** (a, c) A report's new field `unable` lists the member's epochs of which it holds no share, or of whose present members at most half have a link to it (`signer/src/duties/ability.rs`). Margins, alarms, `may-leave`, `motion check` and its `/readyz` then leave it out, but it still votes on blocks. `config check` reads today's committees from the log, and warns if it cannot.
+**Fix.** (a, c) A report's new field `unable` lists the member's epochs of which it holds no share, or of whose present members at most half have a link to it (`signer/src/duties/ability.rs`). Margins, alarms, `may-leave`, `motion check` and its `/readyz` then leave it out, but it still votes on blocks. `config check` reads today's committees from the log, and warns if it cannot. [Bug 60](60-margins-count-a-dead-ledger-node.md) added a ledger node that fails as a third reason.
 
 (b) A replica is live, and ready, only if its own engine has seen a block become final within two seconds, and its newest block is no further ahead of its clock than it would vote for.
 

@@ -140,7 +140,9 @@ fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
     let problem = match (member.present, member.proven == member.epochs) {
         _ if member.state_differs => "STATE DIFFERS",
         (false, _) => "absent",
-        _ if member.able != member.proven => "CANNOT SIGN: it lacks its share, or its peers do not reach it",
+        _ if member.able != member.proven => {
+            "CANNOT SIGN: it lacks its share, its peers do not reach it, or its ledger node is down or behind"
+        }
         (true, false) => "no proven share",
         (true, true) => "-",
     };

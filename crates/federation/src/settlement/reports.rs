@@ -65,7 +65,8 @@ pub struct Report {
     pub stuck: Vec<Stuck>,
     /// The sheet that its state wanted named: [`State::wanted_sheet`].
     pub sheet: Option<SheetName>,
-    /// Its unretired epochs for which it cannot sign now, because it lacks its share or the other members do not reach it.
+    /// Its unretired epochs that cannot count on it now: it lacks its share, the other members do not reach it, or its
+    /// ledger node does not keep up.
     pub unable: Vec<Epoch>,
 }
 

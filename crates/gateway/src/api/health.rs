@@ -130,7 +130,8 @@ pub struct Member {
     pub epochs: Vec<Epoch>,
     /// Those in which it has proven its share.
     pub proven: Vec<Epoch>,
-    /// Those for which it can sign now: it is also present, and says that it holds the share and that its peers reach it.
+    /// Those for which it can sign now: it is also present, and says that it holds the share, that its peers reach it, and
+    /// that its ledger node keeps up.
     pub able: Vec<Epoch>,
     /// Whether it is in the running ceremony.
     pub in_ceremony: bool,

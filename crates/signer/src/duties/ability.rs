@@ -1,12 +1,20 @@
-//! Whether we can sign now. Our reports and `/readyz` say so, since a margin must count only those who can.
+//! Whether a key can count on us now: to sign, and with our ledger node to relay and settle. Our reports and `/readyz`
+//! say so, since a margin must count only those who can.
 //!
-//! A member that cannot sign goes on reporting, or a cut between signers would stop settlement too.
+//! No duty goes by this. A member that is unable still does what it can, or a cut between signers would stop settlement
+//! too, and an outage of ledger nodes would stop signing.
 
-use federation::{Epoch, Key, State};
+use std::time::Duration;
 
-use super::{ceremony::Ceremonies, signing::Signing};
+use federation::{Epoch, Height, Key, State};
 
-/// Why a signer cannot sign for an epoch.
+use super::{ceremony::Ceremonies, chain::Chain, signing::Signing, step::Step};
+use crate::Time;
+
+/// The newest block may take long to reach a sound node.
+const TOLERATED_LAG_BLOCKS: u64 = 1;
+
+/// Why an epoch cannot count on a signer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Inability {
@@ -14,14 +22,69 @@ pub enum Inability {
     NoShare,
     #[error("no more than half of the members that are present have a link to it")]
     Unreached,
+    #[error("its ledger node does not answer")]
+    LedgerDown,
+    #[error("its ledger node is behind those of the other members")]
+    LedgerBehind,
+    #[error("its ledger node has not given it the blocks up to its tip, or not yet")]
+    BlocksUnread,
 }
 
-/// Our unretired epochs for which we cannot sign, oldest first.
+/// Whether our ledger node keeps up. We set it a goal, the newest block that we know of, and it has `presence_ms` to
+/// give us that block. So a hiccup passes unnoticed, as a silence of our own of that length would.
+pub(crate) struct LedgerCheck {
+    /// The highest tip that an honest member of the active committee has.
+    vouched_tip: Height,
+    /// When the goal was set, and its height.
+    goal: Option<(Time, Height)>,
+    /// Set at the start and when a goal is missed. Only a goal that is met in time clears it.
+    fault: Option<Inability>,
+}
+
+impl Default for LedgerCheck {
+    fn default() -> Self {
+        Self { vouched_tip: Height(0), goal: None, fault: Some(Inability::LedgerDown) }
+    }
+}
+
+impl LedgerCheck {
+    /// The log's own tip would not do: it is a median, which stands still once half of the nodes do.
+    pub fn follow(&mut self, state: &State) {
+        let Some(committee) = state.active().map(|active| &active.committee) else { return };
+        let present = committee.members.iter().filter(|card| state.is_present(&card.identity));
+        let mut tips: Vec<Height> =
+            present.filter_map(|card| Some(state.heard(&card.identity)?.report.observation.tip)).collect();
+        tips.sort_unstable();
+        self.vouched_tip = tips.into_iter().nth_back(committee.max_faulty()).unwrap_or_default();
+    }
+
+    pub fn reconcile(&mut self, step: &Step, chain: &Chain) {
+        let patience = Duration::from_millis(step.state.params().presence_ms);
+        let is_overdue = self.goal.is_some_and(|(set_at, _)| step.since(set_at) > patience);
+        let is_judged = is_overdue || self.fault.is_some();
+        let Some(tip) = chain.tip.filter(|_| !chain.is_down).map(|tip| tip.height) else {
+            return self.fault = is_judged.then_some(Inability::LedgerDown);
+        };
+        let newest = tip.max(Height(self.vouched_tip.0.saturating_sub(TOLERATED_LAG_BLOCKS)));
+        // A reorganisation may have made the chain shorter than the goal.
+        let goal = newest.min(self.goal.get_or_insert((step.now, newest)).1);
+        if tip < goal {
+            self.fault = is_judged.then_some(Inability::LedgerBehind);
+        } else if !chain.has_read(goal) {
+            self.fault = is_judged.then_some(Inability::BlocksUnread);
+        } else {
+            (self.goal, self.fault) = (Some((step.now, newest)), self.fault.filter(|_| is_overdue));
+        }
+    }
+}
+
+/// Our unretired epochs that cannot count on us, oldest first.
 pub(crate) fn inabilities(
     state: &State,
     me: &Key,
     ceremonies: &Ceremonies,
     signing: &Signing,
+    ledger: &LedgerCheck,
 ) -> Vec<(Epoch, Inability)> {
     let callers = signing.callers();
     let ours = state.unretired_epochs().filter(|record| record.committee.member(me).is_some());
@@ -32,8 +95,10 @@ pub(crate) fn inabilities(
             members.filter(|it| *it == me || state.is_present(it)).partition(|it| callers.contains(it));
         if !ceremonies.holds_share(record.ceremony) {
             Some((record.epoch, Inability::NoShare))
+        } else if linked.len() <= unlinked.len() {
+            Some((record.epoch, Inability::Unreached))
         } else {
-            (linked.len() <= unlinked.len()).then_some((record.epoch, Inability::Unreached))
+            ledger.fault.map(|fault| (record.epoch, fault))
         }
     })
     .collect()

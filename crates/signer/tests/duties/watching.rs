@@ -1,9 +1,12 @@
 //! What members tell the log of their ledger nodes.
 
 use federation::{Statement, settlement::Report};
-use signer::{Mandate, Subject};
+use signer::{Mandate, Subject, ledger::Question};
 
-use crate::world::{World, ms};
+use crate::{
+    network::Node,
+    world::{World, ms},
+};
 
 #[test]
 fn an_idle_member_only_sends_heartbeats() {
@@ -174,6 +177,89 @@ fn a_member_that_its_peers_do_not_reach_counts_toward_no_margin_and_only_it() {
     world.net.reaches = |_, _| true;
     world.net.connect(1, world.net.nodes[1].peers.clone());
     world.run_until("its links", |world| able(world) == [true, true, true, false]);
+}
+
+type Fault = fn(&mut Node);
+
+/// The ways in which a ledger node fails, each with what its signer then tells its operator.
+const LEDGER_FAULTS: [(Fault, &str); 3] = [
+    (|node| node.fails = |_| true, "does not answer"),
+    (
+        |node| node.fails = |question| matches!(question, Question::Block { .. }),
+        "has not given it the blocks",
+    ),
+    (
+        |node| node.stuck_at = node.signer.as_ref().unwrap().status().chain_height.map(|it| it.0 as u32),
+        "is behind",
+    ),
+];
+
+fn mend_ledger_node(node: &mut Node) {
+    node.fails = |_| false;
+    node.stuck_at = None;
+}
+
+fn assert_able_throughout(world: &mut World, span_ms: u64, expected: [bool; 4]) {
+    for _ in 0..span_ms / 25 {
+        world.run_for(ms(25));
+        assert_eq!(able(world), expected);
+    }
+}
+
+/// With two of four, the log's tip stands still with them.
+#[test]
+fn members_whose_ledger_nodes_fail_count_toward_no_margin_but_still_sign() {
+    for (fault, reason) in LEDGER_FAULTS {
+        let mut world = World::funded(4, 4, 100);
+        for (node, left) in [(3, [true, true, true, false]), (2, [true, true, false, false])] {
+            fault(&mut world.net.nodes[node]);
+            world.run_for(ms(world.state.params().presence_ms + 3_000));
+            assert_eq!(able(&world), left, "{reason}");
+            let said = world.net.nodes[node].signer.as_ref().unwrap().inabilities();
+            assert!(said[0].1.to_string().contains(reason), "{said:?}");
+        }
+        world.waits_over(ms(300));
+
+        // A restart must not earn it new patience.
+        world.net.restart(3);
+        assert_able_throughout(&mut world, 3_000, [true, true, false, false]);
+        assert!(!world.net.nodes[3].signer.as_ref().unwrap().inabilities().is_empty());
+
+        world.net.nodes.iter_mut().for_each(mend_ledger_node);
+        assert!(world.run_until("their return", |world| able(world) == [true; 4]) < ms(2_000));
+        assert_settles(&mut world);
+    }
+}
+
+#[test]
+fn hiccups_of_a_ledger_node_change_no_margin() {
+    let mut world = World::funded(4, 4, 100);
+    for (fault, _) in LEDGER_FAULTS {
+        fault(&mut world.net.nodes[3]);
+        let span_ms = world.state.params().presence_ms - 2_000;
+        assert_able_throughout(&mut world, span_ms, [true; 4]);
+        mend_ledger_node(&mut world.net.nodes[3]);
+        assert_able_throughout(&mut world, 1_000, [true; 4]);
+    }
+}
+
+#[test]
+fn neither_a_liars_tip_nor_a_chain_that_shrinks_makes_sound_ledger_nodes_look_behind() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    world.run_for(ms(1_000));
+    // Every node loses its newest block, and no other comes.
+    let height = world.ledger.chain().height();
+    world.net.nodes.iter_mut().for_each(|node| node.stuck_at = Some(height - 1));
+    world.net.kill(3);
+    for _ in 0..world.state.params().presence_ms / 1_000 + 5 {
+        assert_able_throughout(&mut world, 1_000, [true; 4]);
+        let last = &world.state.heard(&world.net.nodes[3].card.identity).unwrap().report;
+        let (position, attestation) = (world.state.position(), world.state.attestation());
+        let mut lie = Report { position, attestation, ..(**last).clone() };
+        lie.observation.tip = lie.observation.tip + 1_000;
+        world.post(3, &Statement::Report(lie));
+    }
 }
 
 /// The members are paused with an answer about the tip on its way. They find it beside the activation when they wake.
