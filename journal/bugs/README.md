@@ -64,6 +64,7 @@ The costs here are summaries, and most have not been measured.
 | 56 | [Commands took the past for the present](56-commands-took-the-past-for-the-present.md) | fixed | A command waits for about one more block, and needs n − f replicas within reach. |
 | 57 | [With a thin reserve, a prepaid price outruns its quote](57-a-prepaid-price-outruns-its-quote.md) | partly fixed | With a thin reserve, whoever signs the quoted bound may pay the prepaid price. |
 | 60 | [Margins count a signer whose ledger node has failed](60-margins-count-a-dead-ledger-node.md) | fixed | A signer is ready only once it has read its ledger node's blocks. |
+| 66 | [On a quiet ledger, a proof waited for heartbeats](66-proofs-wait-for-heartbeats.md) | fixed | An idle member reports about a fifth more often. |
 
 ## What the fixes cost together
 

@@ -2,7 +2,7 @@
 //!
 //! Every few seconds the state closes a **sheet**: the requests that it has decided, those that have expired, and the
 //! active key. A sheet names earlier ones by their hashes, so whoever believes the newest can check any other. Members
-//! name a sheet in the reports that they post anyway, until a threshold has. So nobody signs or posts anything more,
+//! name a sheet in their reports, until a threshold has. So a sheet costs each member at most one more report,
 //! however many depositors ask.
 //!
 //! Anyone who pays can make a sheet as long as it likes. So a sheet is cut into **pages**, and a proof holds only one.

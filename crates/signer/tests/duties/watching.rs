@@ -1,6 +1,6 @@
 //! What members tell the log of their ledger nodes.
 
-use federation::{Statement, settlement::Report};
+use federation::{Params, Statement, settlement::Report};
 use signer::{Mandate, Subject, ledger::Question};
 
 use crate::{
@@ -116,6 +116,22 @@ fn a_decision_is_attested_within_seconds_though_the_ledger_is_quiet() {
             world.state.heard(&node.card.identity).unwrap().report.attestation,
             world.state.attestation()
         );
+    }
+}
+
+/// A decision waits up to 5 s for its sheet to close, and its proof is promised within 10 s.
+#[test]
+fn each_sheet_is_vouched_for_at_once_though_the_ledger_is_quiet_and_heartbeats_are_rare() {
+    for presence_ms in [15_000, 60_000] {
+        let mut world =
+            World::unfounded_with(Params { presence_ms, ..Params::default() }, 4, 4, 100).found(100);
+        world.mining = false;
+        for _ in 0..300 {
+            world.run_for(ms(100));
+            let age_ms = world.state.proof().map(|proof| world.state.now().since(proof.newest.time));
+            assert!(age_ms.is_none_or(|age_ms| age_ms < 6_500), "the newest proof is {age_ms:?} ms old");
+        }
+        assert!(world.state.proof().is_some());
     }
 }
 
