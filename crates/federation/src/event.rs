@@ -84,6 +84,13 @@ pub enum Event {
     Halted { height: Height },
     /// The custodians rewound settlement to this height.
     Resumed { height: Height },
+    /// A payout, a deposit or another transaction that the rewind took away is in a settled block again. Nothing is
+    /// credited or paid a second time.
+    Resettled {
+        #[schema(value_type = String)]
+        txid: Txid,
+        height: Height,
+    },
 
     /// A member now votes to pause, or no longer does.
     PauseVoted { member: String, pause: bool },

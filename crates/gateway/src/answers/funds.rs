@@ -18,6 +18,15 @@ fn fields_of(outcome: Outcome) -> (WithdrawalStatus, Option<Sequence>, Amount, O
     }
 }
 
+/// What the log says of a transaction that has settled. A halt does not say how deep the ledger has forked: only the
+/// vote to resume makes orphans.
+fn orphaned(state: &State, txid: &Txid) -> Orphaned {
+    match state.vault().is_orphan(txid) {
+        false if state.is_halted() => Orphaned::UNKNOWN,
+        is_orphan => Orphaned::Known(is_orphan),
+    }
+}
+
 /// `None` if the decision is a withdrawal's.
 pub(crate) fn transfer(
     view: &View,
@@ -42,6 +51,7 @@ pub(crate) fn transfer(
 pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
     let (status, sequence, fee, reason) = fields_of(outcome);
     let payout = sequence.and_then(|sequence| view.index.payout(sequence));
+    let settled = payout.and_then(|payout| Some((payout.txid, payout.height?)));
     Withdrawal {
         position: view.state.position(),
         account: request.account,
@@ -54,8 +64,8 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
         reason,
         txid: payout.map(|payout| payout.txid),
         vout: payout.zip(sequence).map(|(payout, sequence)| sequence.since(payout.first) as u32),
-        height: payout.and_then(|payout| payout.height),
-        orphaned: payout.is_some_and(|payout| view.state.vault().is_orphan(&payout.txid)),
+        height: settled.map(|(txid, first)| view.index.last_height(&txid, first)),
+        orphaned: settled.map_or(Orphaned::NO, |(txid, _)| orphaned(&view.state, &txid)),
         evicted: payout
             .and_then(|payout| view.state.vault().flight_of(&payout.txid))
             .is_some_and(|flight| view.state.is_evicted(flight)),
@@ -64,15 +74,17 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
     }
 }
 
-pub(crate) fn deposit(state: &State, DepositRecord { deposit, held, release }: DepositRecord) -> Deposit {
+pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: DepositRecord) -> Deposit {
+    let (state, txid) = (&view.state, deposit.outpoint.txid);
     Deposit {
-        txid: deposit.outpoint.txid,
+        txid,
         vout: deposit.outpoint.vout,
         amount: deposit.amount,
         fee: deposit.fee,
         account: deposit.account,
         epoch: deposit.epoch,
-        height: deposit.height,
+        height: view.index.last_height(&txid, deposit.height),
+        orphaned: orphaned(state, &txid),
         status: if held.is_some() { DepositStatus::Held } else { DepositStatus::Credited },
         reason: held,
         releasable: state.held_deposit(&deposit.outpoint).is_some_and(|held| state.is_releasable(held)),

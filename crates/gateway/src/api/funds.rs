@@ -10,7 +10,7 @@ use federation::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::AccountName;
+use super::{AccountName, Orphaned};
 
 /// A depositor's account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -40,7 +40,7 @@ pub enum DepositStatus {
     Held,
 }
 
-/// A payment to one of the federation's addresses, in a settled block.
+/// A payment to one of the federation's addresses, which has been in a settled block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Deposit {
     /// Its transaction.
@@ -58,8 +58,10 @@ pub struct Deposit {
     pub account: Option<Key>,
     /// The epoch of the address that it paid.
     pub epoch: Epoch,
-    /// The height of its block.
+    /// The height of the block in which it last settled.
     pub height: Height,
+    /// Whether a deep reorganisation has taken that block away, and it has not settled again. A credit stands even so.
+    pub orphaned: Orphaned,
     /// What became of it.
     pub status: DepositStatus,
     /// Why it is held.

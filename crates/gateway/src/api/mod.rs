@@ -5,6 +5,7 @@
 mod account;
 mod funds;
 mod health;
+mod orphaned;
 mod problem;
 mod rotation;
 mod transfers;
@@ -16,6 +17,7 @@ use federation::{Position, Timestamp};
 pub use follower::EpochView;
 pub use funds::*;
 pub use health::*;
+pub use orphaned::*;
 pub use problem::*;
 pub use rotation::*;
 use serde::{Deserialize, Serialize};

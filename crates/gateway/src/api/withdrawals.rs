@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use threshold::Secret;
 use utoipa::{IntoParams, ToSchema};
 
-use super::AccountName;
+use super::{AccountName, Orphaned};
 
 /// Whom a request pays.
 pub trait Recipient: Display {
@@ -157,7 +157,7 @@ pub enum WithdrawalStatus {
     Accepted,
     /// Most members have seen their ledger node take its payout.
     Broadcast,
-    /// Its payout is in a settled block.
+    /// Its payout has been in a settled block. `orphaned` says whether it still is.
     Settled,
     /// It will never be paid.
     Refused,
@@ -191,11 +191,11 @@ pub struct Withdrawal {
     pub txid: Option<Txid>,
     /// Its output there.
     pub vout: Option<u32>,
-    /// The payout's block, once that is settled.
+    /// The block in which the payout last settled, once it has.
     pub height: Option<Height>,
     /// Whether a deep reorganisation has taken that block away, and the payout has not settled again. It is then
-    /// unpaid, although `status` never goes back.
-    pub orphaned: bool,
+    /// unpaid, although `status` never goes back. It is paid only if it is `settled` and this is `false`.
+    pub orphaned: Orphaned,
     /// Whether the ledger has dropped its payout from the mempool since it was `broadcast`. The same payout is sent
     /// again, with a child that raises its fee if need be.
     pub evicted: bool,

@@ -6,7 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use federation::{Epoch, Key, RequestId, Sequence, books::Tally, transaction::Payment};
+use bitcoin::Txid;
+use federation::{Epoch, Height, Key, RequestId, Sequence, books::Tally, transaction::Payment};
 use fjall::{Keyspace, Readable, Slice};
 use serde_json::{Value, json};
 
@@ -70,6 +71,11 @@ impl Snapshot {
         let before = sequence.0.checked_sub(1).map(|before| Table::Payouts.numbered(before));
         let (_, bytes) = self.scan(Table::Payouts.key(&[]), before, false).next()?;
         Some(decode(&bytes)).filter(|payout: &Payout| payout.first <= sequence)
+    }
+
+    /// The height at which a transaction last settled, given the one in its record.
+    pub fn last_height(&self, txid: &Txid, recorded: Height) -> Height {
+        self.get(&resettled_key(txid)).as_deref().map_or(recorded, decode)
     }
 
     /// The deposits of this list with numbers above `after`.

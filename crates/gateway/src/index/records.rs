@@ -58,6 +58,8 @@ pub(super) enum Table {
     AccountDecisions,
     /// A sheet's number ‖ the number of one of its pages → that page
     SheetPages,
+    /// The txid of an orphan that has come back → the height at which it last settled
+    Resettled,
 }
 
 impl Table {
@@ -107,6 +109,10 @@ pub(super) fn transfer_key(account: Option<Key>, sequence: Option<Sequence>) -> 
 
 pub(super) fn held_number_key(outpoint: &OutPoint) -> Vec<u8> {
     Table::HeldNumbers.key(&[&bitcoin::consensus::serialize(outpoint)])
+}
+
+pub(super) fn resettled_key(txid: &Txid) -> Vec<u8> {
+    Table::Resettled.key(&[txid.as_ref()])
 }
 
 /// The number that a key ends in.
@@ -200,6 +206,7 @@ pub(crate) struct Payout {
     pub txid: Txid,
     pub first: Sequence,
     pub status: WithdrawalStatus,
+    /// Where it first settled.
     pub height: Option<Height>,
 }
 

@@ -47,6 +47,7 @@ impl<'a> Batch<'a> {
                 self.advance_payout(transaction, WithdrawalStatus::Settled, Some(*height))?;
                 self.count_swept(transaction);
             }
+            Event::Resettled { txid, height } => self.put(resettled_key(txid), height),
             Event::DepositCredited { deposit } => self.add_deposit(number, deposit, None),
             Event::DepositHeld { deposit, reason } => self.add_deposit(number, deposit, Some(*reason)),
             Event::DepositReleased { deposit, account } => self.release(number, deposit, *account)?,

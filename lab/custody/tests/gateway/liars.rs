@@ -134,6 +134,18 @@ async fn no_liar_makes_follow_show_a_false_fate() {
 }
 
 #[tokio::test]
+async fn follow_says_that_a_payout_is_in_doubt_during_a_halt_and_waits_for_an_orphan() {
+    let depositor = Depositor::new();
+    assert!(depositor.withdraw(10_000, &[&honest().await]).await.0);
+    let steps = [json!("unknown"), json!(true), json!(false)].map(|it| json!({"orphaned": it}));
+    let gateway = changing_gateway("withdrawals", steps.into()).await;
+    let (succeeded, said) = depositor.run("follow 10000", &[&gateway]).await;
+    assert!(!succeeded && said.contains("IN DOUBT") && !said.contains("is settled"), "{said}");
+    let (succeeded, said) = depositor.run("follow 10000", &[&gateway]).await;
+    assert!(succeeded && said.contains("UNPAID") && said.contains("is settled"), "{said}");
+}
+
+#[tokio::test]
 async fn follow_takes_no_liars_word_while_the_honest_gateway_has_no_answer() {
     let (depositor, liar) = (Depositor::new(), gateway("withdrawals", json!({})).await);
     assert!(depositor.withdraw(10_000, &[&liar]).await.0);

@@ -11,5 +11,6 @@ mod overload;
 mod prices;
 mod proofs;
 mod reads;
+mod reorganisation;
 mod reserves;
 mod transfers;
