@@ -117,6 +117,54 @@ fn rot_in_an_older_journal_leaves_no_hole() {
     assert_holds_exactly(&index, BLOCKS);
 }
 
+/// No checksum covers a batch's number, and the store takes the record with the highest for the newest.
+#[test]
+fn rot_in_the_number_of_a_batch_brings_back_no_old_record() {
+    let transaction = payout(0..1);
+    let steps = [
+        Event::Planned { transaction: Arc::clone(&transaction) },
+        Event::Broadcast { transaction: Arc::clone(&transaction) },
+        Event::Settled { transaction, height: Height(9) },
+        Event::Paused { votes: 1 },
+    ];
+    let play =
+        |index: &mut Index| (1..).zip(&steps).for_each(|(at, it)| add(index, at, std::slice::from_ref(it)));
+    for (batch, number) in [(2, 0), (1, 1 << 20), (3, 1 << 63)] {
+        let folder = tempfile::tempdir().unwrap();
+        play(&mut Index::open(folder.path()).unwrap());
+        let mut bytes = fs::read(journal(folder.path())).unwrap();
+        // Each batch ends in this trailer. The next has its number after a tag and a count.
+        let ends = bytes.windows(4).enumerate().filter(|(_, it)| it == b"FJL\x03");
+        let at = ends.map(|(at, _)| at + 4 + 5).nth(batch - 1).unwrap();
+        bytes[at..at + 8].copy_from_slice(&u64::to_le_bytes(number));
+        fs::write(journal(folder.path()), bytes).unwrap();
+
+        let mut index = Index::open(folder.path()).unwrap();
+        assert_eq!(index.position(), Position(0), "the damage to batch {batch} was not noticed");
+        play(&mut index);
+        assert_eq!(index.snapshot().payout(Sequence(0)).unwrap().status, WithdrawalStatus::Settled);
+    }
+}
+
+#[test]
+fn a_sound_journal_is_in_order_after_restarts_flushes_and_a_discard() {
+    let folder = tempfile::tempdir().unwrap();
+    for round in 0..2 {
+        for position in 1..=6 {
+            let mut index = Index::open(folder.path()).unwrap();
+            assert_eq!(index.position(), Position(position - 1), "round {round}");
+            // An event this long is compressed in the journal.
+            let long = Event::PauseVoted { member: "a".repeat(10_000), pause: true };
+            add(&mut index, position, &[long]);
+            if position % 2 == 0 {
+                index.keyspace.rotate_memtable_and_wait().unwrap();
+            }
+        }
+        Index::open(folder.path()).unwrap().discard().unwrap();
+    }
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1, "an index was set aside");
+}
+
 #[test]
 fn an_index_that_cannot_be_opened_just_now_is_kept() {
     let folder = tempfile::tempdir().unwrap();
