@@ -46,6 +46,8 @@ pub(crate) enum Fault {
     CatchingUp,
     #[error("this gateway has too many calls in progress")]
     Busy,
+    #[error("this gateway did not get the body in time, so it knows nothing of the request")]
+    SlowBody,
     #[error("the request was passed on, and has no decision yet")]
     Undecided,
     #[error(
@@ -69,7 +71,7 @@ impl Fault {
             Self::Expired => (422, "expired".into()),
             Self::Deferred(reason) => (503, name_of(reason)),
             Self::CatchingUp => (503, "catching_up".into()),
-            Self::Busy => (503, "busy".into()),
+            Self::Busy | Self::SlowBody => (503, "busy".into()),
             Self::Undecided => (503, "undecided".into()),
             Self::Archived(_) => (503, "archived".into()),
         };

@@ -142,3 +142,17 @@ async fn a_client_that_closes_its_half_of_the_connection_still_gets_its_answer()
     assert!(answer.starts_with("HTTP/1.1 "), "it got no answer");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_is_late_is_not_called_malformed() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    bank.level(0).await?;
+    let node = bank.devnet.node("g1")?;
+    let (mut stream, mut answer) = (TcpStream::connect(node.address(node.ports[0])).await?, String::new());
+    stream
+        .write_all(b"POST /v1/withdrawals HTTP/1.1\r\nconnection: close\r\ncontent-length: 400\r\n\r\n")
+        .await?;
+    patiently("the answer", async { Ok(stream.read_to_string(&mut answer).await?) }).await?;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("busy"), "{answer}");
+    Ok(())
+}
