@@ -67,6 +67,7 @@ The costs here are summaries, and most have not been measured.
 | 60 | [Margins count a signer whose ledger node has failed](60-margins-count-a-dead-ledger-node.md) | fixed | A signer is ready only once it has read its ledger node's blocks. |
 | 66 | [On a quiet ledger, a proof waited for heartbeats](66-proofs-wait-for-heartbeats.md) | fixed | An idle member reports about a fifth more often. |
 | 67 | [One flipped bit in a gateway's index gave wrong answers for good](67-a-flipped-bit-in-an-index.md) | fixed | A start reads the index's journals once more, and we depend on their format. |
+| 68 | [The example bridge paid every order again after losing its database](68-the-example-bridge-pays-twice.md) | fixed | After a start, the example's earlier orders that still need a request wait for `request_lifetime_s`. |
 | 69 | [A paused gateway called a valid request malformed](69-a-late-body-was-called-malformed.md) | fixed | Nothing. |
 
 ## What the fixes cost together

@@ -48,12 +48,14 @@ class Victim:
         command = [sys.executable, "-B", Path(__file__).with_name("bridge.py"), self.folder, *self.urls]
         self.process = subprocess.Popen(command, env=os.environ | {"NO_PROXY": "127.0.0.1"})
 
-    def kill(self, fault, down_s=0):
+    def kill(self, fault, down_s=0, loses_database=False):
         with self.lock:
             self.seen[fault] += 1
             assert self.process.poll() is None, "the bridge has crashed"
             self.process.kill()
             self.process.wait()
+            for file in list(self.folder.glob("bridge.db*")) if loses_database else []:
+                file.unlink(missing_ok=True)
             time.sleep(down_s)
             self.start()
 
@@ -64,6 +66,9 @@ class Victim:
             return self.kill(fault)
         if fault == "down until it expires unsent":
             return self.kill(fault, LIFETIME_S + 1)
+        if fault == "database lost while a request is on its way":
+            self.kill(fault, loses_database=True)
+            time.sleep(2)
         answer = httpx.request(method, gateway + path, content=body, trust_env=False)
         if method == "POST":
             self.seen[answer.json().get("code", "accepted")] += 1
@@ -103,7 +108,7 @@ class Victim:
         return f"http://127.0.0.1:{server.server_port}"
 
     def rows(self, query):
-        with contextlib.closing(sqlite3.connect(self.folder / "bridge.db")) as db:
+        with self.lock, contextlib.closing(sqlite3.connect(self.folder / "bridge.db")) as db:
             try:
                 return db.execute(query).fetchall()
             except sqlite3.OperationalError:  # Its tables do not exist yet.
@@ -115,10 +120,14 @@ class Story:
         self.devnet, self.folder, self.orders = devnet, devnet.folder / "bridge", []
         keys = {user: ec.PrivateKey(os.urandom(32)) for user in ("alice", "bob", "carol")}
         self.accounts = {user: key.xonly().hex() for user, key in keys.items()}
+        self.secrets = {user: key.secret.hex() for user, key in keys.items()}
         self.folder.mkdir()
-        (self.folder / "users.json").write_text(json.dumps({user: key.secret.hex() for user, key in keys.items()}))
+        self.write_users()
         (self.folder / "orders.jsonl").touch()
         self.bridge = Victim(self.folder, devnet.manifest()["gateways"])
+
+    def write_users(self):
+        (self.folder / "users.json").write_text(json.dumps(self.secrets))
 
     def shown_address(self):
         notes = self.bridge.rows("SELECT value FROM notes WHERE name = 'deposit_address'")
@@ -199,6 +208,22 @@ class Story:
         self.order("bob", 50_000)
         self.await_orders()
         self.await_entry("transfer 4")
+
+        self.order("alice", 2**63, ends="failed")
+        self.order("alice", "much", ends="failed")
+        self.order("alice", 30_000, "1" * 100_000, ends="failed")
+        faults.append("database lost while a request is on its way")
+        self.order("bob", 60_000)
+        self.await_orders()
+
+        # The bridge has read past this user's deposit before it hears of the user.
+        key = ec.PrivateKey(os.urandom(32))
+        accounts["dave"], self.secrets["dave"] = key.xonly().hex(), key.secret.hex()
+        early = self.deposit("dave", 600_000, new)
+        eventually("its credit", lambda: devnet.get(f"deposits?txid={early}")["items"])
+        self.await_entry("deposit " + self.deposit("carol", 500_000, new))
+        self.write_users()
+        eventually("the new user's deposit", lambda: self.bridge.rows("SELECT 1 FROM entries WHERE user = 'dave'"))
 
     def check(self):
         """The ledger and the federation's balances are the judges, and not the bridge's own account of things."""

@@ -1,0 +1,19 @@
+# 68. The example bridge paid every order again after losing its database
+
+**Status:** fixed
+
+**Found by:** an independent tester of the clients and connectors.
+
+**How it showed.** With an empty `bridge.db`, the bridge signed each order anew and paid it twice. A user who joined while it ran never had an earlier deposit booked. One order for 2⁶³ satoshis crashed it at every start. The federation answered rightly throughout, but people copy examples.
+
+**Cause.** Only the database tied a request to its order. The cursors passed over accounts that the bridge did not know yet. Orders were not checked before they were stored.
+
+**Fix.** The books now mirror all of the federation's lists, withdrawals too, and an unknown account is booked under its own name until its user joins. A request's id ends in its order's number, so the books show whether an order is paid.
+A forgotten request may still be on its way. So an order from before a start is signed only after the lists have been read past the time at which such a request expires.
+A line that is not a sound order fails alone, and an order of an unknown user waits.
+
+**Tests.** `lab/example-bridge/check.py` ends with absurd orders, a database that is lost while a request is held back, and a user who joins late.
+
+**Cost.** After each start, the earlier orders that still need a request wait for `request_lifetime_s`. The database holds every account's entries. Orders that the earlier example paid have random ids, so they are not recognised.
+
+**What failed.** We considered ids that follow from the order alone, so that a repeat would be the same request. But an id holds the time, and expires, so an order can need several.
