@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Federation};
+use crate::{Error, Federation, moved::Moved};
 
 /// The `[follower]` table of a node's configuration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,7 +18,8 @@ pub struct Config {
     // Reaches a replica that has moved, with no amendment. It is empty because the volume's addresses are normally
     // right. Set it when one has changed and the log cannot carry a vote. The gain was not measured. No journal entry
     // covers it; see docs/runbook.md.
-    /// Client addresses by replica name, where this node must use others than a volume lists.
+    /// Client addresses where this node must use others than a card lists. `NAME` means the first card with that name,
+    /// and `NAME@VOLUME` its card in that volume.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub replicas: BTreeMap<String, String>,
     // Lets a wiped node start from a signed snapshot. With 5 million withdrawals on the log, a wiped signer was back
@@ -46,8 +47,7 @@ impl Config {
     /// Reads the genesis file. A relative path starts at the folder of `config_file`.
     pub fn load(&self, config_file: impl AsRef<Path>) -> Result<Federation, Error> {
         let mut federation = Federation::load(service::config::resolve(config_file, &self.genesis))?;
-        bulletin::check_addresses(self.replicas.values())?;
-        federation.client_addresses.clone_from(&self.replicas);
+        federation.client_addresses = Moved::parse(&self.replicas)?;
         federation.recovery.clone_from(&self.recovery);
         Ok(federation)
     }

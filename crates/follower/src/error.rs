@@ -17,6 +17,8 @@ pub enum Error {
     Snapshot(Checkpoint, #[source] BadSnapshot),
     #[error(transparent)]
     Cluster(#[from] bulletin::InvalidCluster),
+    #[error("an address for a replica that has moved must be given under NAME or NAME@VOLUME, and not {0:?}")]
+    Moved(String),
     #[error(transparent)]
     Fork(#[from] Fork),
     #[error("the bulletin does not answer, or its log stands still")]

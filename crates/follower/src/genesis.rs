@@ -1,7 +1,7 @@
 //! What a genesis file gives a node: the federation's id, its first volume, and the state at position 0.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fs::{self, File},
     io::BufReader,
     path::{Path, PathBuf},
@@ -12,7 +12,7 @@ use std::{
 use federation::{Genesis, Key, State, Volume, accounts::Accounts, genesis::BadGenesis};
 use tokio::sync::watch;
 
-use crate::{Error, Recovery};
+use crate::{Error, Recovery, moved::Moved};
 
 /// How long a command waits for a sign of life from the bulletin. A node waits for ever.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
@@ -35,9 +35,9 @@ pub struct Federation {
     /// The volumes of its log that are known so far, by number. Clones share them.
     pub(crate) volumes: watch::Sender<Vec<Arc<Volume>>>,
     pub(crate) mirrors: BTreeSet<String>,
-    /// By replica name, where this node must use other addresses than a volume lists.
-    pub(crate) client_addresses: BTreeMap<String, String>,
-    pub(crate) peer_addresses: BTreeMap<String, String>,
+    /// Where this node must use other addresses than a card lists.
+    pub(crate) client_addresses: Moved,
+    pub(crate) peer_addresses: Moved,
     /// Folders of snapshots that stand in for bookmarks, each with the signer that must have made them.
     pub(crate) borrowed: Vec<(PathBuf, Key)>,
     path: PathBuf,
@@ -57,8 +57,8 @@ impl Federation {
             genesis: Arc::new(genesis),
             recovery: None,
             mirrors: read_mirrors(&service::config::resolve(path, MIRRORS))?,
-            client_addresses: BTreeMap::new(),
-            peer_addresses: BTreeMap::new(),
+            client_addresses: Moved::default(),
+            peer_addresses: Moved::default(),
             borrowed: Vec::new(),
             path: path.into(),
         };

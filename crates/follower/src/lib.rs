@@ -22,6 +22,7 @@ mod export;
 mod follower;
 mod genesis;
 mod machine;
+mod moved;
 mod open;
 mod present;
 mod reader;

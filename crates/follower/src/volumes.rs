@@ -9,7 +9,7 @@ use bulletin::{Cluster, Hash, ReplicaInfo};
 use federation::{Position, Volume, genesis::Replica};
 use tokio::time::sleep;
 
-use crate::{Error, Federation};
+use crate::{Error, Federation, moved::Moved};
 
 /// A volume that shows no life for this long may have ended.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
@@ -43,9 +43,9 @@ impl Federation {
 
     /// A volume's bulletin, at the addresses that this node uses. The newest replicas keep a copy of it.
     pub fn cluster_of(&self, volume: &Volume) -> Cluster {
-        let replicas: Vec<_> = volume.replicas.iter().map(|replica| self.locate(replica)).collect();
+        let replicas = self.locate(volume);
         let mut mirrors = self.mirrors.clone();
-        mirrors.extend(self.volume().replicas.iter().map(|replica| self.locate(replica).client_address));
+        mirrors.extend(self.locate(&self.volume()).into_iter().map(|replica| replica.client_address));
         mirrors.retain(|mirror| replicas.iter().all(|replica| replica.client_address != *mirror));
         let bytes_per_s = u32::try_from(volume.log_bytes_per_s).ok().and_then(NonZeroU32::new);
         Cluster {
@@ -56,22 +56,47 @@ impl Federation {
         }
     }
 
-    fn locate(&self, Replica { name, key, peer_address, client_address }: &Replica) -> ReplicaInfo {
-        ReplicaInfo {
-            name: name.clone(),
-            key: *key,
-            peer_address: self.peer_addresses.get(name).unwrap_or(peer_address).clone(),
-            client_address: self.client_addresses.get(name).unwrap_or(client_address).clone(),
-        }
+    fn locate(&self, volume: &Volume) -> Vec<ReplicaInfo> {
+        let known = self.volumes.borrow();
+        let locate = |card: &Replica| {
+            let address =
+                |moved: &Moved, own| moved.address_of(card, volume.number, &known).unwrap_or(own).clone();
+            ReplicaInfo {
+                name: card.name.clone(),
+                key: card.key,
+                peer_address: address(&self.peer_addresses, &card.peer_address),
+                client_address: address(&self.client_addresses, &card.client_address),
+            }
+        };
+        volume.replicas.iter().map(locate).collect()
+    }
+
+    /// Advice for each of the newest replicas for which this node has only the address of an earlier card.
+    pub fn outdated_addresses(&self) -> Vec<String> {
+        let (volume, known) = (self.volume(), self.volumes());
+        let tables = [&self.client_addresses, &self.peer_addresses];
+        let is_outdated =
+            |card: &&Replica| tables.iter().any(|it| it.is_outdated_by(card, volume.number, &known));
+        let advise = |Replica { name, .. }: &Replica| {
+            format!(
+                "the configured address of replica {name} is for an earlier card, and is not used. If its present card \
+                 has moved too, give the address under \"{name}@{}\"",
+                volume.number
+            )
+        };
+        volume.replicas.iter().filter(is_outdated).map(advise).collect()
     }
 
     /// Takes in a trusted volume, if it is the next.
     pub(crate) fn learn(&self, volume: &Arc<Volume>) {
-        self.volumes.send_if_modified(|known| {
+        let is_new = self.volumes.send_if_modified(|known| {
             let is_next = volume.number == known.len() as u64;
             known.extend(is_next.then(|| Arc::clone(volume)));
             is_next
         });
+        if is_new {
+            self.outdated_addresses().iter().for_each(|advice| tracing::warn!("{advice}"));
+        }
     }
 
     /// The hash of the block at a position in a known volume, once it is final.

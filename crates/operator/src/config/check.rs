@@ -100,6 +100,9 @@ impl Checker<'_> {
 
     /// Replicas that are down are no fault of this node, and at founding they all are. Says whether the log can be read.
     async fn bulletin(&mut self, federation: &Federation) -> bool {
+        for advice in federation.outdated_addresses() {
+            self.checks.advise("follower.replicas", Err(anyhow!(advice)));
+        }
         let cluster = federation.cluster();
         let replicas = &cluster.replicas;
         let sightings = join_all(replicas.iter().map(|replica| cluster.sight(replica))).await;

@@ -1,6 +1,6 @@
 //! Would this motion work, if it were carried now?
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
 use federation::governance::{Action, Motion};
 use federation::{Amendment, Card, Rules, State, genesis::Replica};
@@ -53,6 +53,19 @@ async fn check_amendment(log: &Log, amendment: &Amendment, checks: &mut Checks) 
     }
 
     call_replicas(log, "replica", &amendment.replicas, amendment.rules, checks).await;
+    // An entry in `follower.replicas` can be made before its card is listed, and this node would then call that address.
+    for (card, used) in amendment.replicas.iter().zip(log.federation().cluster_of(next.volume()).replicas) {
+        let is_redirected =
+            used.client_address != card.client_address && !state.volume().replicas.contains(card);
+        if is_redirected && log.federation().cluster().sight(&used).await != Sighting::Ours {
+            let problem = anyhow!(
+                "it sends replica {} to {}, where that does not answer",
+                used.name,
+                used.client_address
+            );
+            checks.require("follower.replicas", Err(problem));
+        }
+    }
     // A leaver without the next release stops at the last block, which the others may still need from it.
     let today = &state.volume().replicas;
     if amendment.rules != state.rules() && today.iter().any(|card| !amendment.replicas.contains(card)) {
