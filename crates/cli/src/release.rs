@@ -1,11 +1,18 @@
 //! Where the rules change, a process hands over to the release that knows them.
 
-use std::{env, ffi::OsStr, os::unix::process::CommandExt, process::Command};
+use std::{
+    env,
+    ffi::{OsStr, OsString},
+    os::unix::{ffi::OsStrExt, process::CommandExt},
+    process::{self, Command},
+};
 
-use federation::{RULES, rules::OtherRules};
+use federation::{RULES, Rules, rules::OtherRules};
 
 /// The environment variable that lists the earlier releases to which this process has handed over.
 const WENT_BACK_TO: &str = "HANDED_BACK_TO";
+/// The one that holds `PID:RULES:FILE` of the program that was started. The id keeps other processes from believing it.
+const STARTED_AS: &str = "HANDED_OVER_BY";
 
 /// If the error is that other rules come next, replaces this process with their release, and gives that the same arguments
 /// and then `more`. The process id and the environment stay, so a supervisor sees no restart.
@@ -26,9 +33,28 @@ pub(crate) fn hand_over(error: anyhow::Error, more: &[&OsStr]) -> anyhow::Error 
         }
         went_back_to = format!("{went_back_to} {release}");
     }
-    eprintln!("handing over to {release}");
-    let mut command = Command::new(&release);
+    let started_as = started_as();
+    let program = file_for(*rules, &started_as).unwrap_or(release.as_ref());
+    eprintln!("handing over to {}", program.display());
+    let mut command = Command::new(program);
+    command.arg0(&release).env(STARTED_AS, &started_as);
     command.env(WENT_BACK_TO, went_back_to).envs(follower::replica::for_the_next_release());
     let failure = command.args(arguments).args(more).exec();
-    error.context(format!("cannot run `{release}`: {failure}"))
+    error.context(format!("cannot run `{}`: {failure}", program.display()))
+}
+
+fn started_as() -> OsString {
+    let process = format!("{}:", process::id());
+    env::var_os(STARTED_AS).filter(|it| it.as_bytes().starts_with(process.as_bytes())).unwrap_or_else(|| {
+        let mut ours = OsString::from(format!("{process}{RULES}:"));
+        ours.push(env::current_exe().map_or_else(|_| env::args_os().next().unwrap_or_default(), Into::into));
+        ours
+    })
+}
+
+/// The program that was started does all the work under its own rules. Else the installed release would stand in for a
+/// build that is on trial, or that has a fix.
+fn file_for(rules: Rules, started_as: &OsStr) -> Option<&OsStr> {
+    let prefix = format!("{}:{rules}:", process::id());
+    started_as.as_bytes().strip_prefix(prefix.as_bytes()).map(OsStr::from_bytes)
 }

@@ -70,6 +70,19 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
     let (audit, status) =
         tokio::join!(founders.alice().json("audit --genesis genesis.toml"), payer.gateway.status());
     assert_eq!(audit["counts"]["withdrawals"], status.unwrap().next_sequence.0, "it starts at genesis");
+    try_a_later_build(founders.alice(), &next).await;
+}
+
+/// The installed release of today's rules must not do the work of a build that is on trial, so here it cannot.
+async fn try_a_later_build(alice: &Machine, build: &str) {
+    let installed = RULES.next().release();
+    let trial = format!(
+        "mkdir trial; ln -s {build} trial/custody; ln -s /bin/false trial/{installed}; PATH=$PWD/trial:$PATH\n{}",
+        step("try-release")
+    );
+    let output = alice.attempt(&trial).await;
+    assert!(output.status.success(), "the trial was left to the installed release: {output:?}");
+    assert!(String::from_utf8(output.stdout).unwrap().contains("Passed"));
 }
 
 /// The check fails while a release cannot convert the state, and while too few nodes have it.

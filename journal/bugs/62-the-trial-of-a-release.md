@@ -1,0 +1,17 @@
+# 62. The trial of a new build passed without running it
+
+**Status:** fixed
+
+**Found by:** an independent tester of the operator's tools.
+
+**How it showed.** In a federation that had gone from rules 2 to 3, a new build with rules 3 ran the audit that the runbook asks for before an upgrade, and printed "Passed". It had applied no block.
+A signer that was started with the new build and no snapshot likewise ended up in the build that it was meant to replace, and stayed there.
+
+**Cause.** The log starts under rules 2, so the new build handed over to `custody-rules-2`. That handed on to the installed `custody-rules-3`. Nothing remembered which program had been started.
+
+**Fix.** The first handover notes the started program and its rules in the environment, and a later one to those rules runs that program (`cli/src/release.rs`). The note carries the process id, so no child believes it.
+The runbook now also has `custody-rules-N` replaced, for nodes that are started with another release.
+
+**Tests.** `try_a_later_build` in `a_federation_under_load_changes_its_rules_and_a_late_operator_follows` runs the trial while the installed release only fails.
+
+**Cost.** Nothing.
