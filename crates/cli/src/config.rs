@@ -7,6 +7,7 @@ use operator::files::{self, Readers};
 
 use crate::options::setting;
 use crate::print::{Format, to_stdout};
+use crate::release::{Handover, finish};
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
@@ -36,7 +37,12 @@ enum Command {
         out: Option<PathBuf>,
     },
     /// Try all that a stopped node needs in order to start: files, keys, ports, its ledger node and the bulletin.
-    Check { role: Role, file: PathBuf },
+    Check {
+        role: Role,
+        file: PathBuf,
+        #[command(flatten)]
+        handover: Handover,
+    },
 }
 
 pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
@@ -45,9 +51,10 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
             let text = config::generate(role, &settings)?;
             out.map_or_else(|| to_stdout(&text), |out| files::create(&out, text.as_bytes(), Readers::Owner))
         }
-        Command::Check { role, file } => {
+        Command::Check { role, file, handover } => {
             service::harden();
-            let checks = block_on(config::check(role, &file))?;
+            let mut scratch = handover.scratch();
+            let checks = finish(block_on(config::check(role, &file, &mut scratch)), scratch)?;
             format.print(&checks)?;
             checks.verdict()
         }

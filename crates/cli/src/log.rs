@@ -7,7 +7,11 @@ use follower::{Exported, Federation, replica::Pruned};
 use gateway::api::AccountName;
 use serde_json::json;
 
-use crate::{options::http_url, print::Format};
+use crate::{
+    options::http_url,
+    print::Format,
+    release::{Handover, finish},
+};
 
 #[derive(clap::Args)]
 pub struct Common {
@@ -69,6 +73,8 @@ pub enum Command {
         account: AccountName,
         /// Its id.
         id: RequestId,
+        #[command(flatten)]
+        handover: Handover,
     },
 }
 
@@ -99,9 +105,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 .format
                 .print_as(&json!({ "bookmark": bookmark }), format!("Saved the bookmark {bookmark}."))
         }
-        Command::Find { common, account, id } => {
-            let finding = operator::inquiry::find(&Federation::load(common.genesis)?, account.0, id).await?;
-            common.format.print(&finding)
+        Command::Find { common, account, id, handover } => {
+            let (federation, mut scratch) = (Federation::load(common.genesis)?, handover.scratch());
+            let finding = operator::inquiry::find(federation, account.0, id, &mut scratch).await;
+            common.format.print(&finish(finding, scratch)?)
         }
     }
 }

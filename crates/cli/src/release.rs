@@ -4,15 +4,40 @@ use std::{
     env,
     ffi::{OsStr, OsString},
     os::unix::{ffi::OsStrExt, process::CommandExt},
+    path::PathBuf,
     process::{self, Command},
 };
 
 use federation::{RULES, Rules, rules::OtherRules};
+use operator::scratch::Scratch;
 
 /// The environment variable that lists the earlier releases to which this process has handed over.
 const WENT_BACK_TO: &str = "HANDED_BACK_TO";
 /// The one that holds `PID:RULES:FILE` of the program that was started. The id keeps other processes from believing it.
 const STARTED_AS: &str = "HANDED_OVER_BY";
+
+/// The option of a command that can hand its work on.
+#[derive(clap::Args)]
+pub struct Handover {
+    /// The folder in which one release leaves its work for another.
+    #[arg(long, hide = true, overrides_with = "scratch")]
+    scratch: Option<PathBuf>,
+}
+
+impl Handover {
+    /// The folder, with whatever another release has left there.
+    pub(crate) fn scratch(self) -> Scratch {
+        Scratch::new(self.scratch)
+    }
+}
+
+/// Ends a command, or hands it over with its scratch folder.
+pub(crate) fn finish<T>(outcome: anyhow::Result<T>, scratch: Scratch) -> anyhow::Result<T> {
+    let more: Vec<_> = scratch.path().iter().flat_map(|it| ["--scratch".as_ref(), it.as_os_str()]).collect();
+    let outcome = outcome.map_err(|error| hand_over(error, &more));
+    scratch.remove();
+    outcome
+}
 
 /// If the error is that other rules come next, replaces this process with their release, and gives that the same arguments
 /// and then `more`. The process id and the environment stay, so a supervisor sees no restart.

@@ -38,8 +38,8 @@ pub struct Federation {
     /// Where this node must use other addresses than a card lists.
     pub(crate) client_addresses: Moved,
     pub(crate) peer_addresses: Moved,
-    /// Folders of snapshots that stand in for bookmarks, each with the signer that must have made them.
-    pub(crate) borrowed: Vec<(PathBuf, Key)>,
+    /// Folders of snapshots that stand in for bookmarks, each with the signer, if any, that must have made them.
+    pub(crate) borrowed: Vec<(PathBuf, Option<Key>)>,
     path: PathBuf,
 }
 

@@ -26,6 +26,7 @@ pub mod proven;
 pub mod rehearsal;
 pub mod renewal;
 pub mod reserves;
+pub mod scratch;
 pub mod status;
 pub mod trust;
 mod words;

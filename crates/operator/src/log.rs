@@ -9,6 +9,8 @@ use federation::{Event, Position, RULES, State};
 use follower::{Federation, Follower, Hash, Options, Update, snapshots::Snapshot};
 use tokio::time::timeout;
 
+use crate::scratch::{Scratch, needs_another_release};
+
 /// The longest silence. Reading a long log may take any time, so long as blocks keep coming.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -34,6 +36,17 @@ impl Log {
         let mut log = Self::start(federation).await?;
         log.catch_up().await?;
         Ok(log)
+    }
+
+    /// The same, for a command that hands over. If it meets the next rules, it leaves their release a state to start from.
+    pub(crate) async fn open_or_hand_on(federation: Federation, scratch: &mut Scratch) -> Result<Self> {
+        let mut log = Self::start(federation).await?;
+        let outcome = log.catch_up().await;
+        if needs_another_release(&outcome) {
+            log.into_last_snapshot().await?.save(scratch.create()?)?;
+            return Err(outcome.expect_err("it has failed"));
+        }
+        outcome.map(|()| log)
     }
 
     /// Finds a state to start from, and reads nothing yet.

@@ -29,7 +29,21 @@ impl Federation {
     /// Takes the snapshots that this signer has made in its data folder for bookmarks too. It only reads there, so the
     /// signer may be running.
     pub fn borrow_snapshots(&mut self, data_dir: &Path, signer: Key) {
-        self.borrowed.push((data_dir.join(store::FOLDER), signer));
+        self.borrowed.push((data_dir.join(store::FOLDER), Some(signer)));
+    }
+
+    /// The same for a folder that is trusted as it is: a replica's, a gateway's, or a command's own.
+    pub fn borrow_unsigned_snapshots(&mut self, data_dir: &Path) {
+        self.borrowed.push((data_dir.join(store::FOLDER), None));
+    }
+
+    /// The state in this bookmark, unless it is unreadable. It fails if another release must read it, and it blocks.
+    pub fn read_bookmark(&self, bookmark: Checkpoint, opening: &State) -> Result<Option<Arc<State>>, Error> {
+        let file = fs::read(Store::at(self.beside_genesis(FOLDER)).path(bookmark)).unwrap_or_default();
+        match Snapshot::try_decode(bookmark, &file, opening) {
+            Err(BadSnapshot::Rules(other)) => Err(other.into()),
+            read => Ok(read.ok().map(|snapshot| snapshot.state)),
+        }
     }
 
     /// The bookmarks and the borrowed snapshots, newest first, each with whoever must have signed it.
@@ -37,9 +51,9 @@ impl Federation {
         let store = Store::at(self.beside_genesis(FOLDER));
         let mut files: Vec<_> = self.bookmarks()?.into_iter().map(|it| (it, store.path(it), None)).collect();
         for (folder, signer) in &self.borrowed {
-            // The signer's disk may be lost, which costs only time.
+            // The node's disk may be lost, which costs only time.
             let store = Store::at(folder.clone());
-            files.extend(store.list().into_iter().flatten().map(|it| (it, store.path(it), Some(*signer))));
+            files.extend(store.list().into_iter().flatten().map(|it| (it, store.path(it), *signer)));
         }
         files.sort_by_key(|(checkpoint, ..)| Reverse(*checkpoint));
         Ok(files)

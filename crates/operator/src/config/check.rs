@@ -16,28 +16,36 @@ use super::role::Role;
 use crate::card::replica_public_key;
 use crate::checks::Checks;
 use crate::log::Log;
+use crate::scratch::{Scratch, needs_another_release};
 use crate::words::names;
 
-/// Fails at once if the file or its genesis file cannot be read, and otherwise lists what it found.
-pub async fn check(role: Role, file: &Path) -> Result<Checks> {
-    let mut checker = Checker { file, checks: Checks::new() };
+/// Fails at once if the file or its genesis file cannot be read, or if another release must go on. Otherwise it lists
+/// what it found. It starts where the node would, so it needs no bookmark that the node does not need.
+pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Checks> {
+    let mut checker = Checker { file, scratch, checks: Checks::new() };
     match role {
         Role::Signer => {
             let config: signer::Config = load(file)?;
-            let federation = checker.genesis(&config.follower)?;
-            let keys = checker.unlock(&config.key_file, &config.passphrase_file);
+            let mut federation = checker.load(&config.follower)?;
+            let keys: Result<SignerKeys> = checker.unlock(&config.key_file, &config.passphrase_file);
+            if let Ok(keys) = &keys {
+                federation.borrow_snapshots(&resolve(file, &config.data_dir), keys.identity.public().into());
+            }
+            checker.genesis(&federation)?;
             let keys = keys.map_err(|error| checker.checks.require("key_file", Err(error)));
             let ports = [("listen", config.listen), ("metrics", config.metrics)];
             checker.folder_and_ports(&config.data_dir, &federation, &ports);
             checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
-            let is_log_up = checker.bulletin(&federation).await;
+            let is_log_up = checker.bulletin(&federation).await?;
             if let Ok(keys) = keys {
-                checker.signer_keys(&keys, &federation, is_log_up).await;
+                checker.signer_keys(&keys, &federation, is_log_up).await?;
             }
         }
         Role::Bulletin => {
             let config: follower::replica::Config = load(file)?;
-            let federation = checker.genesis(&config.follower)?;
+            let mut federation = checker.load(&config.follower)?;
+            federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
+            checker.genesis(&federation)?;
             let key = checker.unlock(&config.key_file, &config.passphrase_file);
             match key {
                 Ok(key) => checker.checks.advise("key_file", whose_replica_key(&key, &federation)),
@@ -49,13 +57,15 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
                 ("metrics", config.metrics),
             ];
             checker.folder_and_ports(&config.data_dir, &federation, &ports);
-            checker.bulletin(&federation).await;
+            checker.bulletin(&federation).await?;
         }
         Role::Gateway => {
             let config: gateway::Config = load(file)?;
-            let federation = checker.genesis(&config.follower)?;
+            let mut federation = checker.load(&config.follower)?;
+            federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
+            checker.genesis(&federation)?;
             checker.folder_and_ports(&config.data_dir, &federation, &[("listen", config.listen)]);
-            checker.bulletin(&federation).await;
+            checker.bulletin(&federation).await?;
         }
     }
     Ok(checker.checks)
@@ -63,16 +73,22 @@ pub async fn check(role: Role, file: &Path) -> Result<Checks> {
 
 struct Checker<'a> {
     file: &'a Path,
+    scratch: &'a mut Scratch,
     checks: Checks,
 }
 
 impl Checker<'_> {
-    fn genesis(&mut self, config: &follower::Config) -> Result<Federation> {
-        let federation = config.load(self.file).context("follower.genesis")?;
+    fn load(&self, config: &follower::Config) -> Result<Federation> {
+        let mut federation = config.load(self.file).context("follower.genesis")?;
+        self.scratch.path().inspect(|folder| federation.borrow_unsigned_snapshots(folder));
+        Ok(federation)
+    }
+
+    fn genesis(&mut self, federation: &Federation) -> Result<()> {
         let opened = federation.opening_state().and_then(|state| federation.learn_from_bookmark(&state));
         let opened = opened.map(|()| format!("federation {}", federation.genesis.id));
-        self.checks.require("follower.genesis", opened.map_err(Into::into));
-        Ok(federation)
+        self.checks.require("follower.genesis", under_these_rules(opened.map_err(Into::into))?);
+        Ok(())
     }
 
     fn unlock<K: KeyFile>(&self, key_file: &Path, passphrase_file: &Option<PathBuf>) -> Result<K> {
@@ -99,7 +115,7 @@ impl Checker<'_> {
     }
 
     /// Replicas that are down are no fault of this node, and at founding they all are. Says whether the log can be read.
-    async fn bulletin(&mut self, federation: &Federation) -> bool {
+    async fn bulletin(&mut self, federation: &Federation) -> Result<bool> {
         for advice in federation.outdated_addresses() {
             self.checks.advise("follower.replicas", Err(anyhow!(advice)));
         }
@@ -110,24 +126,35 @@ impl Checker<'_> {
         let down: Vec<_> = missing.map(|(replica, _)| replica.name.clone()).collect();
         if let Err(foreign) = federation.check_replicas().await {
             self.checks.require("follower.genesis", Err(foreign.into()));
-            return false;
+            return Ok(false);
         }
         if !down.is_empty() {
             self.checks.advise("replicas", Err(anyhow!("cannot reach {}", names(&down))));
         }
         if down.len() > cluster.max_faulty() {
-            return false;
+            return Ok(false);
         }
-        let position = federation.live_position().await.map(|position| format!("at position {position}"));
+        let mut position = federation.live_position().await.map_err(Into::into);
+        if needs_another_release(&position) {
+            let log = Log::open_or_hand_on(federation.clone(), self.scratch).await;
+            position = under_these_rules(log)?.map(|log| log.state().position());
+        }
         let is_up = position.is_ok();
-        self.checks.require("bulletin", position.map_err(Into::into));
-        is_up
+        self.checks.require("bulletin", position.map(|position| format!("at position {position}")));
+        Ok(is_up)
     }
 
     /// Only today's state knows which cards have a share. Without it, the answer is no better than a warning.
-    async fn signer_keys(&mut self, keys: &SignerKeys, federation: &Federation, is_log_up: bool) {
-        let log =
-            if is_log_up { Log::open(federation.clone()).await } else { Err(anyhow!("it is not running")) };
+    async fn signer_keys(
+        &mut self,
+        keys: &SignerKeys,
+        federation: &Federation,
+        is_log_up: bool,
+    ) -> Result<()> {
+        let log = match is_log_up {
+            true => under_these_rules(Log::open_or_hand_on(federation.clone(), self.scratch).await)?,
+            false => Err(anyhow!("it is not running")),
+        };
         match log {
             Ok(log) => {
                 let committees = log.state().serving_committees().map(|it| &**it);
@@ -144,7 +171,13 @@ impl Checker<'_> {
                 }
             }
         }
+        Ok(())
     }
+}
+
+/// Fails if another release must go on. Any other failure is a finding.
+fn under_these_rules<T>(outcome: Result<T>) -> Result<Result<T>> {
+    if needs_another_release(&outcome) { outcome.map(Ok) } else { Ok(outcome) }
 }
 
 fn whose_signer_keys<'a>(

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use bitcoin::{Address, Amount, ScriptBuf, Txid};
-use federation::{Digest, Key, RULES, Sequence};
+use federation::{Digest, Key, RULES, RequestId, Sequence};
 use gateway::{Client, api::SignedRequest, client::Error};
 use threshold::Secret;
 use tokio::task::{JoinHandle, JoinSet};
@@ -35,7 +35,8 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
     let next = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names the second build");
     let mut founders = Founders::found().await;
     let payer = Payer::funded(&founders).await;
-    let mut accepted = vec![(payer.withdraw(SMALL).await.unwrap(), SMALL)];
+    let (early, late) = (payer.request(SMALL), 9_000);
+    let mut accepted = vec![(payer.send(&early).await.unwrap(), SMALL)];
     let load = payer.start_load(10_000);
 
     for operator in &mut founders.operators {
@@ -59,12 +60,16 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
 
     let load = payer.start_load(20_000);
     catch_up_and_restart(&mut founders).await;
+    check_without_a_bookmark(&founders).await;
     pause_without_a_bookmark(&founders).await;
 
     amend_under_the_new_rules(&mut founders).await;
     accepted.extend(load.stop("the restarts").await);
 
+    let request = payer.request(late);
+    accepted.push((payer.send(&request).await.unwrap(), late));
     check_the_ledger(&founders, accepted).await;
+    find_with_either_release(&founders, &payer, [(early.id, SMALL), (request.id, late)]).await;
     let audit = founders.alice().step("audit-upgrade").await;
     assert!(audit.contains(&format!("version {} of the rules", RULES.next())) && audit.contains("Passed"));
     let (audit, status) =
@@ -134,6 +139,30 @@ async fn catch_up_and_restart(founders: &mut Founders) {
     eventually("Carol's replica", async || carol.replica_is_ready().await.then_some(())).await;
     let log = std::fs::read_to_string(carol.hot.file("bulletin.log")).unwrap();
     assert!(log.matches("handing over").count() == 2 && !log.contains("deleting a snapshot"), "{log}");
+}
+
+/// Whichever release is started, and whether or not the node has a snapshot.
+async fn check_without_a_bookmark(founders: &Founders) {
+    let dave = &founders.operators[DAVE].hot;
+    for release in [RULES, RULES.next()].map(|rules| rules.release()) {
+        for disk in ["", "CUSTODY_DATA_DIR=lost CUSTODY_LISTEN=127.0.0.1:0 CUSTODY_METRICS=127.0.0.1:0"] {
+            let said = dave.run(&format!("{disk} {release} config check signer signer.toml")).await;
+            assert!(said.contains("the keys of dave") && !said.contains("only the log can tell"), "{said}");
+        }
+        dave.run(&format!("{release} config check bulletin bulletin.toml")).await;
+    }
+}
+
+/// Requests from before and after the change. Alice has a bookmark from after it, and Carol has none.
+async fn find_with_either_release(founders: &Founders, payer: &Payer, requests: [(RequestId, u64); 2]) {
+    let account = Key::from(payer.secret.public());
+    for (operator, rules) in [(0, RULES), (0, RULES.next()), (CAROL, RULES.next())] {
+        for (id, sats) in requests {
+            let find = format!("{} log find --genesis genesis.toml {account} {id}", rules.release());
+            let said = founders.operators[operator].hot.run(&find).await;
+            assert!(said.contains(&format!("for {sats} sat")) && said.contains("pays it"), "{said}");
+        }
+    }
 }
 
 /// Whichever release is started, and whether or not the signer has a snapshot. One vote at a time pauses nothing.
@@ -225,10 +254,17 @@ impl Payer {
     }
 
     async fn withdraw(&self, sats: u64) -> Result<Sequence, Error> {
+        self.send(&self.request(sats)).await
+    }
+
+    fn request(&self, sats: u64) -> SignedRequest {
         let address = Address::from_script(&Self::script(), bitcoin::Network::Regtest).unwrap();
         let (amount, max_fee) = (Amount::from_sat(sats), Some(Amount::from_sat(50_000)));
-        let request = SignedRequest::new(&self.federation, &self.secret, &address, amount, max_fee);
-        Ok(self.gateway.withdraw(&request, harness::PATIENCE).await?.sequence)
+        SignedRequest::new(&self.federation, &self.secret, &address, amount, max_fee)
+    }
+
+    async fn send(&self, request: &SignedRequest) -> Result<Sequence, Error> {
+        Ok(self.gateway.withdraw(request, harness::PATIENCE).await?.sequence)
     }
 
     /// Each request is for one satoshi more than the last, which tells them apart on the ledger.
