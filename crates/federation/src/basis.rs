@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Basis, Digest, Key, Position, State, Statement,
-    ceremony::{Ceremony, digest_of},
+    ceremony::{Ceremony, Phase, digest_of},
+    motion::Motion,
     units::BlockName,
 };
 
@@ -28,8 +29,8 @@ impl State {
     /// not seen, or has forgotten.
     pub fn basis(&self, author: &Key, statement: &Statement) -> Option<Basis> {
         match statement {
-            Statement::Propose(motion) => self.ceremony(motion.ceremony)?.basis([]),
-            Statement::Approve(_) => self.newest_ceremony().basis([]),
+            Statement::Propose(motion) => self.ceremony(motion.ceremony)?.basis_of_votes(),
+            Statement::Approve(_) => self.newest_ceremony().basis_of_votes(),
             Statement::Dealing { ceremony, .. } => self.ceremony(*ceremony)?.basis([]),
             Statement::Escrow { ceremony, .. } => {
                 let ceremony = self.ceremony(*ceremony)?;
@@ -63,6 +64,13 @@ impl State {
         }
     }
 
+    /// Whether this is the basis that the motion gets if the running ceremony activates its key. A replica's state may
+    /// not have come that far.
+    pub(crate) fn awaits_activation(&self, motion: &Motion, basis: &Basis) -> bool {
+        self.running_ceremony()
+            .is_some_and(|it| it.id == motion.ceremony && it.basis([]).as_ref() == Some(basis))
+    }
+
     /// Whether this block is so old that no statement can name it any more.
     pub(crate) fn has_forgotten(&self, position: Position) -> bool {
         position <= self.position && self.block_name(position).is_none()
@@ -91,6 +99,20 @@ impl Ceremony {
         let named: Vec<&Digest> = named.into_iter().collect::<Option<_>>()?;
         let digest = Digest::of("custody/basis/v1", &(self.started_in?, self.context_hash, named));
         Some(Basis(digest.0.into()))
+    }
+
+    /// The basis of approvals that name this ceremony. Its activation changes that, and so voids all earlier approvals,
+    /// also those that have not reached the log.
+    pub fn basis_of_votes(&self) -> Option<Basis> {
+        match self.phase {
+            Phase::Activated { .. } => self.basis([]),
+            _ => self.basis_before_activation(),
+        }
+    }
+
+    /// What [`Self::basis_of_votes`] is unless the key has been activated.
+    pub fn basis_before_activation(&self) -> Option<Basis> {
+        self.basis([Some(&Digest([0; 32]))])
     }
 
     /// Whether the digests are those of what is kept beside them. Members check the one, and name the other.

@@ -10,7 +10,7 @@ use crate::{Amendment, CeremonyId, Committee, Digest, Epoch, Height, Key, Timest
 /// What custodians vote on. Their signatures bind it to the federation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Motion {
-    /// The newest ceremony when the motion was made. The start of another voids it.
+    /// The newest ceremony when the motion was made. The start of another voids it, and the activation of this one voids its approvals.
     pub ceremony: CeremonyId,
     /// The last moment at which it can be carried.
     pub expires: Timestamp,

@@ -42,7 +42,7 @@ impl Proposal {
 
     /// The proposal of a motion that was made on this state's log.
     pub fn of(state: &State, motion: Motion) -> Self {
-        let basis = state.ceremony(motion.ceremony).and_then(|ceremony| ceremony.basis([]));
+        let basis = state.ceremony(motion.ceremony).and_then(|ceremony| ceremony.basis_of_votes());
         Self { federation: *state.id(), basis: basis.unwrap_or_default(), motion }
     }
 
@@ -56,8 +56,9 @@ impl Proposal {
         Ok(proposal)
     }
 
-    /// Fails if it names another log than this state's, on which its approvals would count instead.
+    /// Fails if it is from before an activation, or names another log than this state's, on which its approvals would count instead.
     pub fn check_basis(&self, state: &State) -> Result<()> {
+        check_not_overtaken(state, &self.motion, &self.basis)?;
         let is_ours = Self::of(state, self.motion.clone()).basis == self.basis;
         ensure!(
             is_ours,
@@ -76,6 +77,18 @@ impl Proposal {
         let entry = Statement::Propose(self.motion.clone()).seal_on(&self.federation, &self.basis, &key.0);
         Approval { federation: self.federation, entry }
     }
+}
+
+/// Fails if this is the basis that the motion had before its ceremony's key was activated.
+pub(super) fn check_not_overtaken(state: &State, motion: &Motion, basis: &Basis) -> Result<()> {
+    let Some(ceremony) = state.ceremony(motion.ceremony) else { return Ok(()) };
+    let is_early = ceremony.basis_before_activation().as_ref() == Some(basis);
+    ensure!(
+        !is_early || ceremony.basis_of_votes().as_ref() == Some(basis),
+        "the motion is stale: it was made before epoch {} was activated. Make a new one",
+        ceremony.epoch
+    );
+    Ok(())
 }
 
 /// Everything that an approval covers.
@@ -101,7 +114,12 @@ impl fmt::Display for Proposal {
         writeln!(f, "Federation\t{}", self.federation)?;
         writeln!(f, "Basis\t{}", hex::encode(&self.basis.0))?;
         let Motion { expires, ceremony, .. } = &self.motion;
-        writeln!(f, "Valid\tuntil {}, or until ceremony {} starts", date(*expires), *ceremony + 1)?;
+        writeln!(
+            f,
+            "Valid\tuntil {}, or until a key is activated or ceremony {} starts",
+            date(*expires),
+            *ceremony + 1
+        )?;
         writeln!(f, "Motion id\t{}", self.motion.id())
     }
 }

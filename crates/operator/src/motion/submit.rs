@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use federation::{Digest, Event, State};
 use serde::Serialize;
 
-use super::{Proposal, Review, Vote};
+use super::{Proposal, Review, Vote, proposal::check_not_overtaken};
 use crate::log::Log;
 use crate::words::names;
 
@@ -61,6 +61,7 @@ pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
 fn check(state: &State, Vote { custodian, motion, entry, .. }: &Vote) -> Result<()> {
     let advice = "`custody status` shows whether it was carried; if not, make a new one";
     state.check_motion(motion).map_err(|objection| anyhow!("{objection}. {advice}"))?;
+    check_not_overtaken(state, motion, entry.basis())?;
     let is_for_this_log = Proposal::of(state, motion.clone()).basis == *entry.basis();
     ensure!(is_for_this_log, "the motion was made on another log with the same genesis file: make a new one");
     let is_open = state.open_motions().any(|(id, _)| *id == motion.id());
