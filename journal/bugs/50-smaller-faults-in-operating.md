@@ -16,4 +16,4 @@
 
 **Review.** By reading, a proof of reserves could now pass after a theft, against [bug 25](25-audit-passes-after-a-theft.md): one lying replica could show a cut-off auditor only the blocks from before the coins came. With `--ledger`, an audit that may be old now prints what it found, and fails. The live audit's test demands that.
 Two scenarios now accept either listing of dealers that are down, and leave it to the history checker. So that checker is now shown a dealer that is blamed too early, and a ceremony that does wait must list its absentee as silent.
-On real processes the live audit failed beside one lagging replica. An export from that replica warned, and then passed an audit with `--ledger`.
+On real processes the live audit failed beside one lagging replica. An export from that replica warned, and then passed an audit with `--ledger`, which is [bug 65](65-an-old-export-proves-the-reserves.md).

@@ -127,7 +127,9 @@ async fn an_audit_of_the_live_log_or_of_an_export_names_change_that_is_stolen_be
     let bank = Bank::open(Options::quick().with("confirmation_depth", 4)).await?;
     let (devnet, ledger) = (&bank.devnet, bank.devnet.ledger());
     let (state, payout, _) = mine_a_payout(&bank).await?;
-    let before = ledger.client().get_blockchain_info().await?.blocks.to_string();
+    let before = u64::from(ledger.client().get_blockchain_info().await?.tip().height);
+    bank.recorder.wait_for("that block", |state| state.settled_height().0 + 3 >= before).await?;
+    let before = before.to_string();
     let coin = payout.change_coins().max_by_key(|coin| coin.amount).unwrap();
     ledger.client().send_raw_transaction(&steal(devnet, &state, &payout, coin)?).await?;
     ledger.mine(1).await?;
@@ -194,5 +196,35 @@ async fn after_a_deep_reorganisation_an_audit_wants_a_lost_deposit_paid_in_and_a
     let coin = payout.inputs[0];
     mine(&[steal(devnet, &state, &payout, coin)?], 1).await?;
     assert_eq!(audit(devnet).await?["reserves"]["missing"], json!([coin]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_ends_before_a_deposit_proves_no_reserves_after_it() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (devnet, ledger, url) = (&bank.devnet, bank.devnet.ledger(), &bank.devnet.manifest().ledger);
+    ledger.mining(0).await?;
+    let height = u64::from(ledger.client().get_blockchain_info().await?.tip().height);
+    let has_followed = |state: &State| state.settled_height().0 + state.params().confirmation_depth > height;
+    let state = bank.recorder.wait_for("the ledger's tip", has_followed).await?;
+    devnet.federation().export(None, &devnet.dir().join("export")).await?;
+    assert_eq!(audit_at(devnet, url, &["--log", "export"]).await?["ok"], true);
+
+    let to_vault =
+        TxOut { value: Amount::ONE_BTC, script_pubkey: state.active().unwrap().group_key.script() };
+    let memo = Memo::Account(devnet.depositors()?.account(0)).script();
+    let deposit = ledger.pay(&[to_vault, TxOut { value: Amount::ZERO, script_pubkey: memo }], false).await?;
+    ledger.client().generate_block(&somebody(), &[deposit]).await?;
+    for _ in 1..state.params().confirmation_depth {
+        ledger.client().generate_block(&somebody(), &[]).await?;
+    }
+    let now = (height + state.params().confirmation_depth).to_string();
+    for more in [&[][..], &["--as-of", &now]] {
+        let report = audit_at(devnet, url, &[&["--log", "export"], more].concat()).await?;
+        assert_eq!(report["ok"], false, "an export that lacks a deposit proves the reserves");
+        assert!(report["failure"]["reason"].as_str().unwrap().contains("only to height"), "{report}");
+    }
+    let report = audit_at(devnet, url, &["--log", "export", "--as-of", &height.to_string()]).await?;
+    assert_eq!(report["ok"], true, "{report}");
     Ok(())
 }
