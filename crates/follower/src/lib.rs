@@ -27,6 +27,7 @@ mod open;
 mod present;
 mod reader;
 mod release;
+mod reopening;
 pub mod replica;
 pub mod snapshots;
 mod update;
@@ -45,6 +46,7 @@ pub use crate::{
     present::Present,
     reader::Reader,
     release::next_release,
+    reopening::note_key_file,
     update::Update,
     writer::Writer,
 };

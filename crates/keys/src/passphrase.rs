@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{IsTerminal, stdin};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use age::secrecy::{ExposeSecret, SecretString};
 
@@ -24,8 +24,7 @@ impl Passphrase {
     /// The passphrase of `key_file`: the first line of `file` if one is named, else the systemd credential
     /// `passphrase`, else [`PASSPHRASE_VARIABLE`], else what is typed at the terminal.
     pub fn find(file: Option<&Path>, key_file: &Path) -> Result<Self, Error> {
-        let folder = std::env::var_os("CREDENTIALS_DIRECTORY").filter(|_| file.is_none());
-        match folder.map(|folder| Path::new(&folder).join(CREDENTIAL)).filter(|file| file.exists()) {
+        match Self::credential().filter(|_| file.is_none()) {
             // systemd grants it to our user alone, but by an access list, which shows as access for a group.
             Some(credential) => {
                 let read = || Self::first_line(&disk::read_open(File::open(&credential)?)?);
@@ -35,6 +34,12 @@ impl Passphrase {
                 Self::ask(&format!("Passphrase for {}: ", key_file.display()))
             }),
         }
+    }
+
+    /// The file in which systemd has put the credential `passphrase`, if it has.
+    pub fn credential() -> Option<PathBuf> {
+        Some(Path::new(&std::env::var_os("CREDENTIALS_DIRECTORY")?).join(CREDENTIAL))
+            .filter(|file| file.exists())
     }
 
     /// The passphrase for a new key file, from `file` or [`PASSPHRASE_VARIABLE`]. A person must type it twice.

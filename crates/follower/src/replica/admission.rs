@@ -14,7 +14,7 @@ use super::copies::{Holdings, Stock};
 pub struct Health {
     /// How far its own state has come. Only that tells it of a new volume.
     pub position: Position,
-    /// The next version of the rules, if the release for it is installed.
+    /// The next version of the rules, if the release for it is installed and could open the key file.
     pub next_release: Option<Rules>,
     /// What it has of the finished volumes.
     #[serde(flatten)]

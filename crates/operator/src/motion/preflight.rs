@@ -145,7 +145,7 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
 fn check_release(state: &State, rules: Rules, installed: Option<Rules>) -> Result<()> {
     ensure!(
         rules == state.rules() || installed == Some(rules),
-        "it has no `{}` on its path that runs and has those rules",
+        "it has no `{}` on its path that runs and has those rules, or that could not open its key file unattended",
         rules.release()
     );
     Ok(())

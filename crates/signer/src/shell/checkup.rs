@@ -33,7 +33,7 @@ pub struct Health {
     pub tip: Option<Height>,
     /// The encryption keys that it has loaded.
     pub encryption: Vec<Key>,
-    /// The next version of the rules, if the release for it is installed.
+    /// The next version of the rules, if the release for it is installed and could open the key file.
     pub next_release: Option<Rules>,
 }
 

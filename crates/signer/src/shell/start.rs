@@ -39,6 +39,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let federation = config.follower.load(file)?;
     let key_file = resolve(file, &config.key_file);
     let passphrase_file = config.passphrase_file.as_ref().map(|path| resolve(file, path));
+    follower::note_key_file(&key_file, passphrase_file.as_deref());
     let passphrase = Passphrase::find(passphrase_file.as_deref(), &key_file)?;
     let SignerKeys { identity, encryption } = SignerKeys::open(&key_file, &passphrase)?;
     let (id, identity) = (federation.genesis.id, Arc::new(identity));

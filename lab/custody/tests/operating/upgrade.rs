@@ -113,6 +113,13 @@ async fn install_for_all_but_dave(founders: &Founders) {
         2,
         "Dave's nodes are named: {review}"
     );
+    // A node that could not open its key file again would end at the upgrade.
+    for key in ["signer.key", "replica.key"] {
+        founders.operators[BOB].hot.run(&format!("mv {key} away")).await;
+        alice.assert_fails(step("review"), "of 4 are ready, and it takes 3").await;
+        founders.operators[BOB].hot.run(&format!("mv away {key}")).await;
+        eventually("the check to pass again", passes).await;
+    }
 }
 
 /// Dave starts his old binary again, and Bob starts the new one with empty disks. Without Carol, both are needed.

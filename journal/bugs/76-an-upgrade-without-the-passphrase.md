@@ -1,0 +1,15 @@
+# 76. The check passed an upgrade at which the nodes could not open their keys
+
+**Status:** fixed
+
+**Found by:** an independent tester of the operator's tools.
+
+**How it showed.** The signers' passphrase file, which a secret store had provided, was gone since their start. `motion check` passed an upgrade, and at the amendment's block all five signers exited. A changed passphrase with no restart did the same to one signer.
+
+**Cause.** The next release starts afresh, and opens the key file again. A node called itself ready once that release's `--version` was right.
+
+**Fix.** A node names the next release only if it could also open its key file with nobody there (`follower/src/reopening.rs`). A typed passphrase never counts. Otherwise it tries again whenever the key file or the passphrase's file has changed, and only then, since strangers can ask.
+
+**Tests.** `a_passphrase_file_that_is_gone_or_out_of_date_opens_nothing_until_it_is_mended`. The upgrade test takes a signer's key file away, and then a replica's, and the check must fail each time. No test types a passphrase.
+
+**Cost.** One more opening of the key file after each change, if the next release is installed. The check speaks of its own moment, and does not see a configuration that has been spoilt since the node started.
