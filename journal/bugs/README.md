@@ -75,6 +75,7 @@ The costs here are summaries, and most have not been measured.
 | 68 | [The example bridge paid every order again after losing its database](68-the-example-bridge-pays-twice.md) | fixed | After a start, the example's earlier orders that still need a request wait for `request_lifetime_s`. |
 | 69 | [A paused gateway called a valid request malformed](69-a-late-body-was-called-malformed.md) | fixed | Nothing. |
 | 76 | [The check passed an upgrade at which the nodes could not open their keys](76-an-upgrade-without-the-passphrase.md) | fixed | A node opens its key file once more after each change of it, if the next release is installed. |
+| 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 
 ## What the fixes cost together
 

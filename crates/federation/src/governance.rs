@@ -114,6 +114,16 @@ impl Motions {
             self.closed.insert(id, open.motion.expires);
         }
     }
+
+    /// Closes the amendments of a volume that has ended, which could never be carried.
+    pub(crate) fn void_amendments(&mut self) {
+        for (id, open) in self.open.clone() {
+            if matches!(open.motion.action, Action::Amend(_)) {
+                self.open.remove(&id);
+                self.closed.insert(id, open.motion.expires);
+            }
+        }
+    }
 }
 
 impl State {

@@ -11,17 +11,19 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 
 use super::{Snapshot, source::Source};
-use crate::{Error, Federation, Reader, anchor::Anchor};
+use crate::{Error, Federation, Reader, anchor::Anchor, genesis::patiently};
 
 /// Sources keep only their newest few.
 const CANDIDATES: usize = 3;
 
 /// A snapshot after `trusted`, and no later than `limit`. Without one the node replays, which is slower and just as right.
+/// A node waits for a silent log, and a command does not.
 pub(super) async fn fetch(
     federation: &Federation,
     trusted: &Snapshot,
     limit: Position,
     opening: &Arc<State>,
+    is_node: bool,
 ) -> Result<Option<Snapshot>, Error> {
     let urls = federation.recovery.iter().flat_map(|recovery| &recovery.sources);
     let mut sources: Vec<_> = urls.map(|url| Source::new(url)).collect();
@@ -32,12 +34,14 @@ pub(super) async fn fetch(
         return Ok(None);
     }
     sources.shuffle(&mut rand::thread_rng());
-    for checkpoint in signed_after(federation, trusted, is_wanted).await? {
+    for checkpoint in signed_after(federation, trusted, is_wanted, is_node).await? {
         for source in &sources {
             let Some((snapshot, _)) = source.snapshot(checkpoint, opening).await else { continue };
             // The reader would notice another branch too, but only once the node had this state in hand.
-            let hash = federation.hash_at(checkpoint.position).await?;
-            Anchor { position: checkpoint.position, hash: snapshot.hash }.check(hash)?;
+            let Some(hash) = wait(federation.hash_at(checkpoint.position), is_node).await else {
+                return Ok(None);
+            };
+            Anchor { position: checkpoint.position, hash: snapshot.hash }.check(hash?)?;
             tracing::info!(%checkpoint, "fetched a snapshot");
             return Ok(Some(snapshot));
         }
@@ -51,13 +55,14 @@ async fn signed_after(
     federation: &Federation,
     trusted: &Snapshot,
     is_wanted: impl Fn(&Checkpoint) -> bool,
+    is_node: bool,
 ) -> Result<VecDeque<Checkpoint>, Error> {
     let mut succession = Succession::after(&trusted.state);
     let mut reader = Reader::after(federation, &trusted.state, trusted.hash);
     let (started, mut signed) = (Instant::now(), VecDeque::new());
     // Another release reads on where the rules change.
     while !reader.is_caught_up() && succession.volume().rules == RULES {
-        let block = reader.next().await?;
+        let Some(block) = wait(reader.next(), is_node).await.transpose()? else { break };
         succession.apply(&block.hash, Timestamp(block.timestamp_ms), &block.entries);
         reader.turn_to(succession.volume());
         let newest = succession.signed_checkpoint().filter(&is_wanted);
@@ -68,4 +73,8 @@ async fn signed_after(
     }
     tracing::info!(took = ?started.elapsed(), "read the log, to learn whose checkpoints count");
     Ok(signed)
+}
+
+async fn wait<T>(answer: impl Future<Output = T>, is_node: bool) -> Option<T> {
+    if is_node { Some(answer.await) } else { patiently(answer).await.ok() }
 }

@@ -163,3 +163,10 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
     sign(&site, &site.founder, genuine.0).await;
     assert_eq!(starts(genuine).await, [state.position(); 2]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_that_looks_for_a_snapshot_does_not_wait_for_ever_for_a_silent_log() {
+    let site = Site::new();
+    let command = site.recover(Options::default(), &[&source(vec![], vec![]).await]).await.unwrap();
+    assert_eq!(command.state().position(), Position(0));
+}
