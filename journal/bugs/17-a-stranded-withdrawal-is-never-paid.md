@@ -1,6 +1,6 @@
 # 17. A withdrawal that a deep reorganisation strands is never paid
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** our own list of known weaknesses. An independent tester of the money rules reproduced it at `d894cfd`, and so did another's fresh seeds.
 
@@ -9,7 +9,10 @@ missing, and none of the 0.25 BTC was paid. A payout that is undone after its ch
 
 **Cause.** A payout is never replaced, and its withdrawals are never queued again. A child can spend only change that no other transaction has.
 
-**Fix.** None. The stranded payout is given up, since no rule can both pay it and rule out paying twice:
+**Fix.** The undone payout needs a child, and so does each undone ancestor, since the ledger takes no package of three. So the first change output of every transaction is a *handle* for `seasoning_blocks`, which by default covers every rewind (`planner/handles.rs`).
+Sweeps, splits and merges wait for it. A withdrawal takes it only if other coins will not do.
+
+The stranded payout is given up, since no rule can both pay it and rule out paying twice:
 
 1. The old payout may be signed, and anyone may hold it. It has no expiry, and becomes valid again whenever the deposit is mined.
 2. To pay the withdrawal we must sign a second transaction. The ledger keeps one of the two out only if they, or two of their ancestors, spend the same coin.
@@ -17,14 +20,18 @@ missing, and none of the 0.25 BTC was paid. A payout that is undone after its ch
 4. Without it, the deposit can return at any time. Two histories are alike up to the moment at which we pay again, and in one of them it returns in the next block. A rule that pays in the one pays twice in the other.
 
 Waiting until a conflicting spend of the depositor's has seasoned does not close the gap. There may be none, as in the test, and this bug begins with a reorganisation that undid a seasoned block.
+A second reader looked for a way round, and found none. A lock time gives no expiry. An input that anyone can spend, shared by both payouts, is still a coin in two signed transactions. A payout that leaves its inputs open conflicts with nothing once the lost one is changed.
 Custodians who accept the risk can pay the recipient from their own money. Should the deposit return, the loss is then theirs and no depositor's.
 
-For the undone payout, every output of ours already has a signed spend, so P1 allows no child. A child of that later spend would make a package of three, which the ledger does not take, and which version 3 forbids.
-So a fix has to act before the reorganisation: keep one change output of every payout unspent for `reorg_memory_blocks`. That ties up 0.008 BTC or more for each payout for that long, and not for one settlement, and keeps each old key for as long again. It has not been built.
+**Tests.** `a_payout_that_a_rewind_within_seasoning_undoes_is_mined_though_fees_stay_up` and `random_histories_are_paid_again_after_a_rewind_within_seasoning` fail without handles, the second on all 48 seeds. `a_withdrawal_that_needs_the_handles_does_not_wait_for_them_to_season` is the control.
 
-**Tests.** Only the two expected failures below. The argument is by reading, and nothing else was run.
+**Cost.** An old key with recent change retires up to `seasoning_blocks` later, as it already did after a deposit in its grace window, and its handles stay under it meanwhile. In a scaled-down `bench vault` at ten minutes a block, the handover took 139 blocks, and one coin in a hundred was still unswept after 70.
+That outlasted the benchmark's depositors, who now stop asking once their balance is gone. The state holds each plain coin twice.
+After a rewind, a transaction with only its handle left bids `max_fee_rate` at once, which may need a top-up.
+
+**What failed.** With a rotation every 15 blocks or so, withdrawals found little but handles to spend, and 13 of 48 histories failed; the test has two rotations at most. A float of plain coins alone kept too many coins back in `bench vault`. Two stricter rules were not built.
+If no withdrawal could take a handle, a day's ordinary payouts would lock a vault of 10 BTC. And keeping handles beyond `seasoning_blocks` would keep every old key for longer than its custodians have chosen.
 
 **Still open.** An accepted withdrawal is never paid if a reorganisation deeper than seasoning takes away a deposit that its payout descends from:
-`known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_strands_is_still_paid`.
-A payout that a deep reorganisation undoes after its change was spent waits while fees stay up, as does a handover that needs its change:
-`known_bug_17_a_payout_that_is_undone_after_its_change_was_spent_is_mined_though_fees_stay_up`.
+`known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_strands_is_still_paid`. An undone payout waits while fees stay up if the rewind was deeper than seasoning,
+`known_bug_17_a_payout_that_is_undone_after_its_change_was_spent_is_mined_though_fees_stay_up`, or if its handle was needed, `known_bug_17_a_payout_is_mined_again_although_a_withdrawal_has_needed_its_handle`.

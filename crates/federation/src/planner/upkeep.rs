@@ -26,7 +26,12 @@ const WINDOW_BLOCKS: u64 = 3;
 impl State {
     pub(super) fn plan_upkeep(&mut self) {
         for _ in 0..MAX_RESHAPED_PER_BLOCK {
-            let Some(pool) = self.vault.pool(self.active_epoch()) else { return };
+            let (vault, active) = (&self.vault, self.active_epoch());
+            // A request that waits for a merge cannot wait for handles to season.
+            let is_pressed = self.lacks_liquidity() || self.is_tiny();
+            let Some(pool) = (if is_pressed { vault.pool(active) } else { vault.plain_pool(active) }) else {
+                return;
+            };
             let liquidity = self.liquidity();
             let Some(draft) =
                 self.draft_split(pool, &liquidity).or_else(|| self.draft_merge(pool, &liquidity))
