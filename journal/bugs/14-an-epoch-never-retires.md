@@ -15,18 +15,19 @@ The returning deposit made its sweep awaited again, although nobody who still ra
 - A sweep's first output holds the last bid, and dust is swept apart from the coins that it would drag down.
 - A sweep that is too poor for that waits until the active key has, or is being sent, coins that can pay for it. A vault's last coins pay the maximum at once, if the reserve may.
 - An old key's child bids the maximum rather than use up those coins for less.
+- If the key that a stuck sweep pays has been replaced and has too little, the active key sends it a coin, of no more than the reserve holds.
+- A poor sweep has a **stub** of 330 sat that only its last bid may spend, so that money which comes later can always be added.
 - No epoch waits for a **forsaken** transaction: dust that lasting fees have outrun and that the reserve covers, or what a retired key signed from an abandoned deposit that then returned. It stays in flight, counts as frozen, and `may-leave` names it. No credited deposit is small enough to be dust, unless `max_fee_rate` has been raised since.
 
 **Tests.** `a_vault_of_one_small_coin_is_handed_over_whatever_fees_do` and `an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement` were expected failures. New are `a_vault_of_small_coins_keeps_the_last_bid_of_its_sweep` and `dust_that_fees_have_outrun_holds_up_neither_better_coins_nor_their_epoch`.
-The histories are now in the project, as `random_histories_end_well_although_fees_stay_up`, and CI runs 48. Of the first 1,500, one still does not retire, at 344 sat/vB. In one a payout overdrew the reserve, which is mended under [bug 10](10-rises-in-fees-overdraw-the-reserve.md).
+The histories are now in the project, as `random_histories_end_well_although_fees_stay_up`, and CI runs 48. `a_small_sweep_to_a_key_that_has_been_replaced_is_mined_whatever_fees_do` was an expected failure too, and `a_payment_to_the_reserve_ends_a_handover_whose_children_have_offered_everything` tests the stub. In one history a payout overdrew the reserve, which is mended under [bug 10](10-rises-in-fees-overdraw-the-reserve.md).
 
-**Cost.** Handing over a vault of under 0.006 BTC can cost the maximum rate on a quiet day: 55,500 sat for one coin. A poor sweep can wait one settlement more. An old key keeps up to three coins for each small transaction that pays it.
+**Cost.** Handing over a vault of under 0.006 BTC can cost the maximum rate on a quiet day: 55,500 sat for one coin. A poor sweep can wait one settlement more. An old key keeps up to three coins for each small transaction that pays it. Sending it one costs 55,500 sat, and a stub leaves a crumb.
 
 **What failed.** Letting dust join a sweep until that could only just pay its last bid would have made a small rise cost the maximum. Good coins in the children of dust that nothing could save were stuck with it.
+A stub only for sweeps that nothing backed left history 30186 stuck, in which other children used up the backing.
 
-**Review.** A review of the first fix found a sweep that spent all its bids while a large coin was on its way, and such a sweep now waits for it. A second switched off each later rule in turn. A test written for it failed each time, but for the rule on an old key's child, which has none. Of 2,100 new histories, only 7245 failed, by the fault below. It does so since small sweeps wait for cover.
+**Review.** A review of the first fix found a sweep that spent all its bids while a large coin was on its way, and such a sweep now waits for it. A second switched off each later rule in turn. A test written for it failed each time, but for the rule on an old key's child, which has none. Of 2,100 new histories, only 7245 failed, which the last two rules have mended.
 
-**Still open.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that while the key that the sweep pays is active: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
-If that key has been replaced and has too little, the epoch waits for fees to fall: `known_bug_14_a_small_sweep_to_a_key_that_has_been_replaced_is_mined_whatever_fees_do`.
-Left to try: let the active key send such a key a coin, and keep an output for it. That would be the first transaction to pay an old key.
+**Still open.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
 With flat fees, which only regtest allows, a write-off waits for an overdrawn reserve, as in history 1007476: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.

@@ -100,7 +100,7 @@ pub struct Planned {
     pub inputs: Vec<Coin>,
     /// Its first outputs, in sequence order.
     pub payments: Vec<Payment>,
-    /// The epoch that was active when it was planned.
+    /// The epoch that was active when it was planned, unless it backs an old key's last bid.
     pub destination: Epoch,
     /// That epoch's key.
     pub destination_key: Key,

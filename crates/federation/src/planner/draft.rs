@@ -36,14 +36,18 @@ impl Draft {
 }
 
 impl State {
-    /// Fixes a transaction for good. It is never replaced, so it must be valid and standard now.
+    /// Fixes a transaction for good, with its change under the active key.
     pub(super) fn launch(&mut self, draft: Draft) {
+        self.launch_to(self.active_epoch(), draft);
+    }
+
+    /// It is never replaced, so it must be valid and standard now.
+    pub(super) fn launch_to(&mut self, destination: Epoch, draft: Draft) {
         let (fee, vbytes) = (draft.fee(), draft.vbytes());
         let Draft { purpose, signer, inputs, payments, change } = draft;
         assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
         assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
         self.forget_crumbs(&inputs);
-        let destination = self.active_epoch();
         let parent = purpose.parent().and_then(|txid| self.vault.flight_of(&txid));
         let own_version = if purpose == Purpose::Payout && vbytes <= MAX_PAYOUT_VBYTES { 3 } else { 2 };
         let mut planned = Planned {

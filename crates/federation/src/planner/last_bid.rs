@@ -2,7 +2,7 @@
 //!
 //! A child has one signer, so they must be the transaction's own outputs, or other coins of the key that it pays. Those
 //! others **back** it. A payout carries its own, and so does a move, which nothing backs. A sweep that is too poor for
-//! that goes only when it is backed, and the last coins of a vault pay the maximum at once. Dust can never fund
+//! that goes only when it is backed. If its key is replaced meanwhile, the active key sends that a coin. And the last coins of a vault pay the maximum at once. Dust can never fund
 //! its bids, so it is swept apart from the coins that it would drag down, and no epoch waits for it in vain.
 
 use std::cell::OnceCell;
@@ -94,6 +94,28 @@ impl State {
         self.would_back(left.chain(others.flat_map(Flight::arriving)), parent.vbytes)
     }
 
+    /// Sends an old key the money for the last bid of a stuck transaction that pays it, if it has too little. Nothing else
+    /// pays an old key, and this entrusts it with no more than the reserve holds. It pays the maximum, and so needs no child.
+    pub(super) fn draft_backing(&self, parent: &Flight) -> Option<Draft> {
+        let (planned, signer) = (&parent.planned, self.active_epoch());
+        let is_needed = planned.destination < signer
+            && !planned.is_payout()
+            && !planned.is_best_effort()
+            && !self.is_only_dust(parent)
+            && !self.vault.outputs_for_children(parent).is_empty()
+            && !self.is_backed_without(planned, &[]);
+        if !is_needed {
+            return None;
+        }
+        let fee = |inputs| self.params.max_fee_rate.of(Size::of(inputs, 1).vbytes());
+        let need = |inputs| fee(inputs) + self.money_for_any_bid(planned.vbytes);
+        let inputs = self.plain_first(signer, |pool| pool.cover(need, self.max_inputs()))?;
+        let (value, count) = (value_of(&inputs), inputs.len());
+        let is_borne = signed(value) <= self.net_reserve() && self.can_pay(Priority::Handover, need(count));
+        let change = vec![value - fee(count)];
+        is_borne.then_some(Draft { purpose: Purpose::Merge, signer, inputs, payments: Vec::new(), change })
+    }
+
     /// Whether a child may add other coins. No epoch waits for a move, or for dust that nothing backs, so no good coin
     /// may come to depend on those.
     pub(super) fn may_add_coins(&self, parent: &Flight) -> bool {
@@ -182,8 +204,16 @@ impl State {
     /// No two keys wait for each other: a key waits only for a coin that is worth more than its whole sweep.
     pub(super) fn secure_sweep(&self, draft: Draft, has_float: bool) -> Option<Draft> {
         let (count, value) = (draft.inputs.len(), value_of(&draft.inputs));
-        if self.carry_their_last_bid(count, value) || self.is_backed(&draft.inputs, draft.vbytes()) {
+        if self.carry_their_last_bid(count, value) {
             return Some(draft);
+        }
+        if self.is_backed(&draft.inputs, draft.vbytes()) {
+            // In a tiny vault, other children can use up the backing.
+            return Some(if self.is_tiny() {
+                Draft { change: self.with_a_stub(&draft), ..draft }
+            } else {
+                draft
+            });
         }
         let least = self.money_for_any_bid(draft.vbytes()).max(value + Amount::ONE_SAT);
         let mut others = self.paying_pools().filter(|(epoch, _)| *epoch != draft.signer);
@@ -195,6 +225,17 @@ impl State {
             self.vault_value() < self.full_child_money(0)
                 && self.can_pay(Priority::Handover, value - change[0])
         });
-        Some(Draft { change: prepaid.unwrap_or(draft.change), ..draft })
+        Some(Draft { change: prepaid.unwrap_or_else(|| self.with_a_stub(&draft)), ..draft })
+    }
+
+    /// The outputs of a sweep that may lack its last bid, after a **stub** of the least value. Its children may offer all the
+    /// others in vain, and money that comes later can still be added to this one. Dust is forsaken instead.
+    fn with_a_stub(&self, draft: &Draft) -> Vec<Amount> {
+        let cost = DUST + self.sweep_fee_rate().of(Size::CHANGE_VBYTES);
+        let is_dust = draft.inputs.iter().all(|coin| self.params.is_dust(coin));
+        match draft.change[0].checked_sub(cost).filter(|first| *first > DUST && !is_dust) {
+            Some(first) => [&[DUST, first], &draft.change[1..]].concat(),
+            None => draft.change.clone(),
+        }
     }
 }
