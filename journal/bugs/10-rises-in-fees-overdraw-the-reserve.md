@@ -32,5 +32,8 @@ On real processes, 6,000 small deposits at up to 150 sat/vB, and a trickle into 
 bug 11's has the least gift that is kept; and the checker of prices excuses only a rewind that undid a deposit. With the old reserve of 0.5 BTC, [`market` kept every promise](../verification.md#reviews-and-runs) on seeds 109, 210 and 211.
 A thin reserve is dear: from coins of 40,000 sat, 7,400,000 sat cost 2,436,625. It also broke M4, which is [bug 57](57-a-prepaid-price-outruns-its-quote.md).
 
-**Still open.** No money is lost, but 3,000 gifts of 29,000 sat stall a handover that began with just `sweep_cost`, if fees go to the maximum, until a top-up: `known_bug_10_the_least_gifts_stall_no_handover_that_began_with_sweep_cost`. With the recommended reserve it ends.
-Left to try: have each coin bring its share of a sweep, and not only its input. Flat fees, which only regtest allows, can still overdraw the reserve.
+**Gifts.** 3,000 gifts of 29,000 sat stalled a handover that began with just `sweep_cost`: each brought its input, and not its share of the rest of a sweep. The least gift that is kept now brings both, and is 29,918 sat.
+`the_least_gifts_stall_no_handover_that_began_with_sweep_cost` was the expected failure. It and `the_least_coins_stall_no_handover_if_fees_rise_while_they_are_swept` also play the new least gift.
+
+**Still open.** No money is lost, but with `fee_cover_percent` below 104 (the default is 125), thousands of uninsured deposits can stall such a handover until a top-up: `known_bug_10_deposits_at_cost_stall_no_handover_that_began_with_sweep_cost`.
+By arithmetic, so can deposits or gifts on a ledger whose blocks hold only small sweeps. Left to try: charge such a deposit its share too. Flat fees, which only regtest allows, can still overdraw the reserve.

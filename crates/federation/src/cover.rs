@@ -78,6 +78,13 @@ impl State {
         self.worst_fee(Size::of(0, CHILD_INPUTS as u64).vbytes(), false)
     }
 
+    /// The least payment to the reserve that brings all that its coin can cost: its input, and its share of a sweep.
+    /// Whatever is enough for a deposit is kept, since that is what operators are told to pay.
+    pub(crate) fn least_gift(&self) -> Amount {
+        let share = Amount::from_sat(self.each_sweep().to_sat().div_ceil(self.max_inputs() as u64));
+        (self.params.dearest_input() + share).min(self.params.min_deposit)
+    }
+
     /// What the reserve should hold above its floor.
     pub(crate) fn full_cover(&self) -> Amount {
         self.exposure() * ALARM_PERCENT / 100

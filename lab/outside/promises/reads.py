@@ -125,9 +125,10 @@ def check_books(facts):
         its = [coin for coin in its if coin[0] not in moves or facts.settlement_of(coin[0]) <= event["position"]]
         for height in [epoch["last_grace_height"]] + [facts.spent_at.get(coin) for coin in its]:
             yield "retired", facts.settled_at.get(height, NEVER) <= event["position"], (event, height)
-    # With prices on, a gift that is not worth its input at the highest rate is left as it settles.
+    # With prices on, a gift that is not worth its input and its share of a sweep at the highest rate is left as it settles.
     gifts = {(event["position"], event["deposit"]["outpoint"]) for event in facts.happened("reserve_funded")}
-    least_gift = 58 * facts.params.max_fee_rate * (facts.params.fee_cover_percent >= 100)
+    highest, full_sweep = facts.params.max_fee_rate, min(200, min(95_000, facts.params.block_vbytes // 2) // 2 // 58)
+    least_gift = min(58 * highest - (-367 * highest // full_sweep), facts.params.min_deposit) * (facts.params.fee_cover_percent >= 100)
     left = (
         event
         for event in facts.happened("coin_left")

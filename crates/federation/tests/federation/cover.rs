@@ -202,19 +202,56 @@ fn a_deposit_in_each_block_of_the_grace_window_stalls_no_handover_that_began_wit
     }
 }
 
-/// A gift of 29,000 sat brings what its input can cost, but not its share of the rest of a sweep.
+/// A gift of 29,000 sat brings what its input can cost, and one of 29,918 also its share of the rest of a sweep.
 #[test]
-#[should_panic(expected = "3000 gifts have stalled the handover")]
-fn known_bug_10_the_least_gifts_stall_no_handover_that_began_with_sweep_cost() {
-    for gifts in [200, 3_000] {
+fn the_least_gifts_stall_no_handover_that_began_with_sweep_cost() {
+    for (gifts, amount) in [(200, 29_000), (3_000, 29_000), (3_000, 29_918), (12_000, 29_918)] {
         let mut world = vault(vault(0).state.sweep_cost().to_sat());
         world.rotate(4..8);
-        world.pay(&world.address(0), &vec![29_000; gifts], Some(Memo::Reserve));
+        world.pay(&world.address(0), &vec![amount; gifts], Some(Memo::Reserve));
         mine_the_last_alone(&mut world);
         rise_through(&mut world, &[500]);
         world.advance(400);
-        assert!(world.is_retired(0), "{gifts} gifts have stalled the handover");
+        assert!(world.is_retired(0), "{gifts} gifts of {amount} sat have stalled the handover");
     }
+}
+
+/// The coins come in a handover that began with `sweep_cost`, and are being swept cheaply when fees rise.
+fn is_handed_over_after_a_flood(
+    fee_cover_percent: u64,
+    amounts: &[u64],
+    is_gift: bool,
+    rates: &[u64],
+) -> bool {
+    let params = Params { fee_cover_percent, pool_coins: 100, ..Params::default() };
+    let params = Params { min_deposit: params.least_min_deposit(), ..params };
+    let mut world = World::unfounded(params, 100 * BTC - vault(0).state.sweep_cost().to_sat());
+    world.finish_ceremony();
+    world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
+    world.settle();
+    world.rotate(4..8);
+    let memo = if is_gift { Memo::Reserve } else { Memo::Account(world.account()) };
+    world.pay(&world.address(0), amounts, Some(memo));
+    settle_the_last_alone(&mut world);
+    rise_through(&mut world, rates);
+    world.advance(400);
+    world.is_retired(0)
+}
+
+#[test]
+fn the_least_coins_stall_no_handover_if_fees_rise_while_they_are_swept() {
+    for rates in [&[1, 500][..], &[1, 5, 13, 29, 500]] {
+        assert!(is_handed_over_after_a_flood(125, &[29_918; 6_000], true, rates), "gifts, {rates:?}");
+        assert!(is_handed_over_after_a_flood(125, &[36_580; 6_000], false, rates), "deposits, {rates:?}");
+    }
+}
+
+/// With no margin in its price, an uninsured deposit brings just what its input can cost.
+#[test]
+#[should_panic(expected = "the deposits have stalled the handover")]
+fn known_bug_10_deposits_at_cost_stall_no_handover_that_began_with_sweep_cost() {
+    let has_ended = is_handed_over_after_a_flood(100, &[40_000; 6_000], false, &[1, 500]);
+    assert!(has_ended, "the deposits have stalled the handover");
 }
 
 /// Each payout leaves one more coin, and those used to be merged only at `max_coins`.
