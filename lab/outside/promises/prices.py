@@ -97,6 +97,7 @@ def check(facts):
         # Near the end of the reserve's cover, the bound is that of the prepaid price.
         dearer = flat + -(-(max_fee - flat) * 4 // 5)
         is_bound |= max_fee > doubled and may_be_uninsured(position, 135) and dearer in prices(quote, position, flat, params.max_fee_rate, [True])
+        is_bound |= may_be_uninsured(position, 135) and max_fee == prices(quote, position, flat, params.max_fee_rate, [True])[-1]
         is_due = fee in prices(quote, position, flat, price_rate[position], [True]) or is_prepaid(fee, quote, position, flat)
         yield "quoted", is_bound and is_due, (quote, doubled)
     for deposit in facts.deposits:

@@ -121,7 +121,7 @@ impl State {
 
     /// With heavy tails, a few hundred coins that are less than half a piece complete the vault's larger half. Merged,
     /// they make a float of so few coins that all the others can be swept at once. Small coins are also gathered for a
-    /// request that waits because they would make its payout oversized, and so dear.
+    /// request that waits because they would make its payout dear: oversized, or uninsured and of many inputs.
     fn coins_to_gather(&self, pool: &Pool, liquidity: &Liquidity, spare: Amount) -> Option<Vec<Coin>> {
         let count_to_reach = |amount: Amount, most: u64| {
             pool.count_to_reach(amount.checked_sub(liquidity.borrowed).unwrap_or_default(), most as usize)
@@ -130,7 +130,8 @@ impl State {
         if self.params.are_prices_on() {
             wanted += self.child_money(MAX_PAYOUT_VBYTES) + self.last_child_money(MAX_PAYOUT_VBYTES);
         }
-        let count = if self.lacks_liquidity() && count_to_reach(wanted, ORDINARY_INPUTS).is_none() {
+        let is_dear = || self.may_stop_insuring() || count_to_reach(wanted, ORDINARY_INPUTS).is_none();
+        let count = if self.lacks_liquidity() && is_dear() {
             pool.count() as usize
         } else {
             count_to_reach((pool.value() + liquidity.borrowed) / 2, pool.count() / FEW_COINS)?

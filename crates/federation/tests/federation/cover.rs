@@ -166,21 +166,41 @@ fn no_burst_of_payouts_lifts_the_bound_that_the_recommended_reserve_quotes() {
     }
 }
 
-/// A prepaid payout pays for every input at the highest rate, and another account can make it need many.
-#[test]
-#[should_panic(expected = "a fresh quote was too low")]
-fn known_bug_57_whoever_takes_the_large_coin_takes_no_prepaid_price_above_its_quote() {
+/// Another account takes the one large coin between a quote and its request, which is then sent until it is decided.
+fn ask_without_the_large_coin(small: u64, count: u64, reserve: u64) -> Option<Event> {
     let params =
         Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 20, ..Params::default() };
-    let mut world = World::unfounded(params, BTC + 100 * 500_000);
+    let mut world = World::unfounded(params, BTC + count * small - reserve);
     world.finish_ceremony();
-    world.pay(&world.address(0), &[&[BTC][..], &[500_000; 100]].concat(), Some(Memo::Reserve));
+    world.pay(&world.address(0), &[vec![BTC], vec![small; count as usize]].concat(), Some(Memo::Reserve));
     world.settle();
     let request = world.request(5_000_000);
     assert!(matches!(world.withdraw(BTC - 400_000), Event::Accepted { .. }));
-    let decision = world.ask(&request);
+    loop {
+        match world.ask(&request) {
+            Some(Event::Deferred { .. }) => world.advance(1),
+            decision => return decision,
+        }
+        world.wait(1_000);
+    }
+}
+
+/// A prepaid payout pays for every input at the highest rate, and another account can make it need many.
+#[test]
+fn whoever_takes_the_large_coin_takes_no_prepaid_price_above_its_quote() {
+    for (small, count, reserve) in [(500_000, 100, 0), (1_200_000, 40, 0), (200_000, 400, 500_000)] {
+        let decision = ask_without_the_large_coin(small, count, reserve);
+        assert!(matches!(decision, Some(Event::Accepted { .. })), "coins of {small} sat: {decision:?}");
+    }
+}
+
+/// A merge may borrow a quarter of the vault, and in this one that is too little.
+#[test]
+#[should_panic(expected = "a fresh quote was too low")]
+fn known_bug_57_it_takes_none_above_its_quote_in_a_vault_that_merges_cannot_help() {
+    let decision = ask_without_the_large_coin(500_000, 14, 0);
     let is_too_low = matches!(decision, Some(Event::Refused { reason: Refusal::FeeTooLow, .. }));
-    assert!(!is_too_low, "a fresh quote was too low: {:?}, {decision:?}", request.max_fee);
+    assert!(!is_too_low, "a fresh quote was too low: {decision:?}");
 }
 
 /// Each deposit used to get a sweep of its own, with a last child that nobody had paid for.
