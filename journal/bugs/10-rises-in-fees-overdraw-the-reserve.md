@@ -26,6 +26,7 @@ So may a child, after a rewind or a higher `max_fee_rate` that the reserve does 
 
 **Review.** Running attacks found two faults, each now with a test that fails without its fix. Each payout leaves a coin, and merges began only at `max_coins`, so 1,700 ordinary withdrawals or a flood of deposits made users prepay. A short reserve now has coins merged.
 And a deposit in each block of the grace window got a sweep each, which stalled a handover that began with `sweep_cost`. Such small sweeps now wait for cover, or for the window's end. No cost overdrew the reserve in the new random histories, some with amendments and rewinds.
+History 40590 later did: after an amendment, a child took the fee of the open batch. It must now leave that (`a_child_leaves_the_money_of_the_open_batch`).
 On real processes, 6,000 small deposits at up to 150 sat/vB, and a trickle into a handover with less than `sweep_cost`, overdrew nothing. The two tests that merges made us stage anew assert as much as before.
 
 **The changed tests.** Another reader tightened five: the histories top up for a withdrawal only if a vote took its own cover; two tests of small vaults have their thin reserve, or a bound on the price, again;

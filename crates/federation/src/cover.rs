@@ -94,7 +94,8 @@ impl State {
     pub(crate) fn budget(&self, priority: Priority) -> SignedAmount {
         let above_floor = self.net_reserve() - signed(self.params.reserve_floor);
         match priority {
-            Priority::Owed => self.reserve,
+            // The open batch closes whatever the reserve holds by then.
+            Priority::Owed => self.reserve - signed(self.risk_of_open_batch()),
             Priority::Handover | Priority::WriteOff | Priority::SmallCoins => {
                 (if self.is_fee_spike() { above_floor } else { self.reserve }) - signed(self.promised())
             }

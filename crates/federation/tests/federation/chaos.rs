@@ -40,6 +40,12 @@ fn random_histories_keep_every_promise_while_prices_and_limits_are_amended() {
     run_each_seed(|seed| Chaos { amendments: Some(random_prices), ..Chaos::new(seed, seed % 3) }.run());
 }
 
+/// An amendment leaves the reserve short, and a payout's child would take the fee of the open batch.
+#[test]
+fn a_child_leaves_the_money_of_the_open_batch() {
+    Chaos { amendments: Some(random_prices), ..Chaos::new(40_590, 0) }.run();
+}
+
 #[test]
 fn random_histories_with_prices_on_never_overdraw_the_reserve() {
     let priced = |rng: &mut ChaCha20Rng| {
