@@ -17,6 +17,7 @@ The returning deposit made its sweep awaited again, although nobody who still ra
 - An old key's child bids the maximum rather than use up those coins for less.
 - If the key that a stuck sweep pays has been replaced and has too little, the active key sends it a coin, of no more than the reserve holds.
 - A poor sweep has a **stub** of 330 sat that only its last bid may spend, so that money which comes later can always be added.
+- With flat fees, `sweep_cost` counts each sweep's header. Without it a last coin could wait for a reserve that raised no alarm: `what_the_alarm_asks_for_sweeps_a_vault_of_one_coin`.
 - No epoch waits for a **forsaken** transaction: dust that lasting fees have outrun and that the reserve covers, or what a retired key signed from an abandoned deposit that then returned. It stays in flight, counts as frozen, and `may-leave` names it. No credited deposit is small enough to be dust, unless `max_fee_rate` has been raised since.
 
 **Tests.** `a_vault_of_one_small_coin_is_handed_over_whatever_fees_do` and `an_abandoned_deposit_that_returns_after_its_epoch_has_retired_holds_up_no_later_retirement` were expected failures. New are `a_vault_of_small_coins_keeps_the_last_bid_of_its_sweep` and `dust_that_fees_have_outrun_holds_up_neither_better_coins_nor_their_epoch`.
@@ -30,4 +31,4 @@ A stub only for sweeps that nothing backed left history 30186 stuck, in which ot
 **Review.** A review of the first fix found a sweep that spent all its bids while a large coin was on its way, and such a sweep now waits for it. A second switched off each later rule in turn. A test written for it failed each time, but for the rule on an old key's child, which has none. Of 2,100 new histories, only 7245 failed, which the last two rules have mended.
 
 **Still open.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
-With flat fees, which only regtest allows, a write-off waits for an overdrawn reserve, as in history 1007476: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.
+With flat fees, which only regtest allows, a write-off waits for an overdrawn reserve, as in histories 1007476 and, with seasoning, 40448: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.

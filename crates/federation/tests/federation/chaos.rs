@@ -55,6 +55,14 @@ fn random_histories_with_prices_on_never_overdraw_the_reserve() {
     run_each_seed(|seed| Chaos::drawn(seed, seed % 3, priced).run());
 }
 
+/// With flat fees, `sweep_cost` left out a sweep's header. So a last coin waited for a reserve that raised no alarm.
+#[test]
+fn what_the_alarm_asks_for_sweeps_a_vault_of_one_coin() {
+    for seed in [40_366, 40_769] {
+        Chaos::new(seed, 0).run();
+    }
+}
+
 fn run_seeds(seasoning_blocks: fn(u64) -> u64) {
     run_each_seed(|seed| Chaos::new(seed, seasoning_blocks(seed)).run());
 }
