@@ -3,6 +3,7 @@
 
 use std::{
     ops::{Bound, Range},
+    path::Path,
     sync::Arc,
 };
 
@@ -13,21 +14,33 @@ use serde_json::{Value, json};
 
 use super::{
     events::{Place, Stored},
+    note_failure,
     records::*,
 };
 
-const UNREADABLE: &str = "the index cannot be read; delete it, and the gateway rebuilds it from the log";
+fn unreadable(folder: &Path, error: fjall::Error) -> ! {
+    panic!(
+        "the index cannot be read; if it is damaged, the next start rebuilds it: {}",
+        note_failure(folder, error)
+    )
+}
 
 /// The index at one position.
 pub(crate) struct Snapshot {
+    folder: Arc<Path>,
     store: fjall::Snapshot,
     keyspace: Keyspace,
     head: Arc<Head>,
 }
 
 impl Snapshot {
-    pub(super) fn new(store: fjall::Snapshot, keyspace: Keyspace, head: Arc<Head>) -> Self {
-        Self { store, keyspace, head }
+    pub(super) fn new(
+        folder: Arc<Path>,
+        store: fjall::Snapshot,
+        keyspace: Keyspace,
+        head: Arc<Head>,
+    ) -> Self {
+        Self { folder, store, keyspace, head }
     }
 
     pub fn decision(&self, account: &Key, id: RequestId) -> Option<Decision> {
@@ -128,7 +141,7 @@ impl Snapshot {
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Option<Slice> {
-        self.store.get(&self.keyspace, key).expect(UNREADABLE)
+        self.store.get(&self.keyspace, key).unwrap_or_else(|error| unreadable(&self.folder, error))
     }
 
     fn follow(&self, key: &[u8]) -> Slice {
@@ -147,7 +160,8 @@ impl Snapshot {
         let (low, high) =
             if backwards { (first, after.unwrap_or(last)) } else { (after.unwrap_or(first), last) };
         let mut entries = self.store.range(&self.keyspace, (Bound::Excluded(low), Bound::Excluded(high)));
+        let folder = Arc::clone(&self.folder);
         std::iter::from_fn(move || if backwards { entries.next_back() } else { entries.next() })
-            .map(|entry| entry.into_inner().expect(UNREADABLE))
+            .map(move |entry| entry.into_inner().unwrap_or_else(|error| unreadable(&folder, error)))
     }
 }

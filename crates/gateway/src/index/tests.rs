@@ -223,6 +223,44 @@ fn an_index_that_has_lost_any_one_file_or_its_contents_is_still_opened() {
     }
 }
 
+/// A data folder whose index is all in one table.
+fn flushed() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    index.keyspace.rotate_memtable_and_wait().unwrap();
+    folder
+}
+
+#[test]
+fn an_index_that_has_tables_and_has_lost_its_journal_hides_nothing() {
+    let folder = flushed();
+    fs::remove_file(journal(folder.path())).unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    assert_holds_exactly(&index, BLOCKS);
+}
+
+#[test]
+fn rot_that_a_read_finds_in_a_table_is_mended_by_the_next_start() {
+    let folder = flushed();
+    let table = files_under(&folder.path().join(FOLDER).join("keyspaces/1/tables")).remove(0);
+    let mut bytes = fs::read(&table).unwrap();
+    let at = bytes.len() / 3;
+    bytes[at] ^= 4;
+    fs::write(table, bytes).unwrap();
+    let read_all = || {
+        let snapshot = Index::open(folder.path()).unwrap().snapshot();
+        snapshot.scan(Vec::new(), None, false).count()
+    };
+    assert!(std::panic::catch_unwind(read_all).is_err(), "no read met the rot");
+
+    let mut index = Index::open(folder.path()).unwrap();
+    assert_eq!(index.position(), Position(0), "the damaged index was kept");
+    replay(&mut index);
+    assert_holds_exactly(&index, BLOCKS);
+}
+
 #[test]
 fn any_one_missing_block_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
