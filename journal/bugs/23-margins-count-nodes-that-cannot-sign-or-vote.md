@@ -10,7 +10,7 @@
 
 **Fix.** (a, c) A report's new field `unable` lists the member's epochs of which it holds no share, or of whose present members at most half have a link to it (`signer/src/duties/ability.rs`). Margins, alarms, `may-leave`, `motion check` and its `/readyz` then leave it out, but it still votes on blocks. `config check` reads today's committees from the log, and warns if it cannot. [Bug 60](60-margins-count-a-dead-ledger-node.md) added a ledger node that fails as a third reason.
 
-(b) A replica is live, and ready, only if its own engine has seen a block become final within two seconds, and its newest block is no further ahead of its clock than it would vote for.
+(b) A replica is live, and ready, only if its own engine has seen a block become final within two seconds, and its newest block is no further ahead of its clock than it would vote for. A cut between just two replicas was [bug 72](72-a-cut-link-between-replicas.md).
 
 **Tests.** The original cases now name the node, and `may-leave` says no.
 

@@ -28,7 +28,7 @@ pub trait Admission: Send + Sync {
         None
     }
 
-    /// What the application says of itself to anyone who asks, in at most a hundred bytes. It may block.
+    /// What the application says of itself to anyone who asks, in a few hundred bytes. It may block.
     fn health(&self) -> Vec<u8> {
         Vec::new()
     }

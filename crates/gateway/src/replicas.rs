@@ -9,7 +9,7 @@ use std::{
 use federation::genesis::Replica;
 use follower::{
     Cluster, Federation, ReplicaInfo,
-    replica::{Census, Holdings},
+    replica::{Census, Health},
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -24,8 +24,8 @@ pub(crate) struct ReplicaWatch {
     federation: Federation,
     /// Of the current volume's replicas, by key.
     heard: Mutex<HashMap<[u8; 32], Heard>>,
-    /// What they last said that they have of the finished volumes, and when.
-    holdings: Mutex<HashMap<[u8; 32], (Instant, Holdings)>>,
+    /// What they last said of their links and of the finished volumes, and when.
+    health: Mutex<HashMap<[u8; 32], (Instant, Health)>>,
 }
 
 #[derive(Clone)]
@@ -54,11 +54,13 @@ pub(crate) struct Seen {
     /// How long it has not been seen voting, or has been watched.
     pub idle: Duration,
     pub awaited: Vec<String>,
+    /// The peers that it says it has no link to, if it has just said.
+    pub unlinked: Option<Vec<String>>,
 }
 
 impl ReplicaWatch {
     pub fn new(federation: Federation) -> Self {
-        Self { federation, heard: Mutex::default(), holdings: Mutex::default() }
+        Self { federation, heard: Mutex::default(), health: Mutex::default() }
     }
 
     pub async fn run(&self) -> Infallible {
@@ -66,10 +68,10 @@ impl ReplicaWatch {
             let volume = self.federation.volume();
             let cluster = self.federation.cluster_of(&volume);
             self.heard.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
-            self.holdings.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
+            self.health.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
             let counting = cluster.replicas.iter().map(|replica| self.keep_counting(&cluster, replica));
             tokio::select! {
-                _ = join_all(counting), if volume.number > 0 => {}
+                _ = join_all(counting) => {}
                 _ = join_all(cluster.replicas.iter().map(|replica| self.keep_asking(&cluster, replica))) => {}
                 _ = self.federation.volume_after(&volume) => {}
             }
@@ -98,9 +100,9 @@ impl ReplicaWatch {
         // After an amendment the answers change within moments, and those who leave are waiting for them.
         let mut pause = ASK_EVERY / 8;
         loop {
-            match Holdings::of(cluster, replica).await {
-                Some(holdings) => self.holdings.lock().insert(replica.key, (Instant::now(), holdings)),
-                None => self.holdings.lock().remove(&replica.key),
+            match Health::of(cluster, replica).await {
+                Some(health) => self.health.lock().insert(replica.key, (Instant::now(), health)),
+                None => self.health.lock().remove(&replica.key),
             };
             tokio::time::sleep(pause).await;
             pause = (pause * 2).min(ASK_EVERY);
@@ -109,12 +111,15 @@ impl ReplicaWatch {
 
     /// What the current volume's replicas have of the finished ones.
     pub fn census(&self) -> Census {
-        let (cluster, holdings) = (self.federation.cluster(), self.holdings.lock());
-        let fresh = |replica: &ReplicaInfo| {
-            holdings.get(&replica.key).filter(|(at, _)| at.elapsed() < ANSWER_HOLDS_FOR)
-        };
-        let answers = cluster.replicas.iter().map(|replica| Some(fresh(replica)?.1.clone())).collect();
-        Census { answers, max_faulty: cluster.max_faulty() }
+        let cluster = self.federation.cluster();
+        let holdings = |replica: &ReplicaInfo| self.fresh(&replica.key, |health| health.holdings.clone());
+        Census { answers: cluster.replicas.iter().map(holdings).collect(), max_faulty: cluster.max_faulty() }
+    }
+
+    /// A part of what the replica with this key has just said of its health.
+    fn fresh<T>(&self, key: &[u8; 32], part: impl FnOnce(&Health) -> T) -> Option<T> {
+        let all = self.health.lock();
+        all.get(key).filter(|(at, _)| at.elapsed() < ANSWER_HOLDS_FOR).map(|(_, health)| part(health))
     }
 
     /// How many replicas may be missing while the log still grows.
@@ -128,7 +133,9 @@ impl ReplicaWatch {
                 self.heard.lock().get(&card.key).cloned().unwrap_or_default();
             let reachable = answered.is_some_and(|at| at.elapsed() < ANSWER_HOLDS_FOR);
             let idle = voted.unwrap_or(since).elapsed();
-            Seen { card: card.clone(), reachable, voting: reachable && voted == answered, idle, awaited }
+            let voting = reachable && voted == answered;
+            let unlinked = self.fresh(&card.key, |health| health.unlinked.clone());
+            Seen { card: card.clone(), reachable, voting, idle, awaited, unlinked }
         };
         self.federation.volume().replicas.iter().map(see).collect()
     }

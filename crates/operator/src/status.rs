@@ -123,6 +123,9 @@ fn outlook(margin: i32, failure: &str) -> String {
 
 fn write_replica(f: &mut fmt::Formatter<'_>, replica: &Replica) -> fmt::Result {
     let problem = match replica {
+        Replica { no_link_to, .. } if !no_link_to.is_empty() => {
+            format!("no link to {}", no_link_to.join(", "))
+        }
         Replica { voting: true, .. } => "-".into(),
         Replica { reachable: true, idle_ms, waits_for, .. } if !waits_for.is_empty() => {
             format!("not voting for {}; waits for {}", span(*idle_ms), waits_for.join(", "))

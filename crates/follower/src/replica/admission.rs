@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, net::IpAddr, sync::Arc};
 
-use bulletin::{Admission, Admitted, Class, Refusal};
+use bulletin::{Admission, Admitted, Class, Cluster, Refusal, ReplicaInfo};
 use federation::{Body, Entry, Position, Request, Rules, State, Statement};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -16,9 +16,19 @@ pub struct Health {
     pub position: Position,
     /// The next version of the rules, if the release for it is installed and could open the key file.
     pub next_release: Option<Rules>,
+    /// The names of the replicas of its volume that it has no link to.
+    #[serde(default)]
+    pub unlinked: Vec<String>,
     /// What it has of the finished volumes.
     #[serde(flatten)]
     pub holdings: Holdings,
+}
+
+impl Health {
+    /// What a replica of this bulletin says now, if it answers.
+    pub async fn of(cluster: &Cluster, replica: &ReplicaInfo) -> Option<Self> {
+        serde_json::from_slice(&cluster.health_of(replica).await.ok()?).ok()
+    }
 }
 
 /// Judges by the newest state that the replica's own follower has, which may lag the log.
@@ -54,8 +64,12 @@ impl Admission for Hook {
 
     fn health(&self) -> Vec<u8> {
         let position = self.state.borrow().as_ref().map(|state| state.position()).unwrap_or_default();
-        let health =
-            Health { position, next_release: crate::next_release(), holdings: self.stock.holdings() };
+        let health = Health {
+            position,
+            next_release: crate::next_release(),
+            unlinked: self.stock.status.wait().unlinked(),
+            holdings: self.stock.holdings(),
+        };
         serde_json::to_vec(&health).expect("it is plain data")
     }
 }

@@ -28,7 +28,7 @@ pub struct Holdings {
 impl Holdings {
     /// What a replica of this bulletin says now, if it answers.
     pub async fn of(cluster: &Cluster, replica: &ReplicaInfo) -> Option<Self> {
-        Some(serde_json::from_slice::<Health>(&cluster.health_of(replica).await.ok()?).ok()?.holdings)
+        Some(Health::of(cluster, replica).await?.holdings)
     }
 
     fn lacks(&self, volume: u64) -> bool {

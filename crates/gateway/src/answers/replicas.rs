@@ -1,4 +1,7 @@
 //! The replicas' health, and whose they are.
+//!
+//! A proposal reaches only those that have a link to its leader. So the log is sure to grow while n - f voting replicas all have
+//! links to one another, since one of any n - f is a leader. Margins count the largest such group.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
@@ -13,8 +16,13 @@ use crate::{
 pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     let seen = watch.seen();
     let (voting, needed) = (seen.iter().filter(|seen| seen.voting).count(), seen.len() - watch.max_faulty());
-    let margin = voting as i32 - needed as i32;
-    let items = seen.iter().map(|seen| replica(seen, margin)).collect();
+    let mut items: Vec<_> = seen.iter().map(|one| replica(one, &seen)).collect();
+    for place in 0..items.len() {
+        (items[place].switch_off, items[place].switch_off_reason) =
+            switch_off(&[&items[place]], &items, needed);
+    }
+    // Those that vote have just seen the log grow, whichever links are cut.
+    let margin = margin(items.iter(), needed).max((voting as i32 - needed as i32).min(0));
     let (former, leaving) = removed(state, &watch.census());
     Replicas {
         position: state.position(),
@@ -53,17 +61,42 @@ fn removed(state: &State, census: &Census) -> (Vec<String>, Vec<Leaving>) {
     (former, leaving)
 }
 
-/// The answer for some replicas together, each with whether it votes. None may go for good while the volume
-/// lists it.
-pub(crate) fn switch_off<'a>(
-    these: impl Iterator<Item = (&'a str, bool)>,
-    margin: i32,
-) -> (SwitchOff, String) {
-    let (names, voting): (Vec<_>, Vec<_>) = these.unzip();
-    let names = names.join(" and ");
-    match margin - voting.into_iter().map(i32::from).sum::<i32>() {
+/// The pairs among these replicas that have no link.
+pub(super) fn cut_links<'a>(these: impl Iterator<Item = &'a Replica> + Clone) -> Vec<[&'a str; 2]> {
+    let pairs = these.clone().flat_map(|one| these.clone().map(move |other| (one, other)));
+    let cuts = pairs.filter(|(one, other)| one.name < other.name && one.no_link_to.contains(&other.name));
+    cuts.map(|(one, other)| [&*one.name, &*other.name]).collect()
+}
+
+/// How many of these replicas may fail. Below zero, only the sign is exact.
+fn margin<'a>(these: impl Iterator<Item = &'a Replica> + Clone, needed: usize) -> i32 {
+    let spare = these.clone().filter(|it| it.voting).count() as i32 - needed as i32;
+    spare_beside(&cut_links(these), spare)
+}
+
+/// What is left of `spare` once an end of each cut link is left out, as few as can be. It is at most f, so at most 2,048
+/// choices are tried.
+fn spare_beside(cuts: &[[&str; 2]], spare: i32) -> i32 {
+    let Some([one, other]) = cuts.first().filter(|_| spare >= 0) else { return spare };
+    let without = |end| {
+        let rest: Vec<_> = cuts.iter().filter(|cut| !cut.contains(end)).copied().collect();
+        spare_beside(&rest, spare - 1)
+    };
+    without(one).max(without(other))
+}
+
+/// The answer for some of `all` the replicas together. None may go for good while the volume lists it.
+pub(crate) fn switch_off(these: &[&Replica], all: &[Replica], needed: usize) -> (SwitchOff, String) {
+    let names = these.iter().map(|it| &*it.name).collect::<Vec<_>>().join(" and ");
+    let others = all.iter().filter(|it| these.iter().all(|leaver| leaver.name != it.name));
+    match margin(others.clone(), needed) {
         ..0 => {
-            (SwitchOff::No, format!("Without the replica {names}, too few are left to keep the log going."))
+            let cuts = cut_links(others).into_iter();
+            let cuts: String = cuts.map(|[one, other]| format!(" {one} has no link to {other}.")).collect();
+            (
+                SwitchOff::No,
+                format!("Without the replica {names}, too few are left to keep the log going.{cuts}"),
+            )
         }
         left => (
             SwitchOff::Briefly,
@@ -74,8 +107,18 @@ pub(crate) fn switch_off<'a>(
     }
 }
 
-fn replica(Seen { card, reachable, voting, idle, awaited }: &Seen, margin: i32) -> Replica {
-    let (switch_off, switch_off_reason) = switch_off([(&*card.name, *voting)].into_iter(), margin);
+/// Whether two voting replicas have no link. A cut shows at both ends, so if one end denies it, the other's word is only
+/// old, as after a restart. A liar can thus cost no more than its own vote.
+fn is_cut(one: &Seen, other: &Seen) -> bool {
+    let says = |from: &Seen, to: &Seen| from.unlinked.as_ref().map(|names| names.contains(&to.card.name));
+    let words = [says(one, other), says(other, one)];
+    one.voting && other.voting && words.contains(&Some(true)) && !words.contains(&Some(false))
+}
+
+/// All but whether it may be switched off.
+fn replica(seen: &Seen, all: &[Seen]) -> Replica {
+    let Seen { card, reachable, voting, idle, awaited, .. } = seen;
+    let cut_off = all.iter().filter(|other| other.card.key != card.key && is_cut(seen, other));
     Replica {
         name: card.name.clone(),
         address: card.client_address.clone(),
@@ -83,8 +126,9 @@ fn replica(Seen { card, reachable, voting, idle, awaited }: &Seen, margin: i32) 
         voting: *voting,
         idle_ms: if *voting { 0 } else { idle.as_millis() as u64 },
         waits_for: awaited.clone(),
-        switch_off,
-        switch_off_reason,
+        no_link_to: cut_off.map(|other| other.card.name.clone()).collect(),
+        switch_off: SwitchOff::No,
+        switch_off_reason: String::new(),
     }
 }
 
@@ -107,6 +151,14 @@ fn share_a_machine(one: &str, other: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cut_links_cost_the_fewest_replicas_that_have_an_end_of_each() {
+        assert_eq!(spare_beside(&[], 2), 2);
+        assert_eq!(spare_beside(&[["a", "d"], ["b", "d"], ["c", "d"]], 2), 1);
+        assert_eq!(spare_beside(&[["a", "b"], ["a", "c"], ["b", "c"]], 2), 0);
+        assert!(spare_beside(&[["a", "b"], ["c", "d"]], 1) < 0);
+    }
 
     #[test]
     fn a_host_links_a_replica_to_a_signer_unless_it_is_loopback() {

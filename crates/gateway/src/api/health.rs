@@ -216,7 +216,7 @@ pub struct Replicas {
     pub voting: u16,
     /// How many must, for the log to grow.
     pub needed: u16,
-    /// How many more may fail. Below zero, the log stands still or this gateway is cut off.
+    /// How many more may fail, so that enough are left that all have links to one another. Below zero, the log stands still or this gateway is cut off.
     pub margin: i32,
 }
 
@@ -235,6 +235,9 @@ pub struct Replica {
     pub idle_ms: u64,
     /// The silent replicas that it says it must hear from before it votes, since it cannot tell whether its disk is old.
     pub waits_for: Vec<String>,
+    /// The other voting replicas that it has no link to, while it votes. Neither can vote for the other's blocks.
+    #[serde(default)]
+    pub no_link_to: Vec<String>,
     /// Whether it may be switched off. It is never `for_good`.
     pub switch_off: SwitchOff,
     /// Why.

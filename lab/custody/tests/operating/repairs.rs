@@ -152,6 +152,33 @@ async fn a_replica_that_is_down_is_named_and_keeps_the_other_operators_in_place(
 }
 
 #[tokio::test]
+async fn a_cut_link_between_two_replicas_is_named_and_keeps_the_other_two_in_place() {
+    let mut founders = Founders::found_without_money().await;
+    for (operator, peer) in [(0, "CUSTODY_PEERS__DAVE"), (DAVE, "CUSTODY_PEERS__ALICE")] {
+        founders.alice().await_json("status", "/replicas/voting", 4).await;
+        let operator = &mut founders.operators[operator];
+        operator.hot.set(peer, "127.0.0.1:1").kill("bulletin").await;
+        operator.hot.start("bulletin");
+        eventually("its replica", async || operator.replica_is_ready().await.then_some(())).await;
+    }
+    let alarm = "The replicas alice and dave have no link to each other. If one more fails, the log stops";
+    let expected = ["4 of 4 voting, 0 more may fail", "no link to dave", "no link to alice", alarm];
+    eventually("the cut link", async || {
+        let status = founders.alice().run("custody status").await;
+        expected.iter().all(|it| status.contains(it)).then_some(())
+    })
+    .await;
+    // On a busy host a replica can be too slow to count for a moment, which gives another reason.
+    eventually("the reason to stay", async || {
+        let answer = founders.alice().run("custody may-leave --briefly bob 2>&1 || true").await;
+        answer.contains("to keep the log going. alice has no link to dave").then_some(())
+    })
+    .await;
+    // The other three are all linked.
+    founders.alice().retry("may-restart").await;
+}
+
+#[tokio::test]
 async fn a_lost_replica_returns_at_another_address() {
     let mut founders = Founders::found().await;
     let ports = service::free_ports(2).unwrap();
