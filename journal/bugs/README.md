@@ -75,6 +75,7 @@ The costs here are summaries, and most have not been measured.
 | 68 | [The example bridge paid every order again after losing its database](68-the-example-bridge-pays-twice.md) | fixed | After a start, the example's earlier orders that still need a request wait for `request_lifetime_s`. |
 | 69 | [A paused gateway called a valid request malformed](69-a-late-body-was-called-malformed.md) | fixed | Nothing. |
 | 72 | [A cut link between two replicas counted toward the margin](72-a-cut-link-between-replicas.md) | fixed | New fields in a replica's health and in `/v1/replicas`. `may-leave` can be more cautious than it need be. |
+| 73 | [A damaged list of volumes was believed](73-a-damaged-list-of-volumes.md) | fixed | `volumes.json` and `first-volume` have checksums. |
 | 76 | [The check passed an upgrade at which the nodes could not open their keys](76-an-upgrade-without-the-passphrase.md) | fixed | A node opens its key file once more after each change of it, if the next release is installed. |
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | fixed | Nothing. Rot in a table still ends the gateway once. |

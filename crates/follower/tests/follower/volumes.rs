@@ -313,6 +313,45 @@ async fn a_new_disk_becomes_ready_although_two_others_have_forgotten_their_pruni
     assert!(ready.is_ok(), "it waits for a volume that every replica has pruned");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_mends_a_damaged_list_of_volumes() {
+    let site = Site::new();
+    let mut running = site.start_replica();
+    site.make_key(&site.founder).await;
+    site.amend(|_| {}).await;
+    let (file, card) = (site.path("b1/volumes.json"), &site.federation.genesis.charter.replicas[0]);
+    let volumes = site.federation.volumes();
+    let is_true =
+        || serde_json::from_slice::<Vec<_>>(&fs::read(&file).unwrap()).is_ok_and(|it| volumes == it);
+    eventually(is_true).await;
+    for hash in [volumes[1].parent.to_string(), volumes[1].namespace.to_string()] {
+        stop(&running, card).await;
+        let other = format!("{}{}", if hash.starts_with('0') { 1 } else { 0 }, &hash[1..]);
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace(&hash, &other)).unwrap();
+        assert!(!is_true());
+        running = site.start_replica();
+        eventually(is_true).await;
+        patiently(bulletin::Reader::live_height(site.federation.cluster())).await;
+        assert!(!site.path("b1/bulletin/log.disputed").exists());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_first_volume_makes_pruning_delete_nothing_that_is_not_archived() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    site.amend(|_| {}).await;
+    let end = site.amend(|_| {}).await;
+    site.fill().await;
+    eventually(|| site.snapshots("b1").iter().any(|it| it.position > end.position())).await;
+    site.afresh().archive(0).await.unwrap();
+    fs::remove_file(site.path("archive/volume-00000.log")).unwrap();
+    fs::write(site.path("b1/first-volume"), "1").unwrap();
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [1]);
+    assert!(site.path("b1/bulletin/log/blocks").exists(), "it has deleted the only copy of volume 0");
+}
+
 /// A federation whose founding replica has left, and been stopped. Gives the one that is left, which is also the mirror.
 async fn after_the_founder() -> (Site, Spare, Arc<State>) {
     let site = Site::new();
