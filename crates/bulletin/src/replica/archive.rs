@@ -8,7 +8,7 @@ use std::{
     fs::File,
     io::{self, BufReader, Cursor, ErrorKind, Seek, SeekFrom},
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
@@ -33,33 +33,61 @@ pub(super) struct Mark {
 }
 
 pub(super) struct Archive {
-    blocks: File,
-    index: File,
+    blocks: NamedFile,
+    index: NamedFile,
+}
+
+/// A file whose errors name it.
+struct NamedFile {
+    path: PathBuf,
+    file: File,
+}
+
+impl NamedFile {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        Ok(Self { file: file.map_err(at(&path))?, path })
+    }
+
+    fn with<T>(&self, act: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        act(&self.file).map_err(at(&self.path))
+    }
+
+    fn bytes(&self) -> io::Result<u64> {
+        Ok(self.with(File::metadata)?.len())
+    }
+
+    fn write_durably(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.with(|file| file.write_all_at(bytes, offset).and_then(|()| file.sync_data()))
+    }
+}
+
+/// Puts a path in front of an error's words, and keeps its kind.
+pub(super) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 impl Archive {
     /// Opens or creates the files of the log whose first block has this parent, and returns where they end.
     pub fn open(folder: &Path, genesis: Hash, verifier: &Verifier) -> io::Result<(Self, Mark)> {
-        std::fs::create_dir_all(folder)?;
-        let open = |name| {
-            File::options().read(true).write(true).create(true).truncate(false).open(folder.join(name))
-        };
+        std::fs::create_dir_all(folder).map_err(at(folder))?;
+        let open = |name| NamedFile::open(folder.join(name));
         let archive = Self { blocks: open("blocks")?, index: open("index")? };
         let end = archive.find_end()?;
-        archive.index.set_len(end.height * INDEX_ENTRY_BYTES)?;
-        archive.index.sync_all()?;
+        archive.index.with(|file| file.set_len(end.height * INDEX_ENTRY_BYTES))?;
+        archive.index.with(File::sync_all)?;
         let end = archive.index_what_is_proven(end, genesis, verifier)?;
         archive.set_aside(end.offset, folder)?;
-        service::sync_folder(folder)?;
+        service::sync_folder(folder).map_err(at(folder))?;
         Ok((archive, end))
     }
 
     /// Moves all that follows `offset` to a file of its own. Sound blocks may lie there, behind one that is damaged.
     fn set_aside(&self, offset: u64, folder: &Path) -> io::Result<()> {
-        if self.blocks.metadata()?.len() > offset {
+        if self.blocks.bytes()? > offset {
             let path = folder.join(format!("unproven-from-{offset}-at-{}", service::now_us()));
-            let (mut tail, mut copy) = (&self.blocks, File::create_new(&path)?);
-            tail.seek(SeekFrom::Start(offset))?;
+            let (mut tail, mut copy) = (&self.blocks.file, File::create_new(&path).map_err(at(&path))?);
+            self.blocks.with(|mut file| file.seek(SeekFrom::Start(offset)))?;
             if let Err(error) = io::copy(&mut tail, &mut copy).and_then(|_| copy.sync_all()) {
                 // Or each start on a full disk would leave another part.
                 let _ = std::fs::remove_file(&path);
@@ -68,20 +96,20 @@ impl Archive {
                     format!("cannot write {}: {error}", path.display()),
                 ));
             }
-            service::sync_folder(folder)?;
+            service::sync_folder(folder).map_err(at(folder))?;
             tracing::info!(file = %path.display(), "set aside what nothing proves; delete it once the replica is ready");
         }
-        self.blocks.set_len(offset)
+        self.blocks.with(|file| file.set_len(offset))
     }
 
     /// The end of the index, short of any entry that was torn.
     fn find_end(&self) -> io::Result<Mark> {
-        let indexed = self.index.metadata()?.len() / INDEX_ENTRY_BYTES;
-        let stored_bytes = self.blocks.metadata()?.len();
+        let indexed = self.index.bytes()? / INDEX_ENTRY_BYTES;
+        let stored_bytes = self.blocks.bytes()?;
         let height = indexed.saturating_sub(MAX_APPEND_RECORDS as u64);
         let mut end = Mark { height, offset: self.end_of(height)? };
         let mut entries = vec![0; ((indexed - height) * INDEX_ENTRY_BYTES) as usize];
-        self.index.read_exact_at(&mut entries, height * INDEX_ENTRY_BYTES)?;
+        self.index.with(|file| file.read_exact_at(&mut entries, height * INDEX_ENTRY_BYTES))?;
         for offset in entries.as_chunks().0.iter().map(|entry| u64::from_be_bytes(*entry)) {
             if offset <= end.offset || offset > stored_bytes {
                 break;
@@ -93,16 +121,16 @@ impl Archive {
 
     /// Adds the records after `end` to the index, up to the last valid certificate of an unbroken chain.
     fn index_what_is_proven(&self, mut end: Mark, genesis: Hash, verifier: &Verifier) -> io::Result<Mark> {
-        let unindexed_bytes = self.blocks.metadata()?.len().saturating_sub(end.offset);
+        let unindexed_bytes = self.blocks.bytes()?.saturating_sub(end.offset);
         if unindexed_bytes == 0 {
             return Ok(end);
         }
         tracing::info!(after = end.height, unindexed_bytes, "checking the blocks that the index lacks");
         // A process that was killed may have left them unsynced.
-        self.blocks.sync_data()?;
+        self.blocks.with(File::sync_data)?;
         let mut parent = if end.height == 0 { genesis } else { self.record(end.height)?.hash };
-        let mut frames = BufReader::new(&self.blocks);
-        frames.seek(SeekFrom::Start(end.offset))?;
+        let mut frames = BufReader::new(&self.blocks.file);
+        frames.seek(SeekFrom::Start(end.offset)).map_err(at(&self.blocks.path))?;
         let (mut offsets, mut proven) = (Vec::new(), 0);
         loop {
             let record = match read_record(&mut frames) {
@@ -110,14 +138,14 @@ impl Archive {
                 Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidData) => {
                     break;
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(at(&self.blocks.path)(error)),
             };
             let is_certified = record.certificate.as_ref().map(|it| verifier.certifies(it, &record.hash));
             if record.block.parent != parent || is_certified == Some(false) {
                 break;
             }
             parent = record.hash;
-            offsets.push(frames.stream_position()?);
+            offsets.push(frames.stream_position().map_err(at(&self.blocks.path))?);
             if is_certified.is_some() {
                 proven = offsets.len();
             }
@@ -132,8 +160,7 @@ impl Archive {
     /// Makes these frames durable after `end`, and returns the new end.
     pub fn append(&self, end: Mark, frames: &[Bytes]) -> io::Result<Mark> {
         assert!(frames.len() <= MAX_APPEND_RECORDS);
-        self.blocks.write_all_at(&frames.concat(), end.offset)?;
-        self.blocks.sync_data()?;
+        self.blocks.write_durably(&frames.concat(), end.offset)?;
         let mut offset = end.offset;
         let mut offsets = Vec::new();
         for frame in frames {
@@ -147,8 +174,7 @@ impl Archive {
     fn extend_index(&self, mut end: Mark, offsets: &[u64]) -> io::Result<Mark> {
         for offsets in offsets.chunks(MAX_APPEND_RECORDS) {
             let entries: Vec<_> = offsets.iter().flat_map(|offset| offset.to_be_bytes()).collect();
-            self.index.write_all_at(&entries, end.height * INDEX_ENTRY_BYTES)?;
-            self.index.sync_data()?;
+            self.index.write_durably(&entries, end.height * INDEX_ENTRY_BYTES)?;
             end = Mark { height: end.height + offsets.len() as u64, offset: offsets[offsets.len() - 1] };
         }
         Ok(end)
@@ -158,20 +184,20 @@ impl Archive {
     pub fn end_of(&self, height: u64) -> io::Result<u64> {
         let mut entry = [0; INDEX_ENTRY_BYTES as usize];
         if height > 0 {
-            self.index.read_exact_at(&mut entry, (height - 1) * INDEX_ENTRY_BYTES)?;
+            self.index.with(|file| file.read_exact_at(&mut entry, (height - 1) * INDEX_ENTRY_BYTES))?;
         }
         Ok(u64::from_be_bytes(entry))
     }
 
     pub fn read(&self, offset: u64, length: u64) -> io::Result<Bytes> {
         let mut bytes = vec![0; length as usize];
-        self.blocks.read_exact_at(&mut bytes, offset)?;
+        self.blocks.with(|file| file.read_exact_at(&mut bytes, offset))?;
         Ok(bytes.into())
     }
 
     pub fn record(&self, height: u64) -> io::Result<Record> {
         let start = self.end_of(height - 1)?;
         let length = self.end_of(height)?.saturating_sub(start).min(4 + MAX_RESPONSE_BYTES as u64);
-        read_record(&mut Cursor::new(self.read(start, length)?))
+        read_record(&mut Cursor::new(self.read(start, length)?)).map_err(at(&self.blocks.path))
     }
 }

@@ -21,7 +21,7 @@ pub enum ReplicaError {
     Listen(io::Error),
     /// The disk failed, or holds something else.
     #[error("the replica's data: {0}")]
-    Disk(#[from] io::Error),
+    Disk(io::Error),
     /// More than `f` replicas are faulty.
     #[error(transparent)]
     Fork(#[from] Fork),
@@ -31,4 +31,11 @@ pub enum ReplicaError {
     /// The engine has logged why.
     #[error("the consensus engine has stopped")]
     EngineStopped,
+}
+
+/// It is not given as the source too, or its words would be printed twice.
+impl From<io::Error> for ReplicaError {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error)
+    }
 }

@@ -8,6 +8,7 @@ use std::{fs, io, path::Path, time::Duration};
 
 use tokio::time::{sleep, timeout};
 
+use super::archive::at;
 use super::node::Node;
 use crate::{Reader, reader::Scrutiny};
 
@@ -54,9 +55,13 @@ impl Turn {
 /// Makes way for a new copy. The first one to go is kept as evidence, and may be a true part of the volume.
 pub(super) fn set_aside(folder: &Path) -> io::Result<()> {
     let aside = folder.with_extension("disputed");
-    match if aside.try_exists()? { fs::remove_dir_all(folder) } else { fs::rename(folder, aside) } {
+    match if aside.try_exists().map_err(at(&aside))? {
+        fs::remove_dir_all(folder)
+    } else {
+        fs::rename(folder, aside)
+    } {
         // It has just been pruned.
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome,
+        outcome => outcome.map_err(at(folder)),
     }
 }

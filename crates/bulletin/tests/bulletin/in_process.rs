@@ -85,3 +85,19 @@ async fn a_replica_that_is_told_to_stop_first_writes_the_blocks_that_it_has_serv
         assert!(is_kept, "a block that was served is not in the log's file");
     }
 }
+
+#[test]
+fn a_replica_names_the_file_that_fails_and_gives_the_reason_once() {
+    for name in ["blocks", "index"] {
+        let setup = Testnet::new(4).setups.remove(0);
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config { data_dir: folder.path().into(), ..setup.config };
+        let file = config.log_folder(0).join(name);
+        std::fs::create_dir_all(config.log_folder(0)).unwrap();
+        std::os::unix::fs::symlink("/dev/full", &file).unwrap();
+        let key = ReplicaKey::from_bytes(setup.key);
+        let error = Replica::start(config, setup.cluster, key, Arc::new(AdmitAll)).err().unwrap();
+        assert!(error.to_string().contains(file.to_str().unwrap()), "{error}");
+        assert!(std::error::Error::source(&error).is_none());
+    }
+}
