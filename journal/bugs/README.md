@@ -77,6 +77,7 @@ The costs here are summaries, and most have not been measured.
 | 72 | [A cut link between two replicas counted toward the margin](72-a-cut-link-between-replicas.md) | fixed | New fields in a replica's health and in `/v1/replicas`. `may-leave` can be more cautious than it need be. |
 | 73 | [A damaged list of volumes was believed](73-a-damaged-list-of-volumes.md) | fixed | `volumes.json` and `first-volume` have checksums. |
 | 74 | [A replica on a full or failing disk named no file](74-a-failing-disk-names-no-file.md) | fixed | None. |
+| 75 | [`motion check` passed new replicas whose clocks were wrong](75-new-replicas-with-wrong-clocks.md) | fixed | A new field in a replica's health. |
 | 76 | [The check passed an upgrade at which the nodes could not open their keys](76-an-upgrade-without-the-passphrase.md) | fixed | A node opens its key file once more after each change of it, if the next release is installed. |
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | fixed | Nothing. Rot in a table still ends the gateway once. |

@@ -16,6 +16,8 @@ pub struct Health {
     pub position: Position,
     /// The next version of the rules, if the release for it is installed and could open the key file.
     pub next_release: Option<Rules>,
+    /// Its Unix time. An earlier release does not tell it.
+    pub clock_ms: Option<u64>,
     /// The names of the replicas of its volume that it has no link to.
     #[serde(default)]
     pub unlinked: Vec<String>,
@@ -67,6 +69,7 @@ impl Admission for Hook {
         let health = Health {
             position,
             next_release: crate::next_release(),
+            clock_ms: Some(service::now_ms()),
             unlinked: self.stock.status.wait().unlinked(),
             holdings: self.stock.holdings(),
         };

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
 use federation::governance::{Action, Motion};
 use federation::{Amendment, Card, Rules, State, genesis::Replica};
-use follower::replica::Health;
+use follower::replica::{Health, check_clock};
 use futures::future::join_all;
 
 use crate::checks::Checks;
@@ -138,6 +138,7 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
         "it is still reading the log, at {position} of {}",
         state.position()
     );
+    check_clock(&cluster, &replica).await?;
     check_release(state, rules, next_release)?;
     Ok("caught up, and answers with its key at both its addresses".into())
 }

@@ -67,6 +67,36 @@ async fn a_replica_that_is_dead_can_be_replaced() {
     founders.alice().await_json("status", "/replicas/voting", 4).await;
 }
 
+#[tokio::test]
+async fn a_new_replica_whose_clock_is_wrong_fails_the_check() {
+    let mut founders = Founders::found_without_money().await;
+    founders.add_operator().await.hot.step("replica-card").await;
+    founders.hand_out("genesis.toml", 0);
+    founders.hand_out("erin.replica", ERIN);
+    let erin = &mut founders.operators[ERIN];
+    erin.configure_replica().await;
+    let file = erin.hot.file("clock-error");
+    let set_clock = |error_ms: i64| std::fs::write(&file, error_ms.to_le_bytes()).unwrap();
+    set_clock(0);
+    // Only the lab's binary can have a wrong clock.
+    let (variable, binary) = (service::CLOCK_ERROR_FILE, env!("CARGO_BIN_EXE_custody"));
+    let start = format!("{variable}=clock-error exec {binary} bulletin --config bulletin.toml");
+    erin.hot.start_by("bulletin", &start);
+    eventually("Erin's replica", async || erin.replica_is_ready().await.then_some(())).await;
+    founders.alice().run("custody motion new amend --remove-replica dave --add-replica erin.replica").await;
+    for (error_ms, words) in [(60_000, "s ahead of that of"), (-60_000, "s behind that of")] {
+        set_clock(error_ms);
+        eventually("the wrong clock", async || {
+            let review = founders.alice().run(&format!("{} || true", step("review").trim())).await;
+            let is_it = |line: &str| ["FAILED", "replica erin", words].iter().all(|it| line.contains(it));
+            review.lines().any(is_it).then_some(())
+        })
+        .await;
+    }
+    set_clock(0);
+    founders.alice().retry("review").await;
+}
+
 /// None of them leaves a file to vote on.
 async fn refuse_bad_amendments(founders: &Founders) {
     for (options, why) in [

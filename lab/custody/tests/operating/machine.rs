@@ -174,7 +174,7 @@ impl Machine {
         self.start_by(role, &lines.collect::<String>());
     }
 
-    fn start_by(&mut self, role: &'static str, script: &str) {
+    pub fn start_by(&mut self, role: &'static str, script: &str) {
         let log = File::options().create(true).append(true).open(self.file(&format!("{role}.log"))).unwrap();
         let mut command = self.shell(script);
         self.nodes.insert(role, command.stderr(log).spawn().unwrap());
