@@ -7,13 +7,16 @@
 **How it showed.** A gateway with a past committee's keys told the truth about one request, under a committee of its own invention, beside an honest gateway that was cut off. The client remembered that committee.
 The forger then proved that a second request had expired. The client said "nothing was paid", although the honest gateway proved the payment.
 
-**Cause.** The client remembered a committee from answers that disagreed about it. And a proof that failed against the remembered committee was thrown away, so it opposed nothing.
+**Cause.** A proof that failed against the remembered committee was thrown away, so it opposed nothing.
 
-**Fix.** A committee, shown or remembered, can keep the client from believing a proof, and never from hearing it (`operator/src/trust.rs`). Nothing is remembered while any proof is in dispute.
+**Fix.** A committee, shown or remembered, can keep the client from believing a proof, and never from hearing it (`operator/src/trust.rs`).
 
-**Tests.** The last two steps of `lies_with_old_keys` in `lab/custody/tests/gateway/proofs.rs`. Each fails without its half of the fix.
+**Tests.** The last steps of `lies_with_old_keys` in `lab/custody/tests/gateway/proofs.rs`.
 
 **Cost.** A forger can now withhold an answer from a client that remembers today's committee too, until its user leaves that gateway out. So can any liar that repeats the old address, for `--max-age` after a handover.
 Two assertions that demanded an answer beside such a liar now demand that the client refuses, and that it never believes the liar alone.
 
-**What failed.** We looked for a rule by which a true memory silences a forger and a false one silences nobody. There is none: a past committee's custodians can invent a history in which the true committee's ceremony was aborted.
+A forger can still have its invented committee remembered. The client then refuses true proofs, and names the file, until that is deleted.
+
+**What failed.** The first fix also remembered nothing from a dispute. A tester showed that a forger could then keep the true committee from being remembered, so that part is undone.
+The same tester found that a disputed gateway's terms for a deposit were dropped, and they now count. Both have steps in the test. We looked for a rule by which a true memory silences a forger and a false one silences nobody. There is none: a past committee's custodians can invent a history in which the true committee's ceremony was aborted.

@@ -82,22 +82,26 @@ impl Trust {
         Weight::Full(is_newer.then(|| proof.incumbent(&self.genesis).ok()).flatten())
     }
 
-    /// Takes answers that agree, and gives those that are enough. If all are, it remembers the newest committee that
-    /// they name.
+    /// Takes answers that agree, and gives them back if one is enough, with that one first. It remembers the newest committee
+    /// that those name, or a forger could keep the true one from being remembered just by answering too.
     pub(crate) fn believe<T>(&self, answers: Vec<(T, Weight)>) -> Result<Vec<T>> {
-        let (mut believed, mut named, mut dispute) = (Vec::new(), Vec::new(), None);
+        let (mut believed, mut heard, mut named, mut dispute) = (Vec::new(), Vec::new(), Vec::new(), None);
         for (answer, weight) in answers {
             match weight {
                 Weight::Full(incumbent) => {
                     believed.push(answer);
                     named.extend(incumbent);
                 }
-                Weight::Disputed(why) => dispute = Some(why),
+                Weight::Disputed(why) => {
+                    heard.push(answer);
+                    dispute = Some(why);
+                }
             }
         }
-        if let Some(why) = dispute {
-            return if believed.is_empty() { Err(why) } else { Ok(believed) };
+        if let Some(why) = dispute.filter(|_| believed.is_empty()) {
+            return Err(why);
         }
+        believed.extend(heard);
         if let Some(newest) = named.into_iter().max_by_key(|it| it.term.ceremony)
             && let Err(error) = self.remember(&newest)
         {

@@ -15,7 +15,7 @@ use axum::{
     routing::{get, post},
 };
 use federation::{
-    CeremonyId, Digest, Key, Statement, Timestamp,
+    CeremonyId, Digest, Key, Params, Statement, Timestamp,
     proof::Proof,
     settlement::Report,
     sheets::{Contents, Header, Mark, Outline, Page},
@@ -60,6 +60,8 @@ enum Lie {
     NotYet,
     /// Like `OldKeys`, and says that the founders have outlasted every vote.
     OldKeysForEver,
+    /// Proves today's address with the founders' keys, and asks for more confirmations.
+    OldKeysAndStrictTerms,
     /// Is honest and cut off: it cannot show the present, but still proves a request.
     CutOff,
 }
@@ -89,6 +91,9 @@ impl Liar {
         let mut newest = Header { active, time, contents: outline.hash(), ..proof.newest.clone() };
         if lie == Lie::OldKeysForEver {
             newest.term.ceremony = CeremonyId(1_000);
+        }
+        if lie == Lie::OldKeysAndStrictTerms {
+            newest.active = proof.newest.active;
         }
         let report = Report { sheet: newest.hash().0.first_chunk().copied(), ..proof.reports[0].1.clone() };
         let sign = |founder| {
@@ -130,6 +135,9 @@ async fn status(State(liar): Shared, Path(lie): Path<Lie>) -> Json<Status> {
         Lie::OwnAddress | Lie::OwnAddressInProof | Lie::OldKeys | Lie::OldKeysInDisguise => {
             Status { deposit_address: Some(liar.own.1.clone()), ..status }
         }
+        Lie::OldKeysAndStrictTerms => {
+            Status { params: Params { confirmation_depth: 77, ..status.params }, ..status }
+        }
         Lie::OldAddress => liar.old.get().unwrap().0.clone(),
         _ => status,
     })
@@ -142,7 +150,7 @@ async fn quote() -> Json<Value> {
 async fn prove_address(State(liar): Shared, Path(lie): Path<Lie>) -> Result<Json<EncodedProof>, StatusCode> {
     let mut answer = match lie {
         Lie::OldKeys | Lie::OldKeysInDisguise => liar.forge(Lie::OldKeys),
-        Lie::OldKeysForEver => liar.forge(lie),
+        Lie::OldKeysForEver | Lie::OldKeysAndStrictTerms => liar.forge(lie),
         Lie::CutOff => return Err(StatusCode::SERVICE_UNAVAILABLE),
         Lie::NotYet => liar.new.get().unwrap().clone(),
         _ => liar.old.get().ok_or(StatusCode::NOT_FOUND)?.1.clone(),
@@ -302,11 +310,14 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
     assert_fails(follow("lies/OldKeysForEver,lies/CutOff", "1s").await, "contradict");
     assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
 
-    // Nor is it remembered for telling the truth beside a true proof: this request really has expired.
+    // A forger that tells the truth beside a true proof does not keep today's committee from being remembered.
     depositor.forget_the_committee();
-    let expired = "follow w-kept --patience 1s --gateway lies/OldKeysForEver,lies/Refuses";
-    assert_fails(depositor.check(expired).await, "nothing was paid");
-    assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
+    let expired = depositor.check(&format!("follow w-kept --gateway lies/OldKeys,{honest}")).await;
+    assert_fails(expired, "nothing was paid");
+    assert_fails(follow("lies/OldKeys", "1s").await, "keys that have been replaced");
+    // The gateway whose proof is in dispute may be the honest one, so its terms count.
+    let terms = deposit(&format!("{honest},lies/OldKeysAndStrictTerms"), "2min").await.unwrap();
+    assert_eq!(terms["confirmation_depth"], 77);
 
     // If it was the only gateway once, it is remembered. Even then it silences no true proof.
     depositor.forget_the_committee();
