@@ -269,6 +269,11 @@ async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_g
     let honest = &depositor.bank.devnet.manifest().gateways[1];
     let receipt = depositor.check(&format!("follow w-hidden --until accepted --gateway {honest}")).await;
     assert_eq!(receipt.unwrap()["proven"], true);
+    // Nobody has signed what a damaged file says, so nobody has paid that. But its owner has been paid.
+    let saved = std::fs::read_to_string(depositor.folder.path().join("w-hidden"))?;
+    std::fs::write(depositor.folder.path().join("damaged"), saved.replace("max_fee = 1", "max_fee = 3"))?;
+    let damaged = depositor.check(&format!("follow damaged --until accepted --gateway {honest}")).await;
+    assert_fails(damaged, "its file is damaged");
     lies_with_old_keys(&depositor, &liar).await;
     depositor.bank.close(2).await
 }
