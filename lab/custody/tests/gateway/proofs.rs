@@ -310,6 +310,11 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
         assert_fails(follow(forger, "1s").await, "keys that have been replaced");
     }
 
+    // It takes no keys to repeat an old address. `Refuses` is like an honest gateway that has no proof of the new one yet.
+    depositor.forget_the_committee();
+    assert!(deposit("lies/OldAddress --max-age 1h", "2min").await.is_ok());
+    assert_fails(deposit("lies/OldAddress,lies/Refuses --max-age 1h", "1s").await, "names another address");
+
     // A forger that names a committee of its own must neither silence a true proof, nor be remembered.
     depositor.forget_the_committee();
     assert_fails(follow("lies/OldKeysForEver,lies/CutOff", "1s").await, "contradict");

@@ -1,0 +1,17 @@
+# 82. A liar could show the replaced address beside an honest gateway
+
+**Status:** fixed
+
+**Found by:** an independent tester of the clients, by reading. Another reproduced it.
+
+**How it showed.** For up to 3 s after an activation, a gateway with no keys repeated its old `status` and `proof`. `account deposit --genesis` showed the old address, although the honest gateway named the new one. The grace window was still open, so no money was at risk.
+
+**Cause.** The honest gateway had no proof of the new address yet. The client took that for an error, and an error opposes nothing.
+
+**Fix.** Once two addresses have been named, only a proof from after the command's start is enough (`proven::instructions`). A liar that names a false address can therefore delay the answer, but not withhold it.
+
+**Tests.** The step with `lies/OldAddress,lies/Refuses` in `lies_with_old_keys`. RERUN
+
+**Cost.** Beside such a liar, the command waits for the next sheet. It relies on the depositor's clock, as `--max-age` does: one that is behind leaves the gap open by as much.
+
+**What failed.** Nothing.
