@@ -15,3 +15,5 @@
 **Cost.** The block's sync now comes before the vote's, and not beside it. That adds one sync of the disk to each block's way.
 
 **What failed.** Nothing. We did not try letting starting replicas skip a block that was only seen, since that would reopen a fork of bug 1.
+
+**Review.** A second tester reran the original case, and stopped three or four replicas 50 times under load, with uneven slow writes and mostly with the fourth cut off from two of them. The log always came back, and none of 288 accepted withdrawals changed. With every sync 300 or 700 ms slower, it grew about as fast as before the fix.

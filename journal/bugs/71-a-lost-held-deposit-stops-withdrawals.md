@@ -16,3 +16,6 @@ Every request got 503 `short`, and the audit failed. An orphaned coinbase did th
 **Cost.** A change of the rules. With such a deposit, `assets` less `missing` is more than the ledger has, by as much as `held` is more than is owed.
 
 **What failed.** Nothing.
+
+**Review.** A second tester lost held payments, dust, a coinbase and a credited deposit together, on real processes. The shortfall matched the ledger to the satoshi, before and after all but the coinbase returned, and a lost deposit could not be released; with a stranded sweep it erred on the safe side.
+The replaced test and the tests' reckoning are changes that the fix forces, and still demand exact figures. The test of seasoning is as strict as before.

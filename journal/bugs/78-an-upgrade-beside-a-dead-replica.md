@@ -15,3 +15,5 @@
 **Cost.** A stop, and so a hand-over, takes one more sync of the disk.
 
 **What failed.** Nothing. If the only replica that has the last block crashes just then, beside a dead one, that is a second fault, and the log waits as [the runbook](../../docs/runbook.md#the-replicas-wait) says.
+
+**Review.** A second tester ran 14 upgrades beside a dead replica, eight of them under load with syncs unevenly slow by up to 1.5 s, and none stalled. In four more, with syncs of 4 s, the old volume had not ended within a minute, so they showed nothing. With syncs of 12 s, a stop took 46 s instead of 23.
