@@ -21,5 +21,5 @@ A forger can still have its invented committee remembered. The client then refus
 **What failed.** The first fix also remembered nothing from a dispute. A tester showed that a forger could then keep the true committee from being remembered, so that part is undone.
 The same tester found that a disputed gateway's terms for a deposit were dropped, and they now count. Both have steps in the test. We looked for a rule by which a true memory silences a forger and a false one silences nobody. There is none: a past committee's custodians can invent a history in which the true committee's ceremony was aborted.
 
-**Review.** The original case now passes, but a second tester found two holes on real processes. A forger whose disputed proof agrees with a healthy honest gateway's keeps today's committee from being remembered, and is believed once that gateway is down; that did not work before this fix. And a disputed answer's terms of deposit are ignored, so a forger can lower the minimum that is shown.
-Both changed assertions are costs that the fix forces, though the one for a request now uses a cut-off gateway where a healthy one would do.
+**Review.** That tester ran the first fix on real processes, where the original case passed, and only read the correction. The two changed assertions are costs that the fix forces, though the one for a request
+now uses a cut-off gateway where a healthy one would do. The step that demanded that nothing be remembered from a dispute had to go with the correction.
