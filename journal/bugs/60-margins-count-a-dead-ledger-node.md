@@ -23,4 +23,4 @@ A node that hangs shows up to 13 s later than one that refuses connections, sinc
 
 **What failed.** The first version took a block as read once the signer no longer wanted it. A node that gave no blocks then passed for as long as the others settled without it.
 
-**Limits.** A node that answers is seen to be stuck only if more than n − t members are two blocks ahead of it. Otherwise nothing tells it from a quiet ledger with liars. A node that keeps pace on another branch still counts.
+**Limits.** A node that answers is seen to be stuck only if more than n − t members are two blocks ahead of it. Otherwise nothing tells it from a quiet ledger with liars. A node on another chain is [bug 80](80-a-ledger-node-on-another-network.md).

@@ -81,6 +81,7 @@ The costs here are summaries, and most have not been measured.
 | 76 | [The check passed an upgrade at which the nodes could not open their keys](76-an-upgrade-without-the-passphrase.md) | fixed | A node opens its key file once more after each change of it, if the next release is installed. |
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | fixed | Nothing. Rot in a table still ends the gateway once. |
+| 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

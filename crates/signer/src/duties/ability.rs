@@ -28,6 +28,8 @@ pub enum Inability {
     LedgerBehind,
     #[error("its ledger node has not given it the blocks up to its tip, or not yet")]
     BlocksUnread,
+    #[error("its ledger node has another chain than the one that the members have agreed on")]
+    OtherChain,
 }
 
 /// Whether our ledger node keeps up. We set it a goal, the newest block that we know of, and it has `presence_ms` to
@@ -62,7 +64,7 @@ impl LedgerCheck {
         let patience = Duration::from_millis(step.state.params().presence_ms);
         let is_overdue = self.goal.is_some_and(|(set_at, _)| step.since(set_at) > patience);
         let is_judged = is_overdue || self.fault.is_some();
-        let Some(tip) = chain.tip.filter(|_| !chain.is_down).map(|tip| tip.height) else {
+        let Some(tip) = chain.tip.filter(|_| chain.failure.is_none()).map(|tip| tip.height) else {
             return self.fault = is_judged.then_some(Inability::LedgerDown);
         };
         let newest = tip.max(Height(self.vouched_tip.0.saturating_sub(TOLERATED_LAG_BLOCKS)));
@@ -72,10 +74,18 @@ impl LedgerCheck {
             self.fault = is_judged.then_some(Inability::LedgerBehind);
         } else if !chain.has_read(goal) {
             self.fault = is_judged.then_some(Inability::BlocksUnread);
+        } else if is_on_another_chain(step.state, chain) {
+            self.fault = is_judged.then_some(Inability::OtherChain);
         } else {
             (self.goal, self.fault) = (Some((step.now, newest)), self.fault.filter(|_| is_overdue));
         }
     }
+}
+
+/// After a halt it is the agreed block that is off the ledger, and no node is to blame.
+fn is_on_another_chain(state: &State, chain: &Chain) -> bool {
+    let ours = chain.summary(state.agreed_height()).map(|block| block.hash);
+    !state.is_halted() && ours.zip(state.agreed_hash()).is_some_and(|(ours, agreed)| ours != agreed)
 }
 
 /// Our unretired epochs that cannot count on us, oldest first.

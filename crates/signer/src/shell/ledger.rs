@@ -16,7 +16,8 @@ use crate::{
 /// The fee estimate is for confirmation within this many blocks.
 const FEE_TARGET_BLOCKS: u16 = 2;
 
-/// Fails on what only the operator can put right. A node that is down may yet come up.
+/// Fails on what only the operator can put right. A node that is down may yet come up, so its first tip is
+/// checked too.
 pub(super) async fn check(client: &Client, network: Network) -> Result<(), super::Error> {
     match client.with_timeout(SUBMIT_TIMEOUT).get_blockchain_info().await {
         Ok(info) if info.chain != network.to_core_arg() => {
@@ -31,9 +32,9 @@ pub(super) async fn check(client: &Client, network: Network) -> Result<(), super
     }
 }
 
-pub(super) async fn ask(client: &Client, question: Question) -> Answer {
+pub(super) async fn ask(client: &Client, network: Network, question: Question) -> Answer {
     match question {
-        Question::Tip { known } => Answer::Tip(tip(client, known).await),
+        Question::Tip { known } => Answer::Tip(tip(client, network, known).await),
         Question::Block { height, watched } => Answer::Block(block(client, height, watched).await),
         Question::Mempool(txids) => Answer::Mempool(mempool(client, &txids).await),
         Question::Submit { number, transaction, child } => {
@@ -45,10 +46,13 @@ pub(super) async fn ask(client: &Client, question: Question) -> Answer {
     }
 }
 
-async fn tip(client: &Client, known: Option<BlockHash>) -> Result<Tip, Error> {
+async fn tip(client: &Client, network: Network, known: Option<BlockHash>) -> Result<Tip, Error> {
     let tip = match known {
         Some(_) => client.wait_for_new_block(TIP_WAIT, known).await?,
-        None => client.get_blockchain_info().await?.tip(),
+        None => match client.get_blockchain_info().await? {
+            info if info.chain == network.to_core_arg() => info.tip(),
+            info => return Err(Error::Malformed(format!("it is on another network, {:?}", info.chain))),
+        },
     };
     // An estimate is never below the mempool's floor, but a node that has just started may have none.
     let estimate = match client.estimate_smart_fee(FEE_TARGET_BLOCKS).await? {
@@ -91,5 +95,30 @@ async fn submit(client: &Client, transaction: Transaction, child: Option<Transac
     match client.submit_package(&[transaction, child]).await? {
         result if result.is_success() => Ok(()),
         result => Err(RpcError { code: code::REJECTED, message: result.message }.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, Router, routing::post};
+
+    use super::*;
+
+    /// The check at the start passes while the node is down.
+    #[tokio::test]
+    async fn no_tip_is_taken_from_a_node_on_another_network() {
+        let hash = "0".repeat(64);
+        let result = json!({
+            "chain": "signet", "blocks": 7, "headers": 7, "bestblockhash": hash, "initialblockdownload": false,
+            "feerate": 0.0001,
+        });
+        let node = Router::new().route("/", post(Json(json!({ "result": result }))));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&format!("http://s1:secret@{}", listener.local_addr().unwrap())).unwrap();
+        tokio::spawn(axum::serve(listener, node).into_future());
+
+        assert_eq!(tip(&client, Network::Signet, None).await.unwrap().height, Height(7));
+        let refusal = tip(&client, Network::Bitcoin, None).await.unwrap_err();
+        assert!(refusal.to_string().contains("another network"), "{refusal}");
     }
 }

@@ -56,7 +56,8 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     // Each thread has connections of its own, so that none waits for another.
     let connect = || chain::Client::new(&config.ledger);
     let (relay_client, watch_client, block_client) = (connect()?, connect()?, connect()?);
-    ledger::check(&relay_client, federation.genesis.charter.network).await?;
+    let network = federation.genesis.charter.network;
+    ledger::check(&relay_client, network).await?;
     let options = Options {
         data_dir: Some(data_dir.path().into()),
         anchored: true,
@@ -95,6 +96,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
         origin: Instant::now(),
         identity,
         writer,
+        network,
         relay_client,
         watch_client,
         block_client,

@@ -248,6 +248,22 @@ fn members_whose_ledger_nodes_fail_count_toward_no_margin_but_still_sign() {
 }
 
 #[test]
+fn a_member_whose_ledger_node_has_another_chain_counts_toward_no_margin() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    world.run_for(ms(1_000));
+    // Its tip is high enough, but is not the block that is then agreed at that height.
+    let height = world.ledger.chain().height() + 1;
+    (world.net.nodes[3].stuck_at, world.net.nodes[3].is_stale) = (Some(height), true);
+    (0..2).for_each(|_| drop(world.ledger.mine(world.now_us())));
+    world.run_for(ms(world.state.params().presence_ms + 3_000));
+    assert_eq!(able(&world), [true, true, true, false]);
+
+    (world.net.nodes[3].stuck_at, world.net.nodes[3].is_stale) = (None, false);
+    world.run_until("its return", |world| able(world) == [true; 4]);
+}
+
+#[test]
 fn hiccups_of_a_ledger_node_change_no_margin() {
     let mut world = World::funded(4, 4, 100);
     for (fault, _) in LEDGER_FAULTS {

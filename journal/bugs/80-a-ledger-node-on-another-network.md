@@ -1,0 +1,18 @@
+# 80. Margins count a signer whose ledger node is on another network
+
+**Status:** fixed
+
+**Found by:** an independent tester.
+
+**How it showed.** A signer's ledger node was on another network, with a longer chain, and came up after the signer. The signer ran on and was ready, and `may-leave --briefly` let another member go. Then nothing settled. That broke R10 and R11.
+
+**Cause.** The network was checked only at the start, and that check passes while the node is down. The rule of [bug 60](60-margins-count-a-dead-ledger-node.md) saw a node that answered and was not behind.
+
+**Fix.** A signer takes no first tip from a node that names another network. So it never reports, is absent and not ready, and its log says why.
+Besides, a ledger node keeps up only if its block at the agreed height is the agreed one. That covers another chain of the same name, a fork, and a node that is swapped while the signer runs. It is not asked after a halt, when the agreed block itself has left the ledger.
+
+**Tests.** `no_tip_is_taken_from_a_node_on_another_network` and `a_member_whose_ledger_node_has_another_chain_counts_toward_no_margin` each fail without their half. In the tester's case the margin is now 0, and `may-leave` says no.
+
+**Cost.** Nothing.
+
+**What failed.** Nothing. The second rule changes only margins: a node that is swapped while its signer runs is still believed, as any member's own node is.
