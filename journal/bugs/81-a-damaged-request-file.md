@@ -10,7 +10,7 @@
 
 **Fix.** It first verifies the request's signature for this federation (`proven::fate`). Otherwise it says that the request may yet be paid, and that the file is damaged or is another federation's.
 
-**Tests.** The step with the file `damaged` in `a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_genesis_file`. RERUN
+**Tests.** The step with the file `damaged` in `a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_genesis_file`. In the original case, all four commands now say that the file is damaged or is another federation's.
 
 **Cost.** One more signature is checked.
 

@@ -10,7 +10,7 @@
 
 **Fix.** Once two addresses have been named, only a proof from after the command's start is enough (`proven::instructions`). A liar that names a false address can therefore delay the answer, but not withhold it.
 
-**Tests.** The step with `lies/OldAddress,lies/Refuses` in `lies_with_old_keys`. RERUN
+**Tests.** The step with `lies/OldAddress,lies/Refuses` in `lies_with_old_keys`. The original case no longer shows the old address, in three rotations.
 
 **Cost.** Beside such a liar, the command waits for the next sheet. It relies on the depositor's clock, as `--max-age` does: one that is behind leaves the gap open by as much.
 

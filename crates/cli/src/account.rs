@@ -42,7 +42,7 @@ pub struct Args {
     /// kept beside it, and no earlier one is believed again.
     #[arg(long, value_name = "FILE", global = true)]
     genesis: Option<PathBuf>,
-    /// How long to keep trying while a request is undecided, or a proof is missing.
+    /// How long to keep trying while a request is undecided, or a proof or a quote is missing.
     #[arg(long, value_name = "TIME", global = true, default_value = "2min", value_parser = humantime::parse_duration)]
     patience: Duration,
     #[command(flatten)]
@@ -145,7 +145,8 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
         async |request: &SignedRequest| depositor::send(&gateway, trust.as_ref(), request, patience).await;
     let pay = async |to: Box<dyn Recipient>, amount, Signing { max_fee, request, key }| {
         let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
-        let order = Order { to, amount, max_fee, federation: trust.as_ref().map(|it| it.genesis.id) };
+        let order =
+            Order { to, amount, max_fee, federation: trust.as_ref().map(|it| it.genesis.id), patience };
         let tell = |quote: &_| eprintln!("{}", depositor::describe_price(quote));
         let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
         let receipt = send(&request).await?;
@@ -177,7 +178,8 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             Command::Quote(Payment { to, amount }) => {
                 // It is checked against the network that the gateways name.
                 let quote =
-                    depositor::quote(&gateway, to.assume_checked_ref(), Amount::from_sat(amount)).await?;
+                    depositor::quote(&gateway, to.assume_checked_ref(), Amount::from_sat(amount), patience)
+                        .await?;
                 format.print_as(&quote, depositor::describe_price(&quote))
             }
             Command::Withdraw { payment: Payment { to, amount }, signing } => {

@@ -239,3 +239,13 @@ async fn without_the_genesis_file_no_liar_shows_its_own_address_or_a_false_balan
     let lagging = changing_gateway("accounts", vec![problem(503, "catching_up", ""), json!({})]).await;
     assert_eq!(depositor.run(&balance, &[&lagging, &honest]).await, (true, "7000\n".into()));
 }
+
+#[tokio::test]
+async fn a_withdrawal_waits_for_the_quote_of_a_gateway_that_is_catching_up() {
+    let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
+    let recovers = changing_gateway("quote", vec![lags.clone(), json!({})]).await;
+    let (succeeded, said) = depositor.withdraw(10_000, &[&recovers]).await;
+    assert!(succeeded, "{said}");
+    assert!(!depositor.withdraw(20_000, &[&gateway("quote", lags).await]).await.0);
+    assert_eq!(depositor.signed_bound(20_000), None);
+}

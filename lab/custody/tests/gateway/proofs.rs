@@ -305,6 +305,7 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
         // It now remembers today's committee, and needs no honest gateway to disbelieve the forger. But it cannot know
         // that its memory is true, so the forger can still withhold an answer.
         assert_fails(follow(&format!("{forger},lies/CutOff"), "1s").await, "contradict");
+        assert_fails(follow(&format!("{forger},{honest}"), "1s").await, "contradict");
         assert_eq!(follow(honest, "2min").await.unwrap()["proven"], true);
         assert_fails(deposit(forger, "1s").await, "no deposit address is proven");
         assert_fails(follow(forger, "1s").await, "keys that have been replaced");

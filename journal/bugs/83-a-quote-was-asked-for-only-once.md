@@ -1,0 +1,17 @@
+# 83. `account withdraw` gave up when its gateway was catching up for a moment
+
+**Status:** fixed
+
+**Found by:** a developer, whose run of the upgrade test failed on a busy host.
+
+**How it showed.** Just after a replica was killed, `account withdraw` got 503 `catching_up` and exited. Nothing had been signed or lost.
+
+**Cause.** Since the fix of [bug 18](18-the-past-as-the-present.md), a gateway gives no quote while it cannot show that it is current. The client asked only once.
+
+**Fix.** While it has no quote, and a gateway says that it is catching up, the client asks again for as long as `--patience` allows.
+
+**Tests.** `a_withdrawal_waits_for_the_quote_of_a_gateway_that_is_catching_up` fails without the fix. The upgrade test is unchanged.
+
+**Cost.** With a log that stands still, `account quote` and `account withdraw` fail after `--patience`, and not at once.
+
+**What failed.** Nothing.
