@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 57, 41 are fixed, 11 are partly fixed, 2 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 83, 66 are fixed, 13 are partly fixed, 1 is open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -63,6 +63,7 @@ The costs here are summaries, and most have not been measured.
 | 55 | [A request that an outage has held up is refused if coins are in flight](55-refused-after-an-outage.md) | fixed | A request for nearly the whole of a busy vault can get 503 until it expires. |
 | 56 | [Commands took the past for the present](56-commands-took-the-past-for-the-present.md) | fixed | A command waits for about one more block, and needs n − f replicas within reach. |
 | 57 | [With a thin reserve, a prepaid price outruns its quote](57-a-prepaid-price-outruns-its-quote.md) | partly fixed | With a thin reserve, whoever signs the quoted bound may pay the prepaid price. |
+| 58 | [A forger that had once been remembered beat an honest gateway](58-a-remembered-forger.md) | fixed | A forger, or a liar that repeats the old address just after a handover, can withhold an answer from any client. |
 | 59 | [Wrong answers about a payout or deposit during and after a deep reorganisation](59-wrong-answers-after-a-deep-reorganisation.md) | fixed | While halted, no payout can be confirmed through the API. `orphaned` has a third value, and there is one more kind of event. |
 | 60 | [Margins count a signer whose ledger node has failed](60-margins-count-a-dead-ledger-node.md) | fixed | A signer is ready only once it has read its ledger node's blocks. |
 | 61 | [An address in the configuration outlived its card, and an amendment stopped the log](61-an-address-outlives-its-card.md) | fixed | To move a name's second card, its entry must name a volume. |
@@ -74,14 +75,20 @@ The costs here are summaries, and most have not been measured.
 | 67 | [One flipped bit in a gateway's index gave wrong answers for good](67-a-flipped-bit-in-an-index.md) | fixed | A start reads the index's journals once more, and we depend on their format. |
 | 68 | [The example bridge paid every order again after losing its database](68-the-example-bridge-pays-twice.md) | fixed | After a start, the example's earlier orders that still need a request wait for `request_lifetime_s`. |
 | 69 | [A paused gateway called a valid request malformed](69-a-late-body-was-called-malformed.md) | fixed | Nothing. |
+| 70 | [After a crash, the replicas waited for ever for a block that nobody had](70-a-notarized-block-that-nobody-had.md) | fixed | One more sync of the disk before each vote for a block. |
+| 71 | [A lost payment that nobody was credited stopped all withdrawals](71-a-lost-held-deposit-stops-withdrawals.md) | fixed | A change of the rules: such a deposit's debt is taken off `missing`. |
 | 72 | [A cut link between two replicas counted toward the margin](72-a-cut-link-between-replicas.md) | fixed | New fields in a replica's health and in `/v1/replicas`. `may-leave` can be more cautious than it need be. |
 | 73 | [A damaged list of volumes was believed](73-a-damaged-list-of-volumes.md) | fixed | `volumes.json` and `first-volume` have checksums. |
 | 74 | [A replica on a full or failing disk named no file](74-a-failing-disk-names-no-file.md) | fixed | None. |
 | 75 | [`motion check` passed new replicas whose clocks were wrong](75-new-replicas-with-wrong-clocks.md) | fixed | A new field in a replica's health. |
 | 76 | [The check passed an upgrade at which the nodes could not open their keys](76-an-upgrade-without-the-passphrase.md) | fixed | A node opens its key file once more after each change of it, if the next release is installed. |
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
+| 78 | [An upgrade beside one dead replica could stop the log](78-an-upgrade-beside-a-dead-replica.md) | fixed | A stop takes one or two more syncs of the disk. |
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | fixed | Nothing. Rot in a table still ends the gateway once. |
 | 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Nothing. |
+| 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
+| 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | Beside a liar, `account deposit` waits for the next sheet. |
+| 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. |
 
 ## What the fixes cost together
 
