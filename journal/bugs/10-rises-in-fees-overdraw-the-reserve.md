@@ -28,6 +28,7 @@ So may a child, after a rewind or a higher `max_fee_rate` that the reserve does 
 And a deposit in each block of the grace window got a sweep each, which stalled a handover that began with `sweep_cost`. Such small sweeps now wait for cover, or for the window's end. No cost overdrew the reserve in the new random histories, some with amendments and rewinds.
 History 40590 later did: after an amendment, a child took the fee of the open batch. It must now leave that (`a_child_leaves_the_money_of_the_open_batch`).
 On real processes, 6,000 small deposits at up to 150 sat/vB, and a trickle into a handover with less than `sweep_cost`, overdrew nothing. The two tests that merges made us stage anew assert as much as before.
+On real processes the least gift that is kept is 29,915 sat, and not 29,918, since a sweep's share is of 366 vB. So the tests and `lab/outside`, whose changes the fix forces, are 3 sat less strict than they could be. The rule on the open batch was only read.
 
 **The changed tests.** Another reader tightened five: the histories top up for a withdrawal only if a vote took its own cover; two tests of small vaults have their thin reserve, or a bound on the price, again;
 bug 11's has the least gift that is kept; and the checker of prices excuses only a rewind that undid a deposit. With the old reserve of 0.5 BTC, [`market` kept every promise](../verification.md#reviews-and-runs) on seeds 109, 210 and 211.

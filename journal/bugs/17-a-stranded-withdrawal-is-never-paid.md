@@ -32,6 +32,9 @@ After a rewind, a transaction with only its handle left bids `max_fee_rate` at o
 **What failed.** With a rotation every 15 blocks or so, withdrawals found little but handles to spend, and 13 of 48 histories failed; the test has two rotations at most. A float of plain coins alone kept too many coins back in `bench vault`. Two stricter rules were not built.
 If no withdrawal could take a handle, a day's ordinary payouts would lock a vault of 10 BTC. And keeping handles beyond `seasoning_blocks` would keep every old key for longer than its custodians have chosen.
 
+**Review.** On real processes, three faults of handles showed, which this review did not mend: a healthy handover raised `retirement_stalled`, a request for 12 of 20 BTC waited 62 blocks for the old key's handles, and an uninsured request took a handle beside 19 plain coins, which left undone payouts unmined at 400 sat/vB. Two random runs with rewinds, rotations and lost disks paid every withdrawal.
+By reading, the restaged expected failure is as strict as before, and the longer handover forces the change to the benchmark's depositors, though no figure counts the requests that they leave out.
+
 **Still open.** An accepted withdrawal is never paid if a reorganisation deeper than seasoning takes away a deposit that its payout descends from:
 `known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_strands_is_still_paid`. An undone payout waits while fees stay up if the rewind was deeper than seasoning,
 `known_bug_17_a_payout_that_is_undone_after_its_change_was_spent_is_mined_though_fees_stay_up`, or if its handle was needed, `known_bug_17_a_payout_is_mined_again_although_a_withdrawal_has_needed_its_handle`.

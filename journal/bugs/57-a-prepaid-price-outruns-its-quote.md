@@ -23,6 +23,7 @@ That bound also pays for all the inputs of the amount's input cap. A request tha
 Deferring such a request until it expires kept one unpaid that a new quote would have paid. Letting the reserve pay for the inputs beyond the cap was not built: 150,000 sat would burn 5,000,000 of a reserve that is thin already.
 
 **Review.** The clause `quoted` is as strict as before in today's profiles, whose reserves are too rich to reach its new case. With a thin reserve it would take either bound, and so would not notice the fix missing.
+On real processes, three requests whose large coin was taken waited for a merge, and were accepted within their quotes, in each of three runs. The replaced test is stricter, and the further case of `quoted` is forced by the fix, but likewise takes either bound.
 
 **Still open.** The second case remains where no merge helps, as in a vault of a few small coins, or with a reserve that cannot pay for one: `known_bug_57_it_takes_none_above_its_quote_in_a_vault_that_merges_cannot_help`.
 Both cases also remain for a prepaid price above the client's ceiling, and if the reserve loses the whole margin between a quote and its request.
