@@ -16,3 +16,5 @@ Besides, a ledger node keeps up only if its block at the agreed height is the ag
 **Cost.** Nothing.
 
 **What failed.** Nothing. The second rule changes only margins: a node that is swapped while its signer runs is still believed, as any member's own node is.
+
+**Review.** A second tester reran the original case, and on real processes no sound signer was counted out for more than seconds by shallow reorganisations, a deep one onto a longer branch, halts, resumes, restarts, or a member on another chain. Two faults were found: a halt counts that member again, so that `may-leave` wrongly says yes; and a deep reorganisation onto a branch that is still too short to cause a halt counts every sound signer out, with `key_frozen`, until it grows.

@@ -15,3 +15,5 @@
 **Cost.** With a log that stands still, `account quote` and `account withdraw` fail after `--patience`, and not at once.
 
 **What failed.** Nothing.
+
+**Review.** A second tester paused two replicas on real processes: quotes and withdrawals waited, also beside a dead gateway, and gave up on time with nothing signed. Two faults were found: of two runs of one command that wait together, one is told to "choose another name" for its file, and doing so pays twice; and a liar that names another federation ends the wait at once.
