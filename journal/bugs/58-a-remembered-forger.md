@@ -23,3 +23,4 @@ The same tester found that a disputed gateway's terms for a deposit were dropped
 
 **Review.** That tester ran the first fix on real processes, where the original case passed, and only read the correction. The two changed assertions are costs that the fix forces, though the one for a request
 now uses a cut-off gateway where a healthy one would do. The step that demanded that nothing be remembered from a dispute had to go with the correction.
+A third tester ran the correction on real processes, and the original case and both later ones passed. The step that the correction replaced is not as strict as before: it demanded that a forger beside a cut-off honest gateway is not remembered, and now it is, so that the honest gateway alone is then refused. That is the cost above, and gave no wrong answer.

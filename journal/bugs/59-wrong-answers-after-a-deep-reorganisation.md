@@ -21,3 +21,6 @@ An index that saw an orphan return under an earlier build keeps the old height u
 
 **What failed.** We considered `null`, as `shortfall` has. But a client that tests `not orphaned`, as our own example did, takes null for "paid", and takes a word for "wait". A 503 would have hidden the txid, which is what a depositor needs to ask a Bitcoin node.
 Between the reorganisation and the halt the log knows nothing, so a gateway cannot either. [The API](../../docs/api.md#after-a-deep-reorganisation) says so.
+
+**Review.** Another tester took a payout, a credited deposit and a held one through three deep reorganisations in a row, beside a gateway that was restarted and wiped, and both gateways gave the right `height` and `orphaned` at each stage.
+After a vote to resume at too great a height, the payout was `orphaned: false` for about 0.1 s, until the federation halted again.

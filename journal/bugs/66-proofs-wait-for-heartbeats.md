@@ -15,3 +15,5 @@
 **Cost.** A member reports at least once for each sheet, so about every 5 s, however long `presence_ms` is. At the default, an idle member posted 14.6 reports a minute instead of 12, in one run of two minutes each.
 
 **What failed.** Nothing. As before, a member that lists a stuck transaction holds its news back until it has read its node's newest block, or until its heartbeat.
+
+**Review.** Another tester reran the original case, and asked for 16 more proofs on a quiet ledger with `presence_ms=60000`: with a signer dead, a replica too, after a restart, and across a handover. None of the 16 took over 5 s.

@@ -16,3 +16,5 @@ A wrong number that still rises changes no order. If it is so low that the store
 **Cost.** A start reads the journals, up to about 128 MiB, once more. We now depend on their format, which is not part of the store's interface. The first test fails if an update changes it.
 
 **What failed.** We looked for a check that needs no knowledge of the format. The head shows only a number that was raised past the last block, and a sum over the records that can change would mean reading all of them at each start.
+
+**Review.** Another tester reran the original case, in which both flipped bits were noticed and mended. In 168 kills and stops of a sound gateway under load, over four journals, the new check raised no false alarm.

@@ -17,3 +17,6 @@ A line that is not a sound order fails alone, and an order of an unknown user wa
 **Cost.** After each start, the earlier orders that still need a request wait for `request_lifetime_s`. The database holds every account's entries. Orders that the earlier example paid have random ids, so they are not recognised.
 
 **What failed.** We considered ids that follow from the order alone, so that a repeat would be the same request. But an id holds the time, and expires, so an order can need several.
+
+**Review.** Another tester killed the bridge 19 times during 45 orders, and gave it an old database ten times and none four times. Each order was paid once, the books were right, and 18 odd orders did not crash it.
+Given a database that the earlier example had written, it paid nothing twice, but booked an earlier debit a second time.

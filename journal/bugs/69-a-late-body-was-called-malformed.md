@@ -15,3 +15,5 @@
 **Cost.** A client that announces more bytes than it sends, and keeps its connection open, is told to try again.
 
 **What failed.** Nothing. We added no new `code`, since what a client does after `busy` is right for a slow link too.
+
+**Review.** Another tester reran the original case on real processes. All four requests got a 503.

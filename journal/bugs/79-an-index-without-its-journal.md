@@ -19,3 +19,6 @@ A read that finds damage leaves a file named `condemned` in the index's folder, 
 
 **What failed.** Nothing. Reading every table at each start would find rot sooner, but would take minutes on a large index.
 The tester also flipped 133 single bits in the store's list of tables, and five made the start fail with no rebuild. None gave a wrong answer. We have not looked into those five, and an operator then deletes the index.
+
+**Review.** Another tester reran both original cases, and stopped a sound gateway 168 times under load, through flushes and compactions: its index was never set aside, and its list of transfers stayed equal to that of another gateway.
+The fix missed rot that a compaction meets before any read does. The gateway then ended after every start with `Poisoned`, and rebuilt nothing, in both of two runs.

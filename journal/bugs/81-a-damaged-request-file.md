@@ -15,3 +15,5 @@
 **Cost.** One more signature is checked.
 
 **What failed.** Nothing.
+
+**Review.** Another tester followed 763 damaged copies of the file of a paid request, after its expiry, with and without the genesis file, and none was called refused. A sound request without a `max_fee`, and a sound one that had expired, were still proven.

@@ -15,3 +15,6 @@
 **Cost.** Beside such a liar, the command waits for the next sheet. It relies on the depositor's clock, as `--max-age` does: one that is behind leaves the gap open by as much.
 
 **What failed.** Nothing.
+
+**Review.** Another tester reran the original case, which passed, and found that two honest gateways still answer within 5 s across a handover.
+With the clock 20 s behind, the liar still had the old address shown, in both of two handovers. With it 30 s ahead, a liar that named a false address withheld the answer for all of a patience of 20 s.
