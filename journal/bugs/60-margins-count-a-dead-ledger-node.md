@@ -24,3 +24,5 @@ A node that hangs shows up to 13 s later than one that refuses connections, sinc
 **What failed.** The first version took a block as read once the signer no longer wanted it. A node that gave no blocks then passed for as long as the others settled without it.
 
 **Limits.** A node that answers is seen to be stuck only if more than n − t members are two blocks ahead of it. Otherwise nothing tells it from a quiet ledger with liars. A node on another chain is [bug 80](80-a-ledger-node-on-another-network.md).
+
+**Review.** A second tester reran the original case on real processes, and watched the members through a burst of 300 blocks, a rotation, an amendment, a reorganisation, a hang of 4 s and a restart on a quiet ledger: none was called unable. With the ledger killed all five were, after 15 s, and they counted again within 4 s of its return. The changed tests only gain cases.

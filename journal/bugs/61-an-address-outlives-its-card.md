@@ -17,3 +17,5 @@ A node's log and `config check` name an entry that has lapsed. An entry can stil
 **Cost.** A configuration that uses a bare name for that name's second card must now add the volume. The check cannot see an entry that another operator has made ahead of its card.
 
 **What failed.** We thought of trying both addresses. A node would then leave the route that its operator chose whenever that is slow.
+
+**Review.** A second tester reran the original case, and took two replicas through a move, new cards, a second move under `NAME@VOLUME` and four amendments, with nodes that lost their disks. The log always ran. `motion check` still calls a moved replica at its card's address, so with two moved it fails an amendment that keeps their cards, though that works.

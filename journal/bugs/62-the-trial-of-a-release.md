@@ -15,3 +15,5 @@ The runbook now also has `custody-rules-N` replaced, for nodes that are started 
 **Tests.** `try_a_later_build` in `a_federation_under_load_changes_its_rules_and_a_late_operator_follows` runs the trial while the installed release only fails.
 
 **Cost.** Nothing.
+
+**Review.** A second tester reran the original case, which passes, and found a regression in 8715c64. A node that was started with the next release ahead of the vote goes back to that file, while `motion check` tries the one on the path. With the first file deleted, the check passed and those nodes exited at the upgrade. The changed test only gains a step.

@@ -14,3 +14,5 @@ It also skipped that once the founding replicas had been replaced, since it call
 **Tests.** `check_without_a_bookmark` and `find_with_either_release`, in `a_federation_under_load_changes_its_rules_and_a_late_operator_follows`. No test has a request that is accepted under one release and planned under the next, or checks a signer after the founding replicas have gone.
 
 **Cost.** Both commands need the earlier releases installed, as an audit does. A passphrase that is typed is asked for again at each handover of `config check`.
+
+**Review.** A second tester reran the original case, and looked for four requests with both releases, with and without a bookmark. Two were accepted before the upgrade and paid after it. All answers agreed, `config check` passed all three roles, and no scratch folder was left. The changed test is as strict as before: it sends the same first request, and one more.

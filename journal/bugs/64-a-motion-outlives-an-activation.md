@@ -14,3 +14,5 @@ A replica whose ceremony still runs admits a proposal with the later basis, sinc
 **Tests.** `approvals_that_were_signed_before_an_activation_and_kept_back_count_for_nothing_after_it`.
 
 **Cost.** A change of the rules. The encoding of a motion stays, which matters because depositors' proofs hold motions. A proposal that arrives just after an activation is skipped with no event.
+
+**Review.** A second tester reran the original case, and handed in approvals from before a ceremony, from during it, and split around its activation. Only those that should count did, and an audit and a signer with an empty disk followed that log. On real processes the stale ones met only the command's refusal; the rule behind it was read.

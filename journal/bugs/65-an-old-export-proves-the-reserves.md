@@ -13,3 +13,5 @@
 **Tests.** `an_export_that_ends_before_a_deposit_proves_no_reserves_after_it`. The older test of `--as-of` now waits until the members have reported the block whose height it gives.
 
 **Cost.** Without `--as-of`, a sound export fails as soon as the ledger has one more block. So does one that was made before the members had reported the block that `--as-of` names.
+
+**Review.** A second tester reran the original case, and audited an export across a change of rules. It passed at its own height, and failed one and three blocks later. The changed test is as strict as before: it keeps every assertion, the theft still follows the height that it gives, and its wait is for what the fix now demands.

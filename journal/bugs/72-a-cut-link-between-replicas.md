@@ -20,3 +20,5 @@ A link does not count as cut while one end says that it is up. So what a peer sa
 A cut shows after about three seconds, or five if packets are dropped silently. A link that comes up again every two seconds does not show.
 
 **What failed.** Nothing else was tried. Passing proposals on through a third replica would change the consensus engine, so the log still stops if too few are linked.
+
+**Review.** A second tester reran the original case, and cut four other sets of links, three of them silently. Each was named, and withdrawals went on without a replica that was allowed to go. But as of 567e323 `motion check` ignores cut links: it passed an amendment from seven replicas to four, with one dead and one link cut, and the log stopped.

@@ -20,3 +20,5 @@ We read the code for other small files that a node writes and trusts. The anchor
 Until then a flip in the number can make one replica say that it has pruned a volume, but deletes nothing. A volume that an operator gives up by hand stays on the disk until the operator deletes it.
 
 **What failed.** Nothing. A checksum after the JSON would have been simpler, but a node that hands back to an earlier release would then not start.
+
+**Review.** A second tester reran the original case, and flipped random bits in these files on one replica and on all four, before and after pruning and an upgrade. Each time all became ready, and a withdrawal was accepted. With a false `first-volume`, pruning kept the two volumes that no archive held.

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **What failed.** Nothing.
+
+**Review.** A second tester read the change and reran the original case: with a full disk and with a failing one, the replica names `blocks` and gives the reason once. Nothing else was tried.

@@ -17,3 +17,5 @@ The command's own clock only times the calls. Each call's duration counts in the
 **Cost.** A replica's health has the new field `clock_ms`. For each replica the check calls all of today's once more. An error of little more than a second can pass, the more so over slow links, and so can a clock that goes wrong after the check. A spare's `/readyz` still says nothing of its clock.
 
 **What failed.** Nothing else was tried. The log's time would be a poor standard, since a spare that lags looks like one whose clock is ahead.
+
+**Review.** A second tester reran the original case, and errors of 3 s either way, which all fail the check. But as of cd4a5b2 newcomers are not compared with one another: four, of which two were 0.9 s ahead and two 0.9 s behind, passed, and the log stopped. The existing tests are unchanged but for a helper's visibility.

@@ -13,3 +13,5 @@
 **Tests.** `a_passphrase_file_that_is_gone_or_out_of_date_opens_nothing_until_it_is_mended`. The upgrade test takes a signer's key file away, and then a replica's, and the check must fail each time. No test types a passphrase.
 
 **Cost.** One more opening of the key file after each change, if the next release is installed. The check speaks of its own moment, and does not see a configuration that has been spoilt since the node started.
+
+**Review.** A second tester reran the original case, which passes, and found that b0bdafc mistakes a pipe for a file. With the passphrase on `/dev/stdin` the check passed, and the signers exited at the upgrade. With a named pipe, nodes stopped answering `motion check` once the next release was installed. The changed test only gains steps.

@@ -14,3 +14,5 @@ And with `follower.recovery.sources` set and the log standing still, `motion new
 **Tests.** `the_end_of_a_volume_closes_its_other_amendments_and_no_other_motion` and `a_command_that_looks_for_a_snapshot_does_not_wait_for_ever_for_a_silent_log`.
 
 **Cost.** A change of the rules. With sources, a command takes 20 s longer than without them to say that the log stands still, or 40 s if no replica answers any more.
+
+**Review.** A second tester reran both original cases; the command now ends after 41 s. An amendment closed its half-approved rival, which could be made anew, and a half-approved release was still carried in the next volume.
