@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 83, 66 are fixed, 13 are partly fixed, 1 is open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 83, 65 are fixed, 14 are partly fixed, 1 is open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -84,7 +84,7 @@ The costs here are summaries, and most have not been measured.
 | 76 | [The check passed an upgrade at which the nodes could not open their keys](76-an-upgrade-without-the-passphrase.md) | fixed | A node opens its key file once more after each change of it, if the next release is installed. |
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 | 78 | [An upgrade beside one dead replica could stop the log](78-an-upgrade-beside-a-dead-replica.md) | fixed | A stop takes one or two more syncs of the disk. |
-| 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | fixed | Nothing. Rot in a table still ends the gateway once. |
+| 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | partly fixed | We depend on the format of one more of the store's files. |
 | 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Nothing. |
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
 | 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | Beside a liar, `account deposit` waits for the next sheet. |

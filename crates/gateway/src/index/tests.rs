@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc};
 use bitcoin::{ScriptBuf, Txid, hashes::Hash};
 use federation::{transaction::Payment, *};
 
-use super::{Error, FOLDER, Index, Place, Start, Table, count_blocks, records::Payout};
+use super::{Error, FOLDER, Index, Place, Start, Table, count_blocks, records::Payout, versions};
 use crate::api::WithdrawalStatus;
 
 const BLOCKS: u64 = 40;
@@ -241,14 +241,92 @@ fn an_index_that_has_tables_and_has_lost_its_journal_hides_nothing() {
     assert_holds_exactly(&index, BLOCKS);
 }
 
+fn flip(file: &Path, at: usize, bits: u8) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[at] ^= bits;
+    fs::write(file, bytes).unwrap();
+}
+
+/// The file that lists a keyspace's tables now.
+fn list_of_tables(keyspace: &Path) -> std::path::PathBuf {
+    let current = fs::read(keyspace.join("current")).unwrap();
+    keyspace.join(format!("v{}", u64::from_le_bytes(*current.first_chunk().unwrap())))
+}
+
+/// A flip in any of these bytes made every start fail or panic.
 #[test]
-fn rot_that_a_read_finds_in_a_table_is_mended_by_the_next_start() {
+fn rot_in_a_list_of_tables_rebuilds_the_index() {
+    for at in [0, 8, 9, 10, 55] {
+        let folder = flushed();
+        flip(&list_of_tables(&folder.path().join(FOLDER).join("keyspaces/1")), at, 1);
+        let mut index = Index::open(folder.path()).unwrap();
+        assert_eq!(index.position(), Position(0), "the damaged index was kept");
+        replay(&mut index);
+        assert_holds_exactly(&index, BLOCKS);
+    }
+}
+
+#[test]
+fn a_flip_in_any_byte_of_a_list_of_tables_is_noticed_and_a_sound_index_is_kept() {
+    let folder = flushed();
+    let store = folder.path().join(FOLDER);
+    for keyspace in fs::read_dir(store.join("keyspaces")).unwrap() {
+        let list = list_of_tables(&keyspace.unwrap().path());
+        for at in 0..fs::read(&list).unwrap().len() {
+            flip(&list, at, 1 << (at % 8));
+            assert!(!versions::match_their_checksums(&store).unwrap(), "byte {at} of {list:?}");
+            flip(&list, at, 1 << (at % 8));
+        }
+    }
+    for _ in 0..3 {
+        let index = Index::open(folder.path()).unwrap();
+        assert_holds_exactly(&index, BLOCKS);
+        index.keyspace.major_compact().unwrap();
+    }
+    Index::open(folder.path()).unwrap().discard().unwrap();
+    assert!(versions::match_their_checksums(&store).unwrap());
+}
+
+/// A data folder with rot in a part of a table that no start reads.
+fn with_rot_in_a_table() -> tempfile::TempDir {
     let folder = flushed();
     let table = files_under(&folder.path().join(FOLDER).join("keyspaces/1/tables")).remove(0);
-    let mut bytes = fs::read(&table).unwrap();
-    let at = bytes.len() / 3;
-    bytes[at] ^= 4;
-    fs::write(table, bytes).unwrap();
+    flip(&table, fs::read(&table).unwrap().len() / 3, 4);
+    folder
+}
+
+#[test]
+#[should_panic(expected = "a read has ended the gateway")]
+fn known_bug_79_rot_in_a_table_does_not_end_the_gateway() {
+    let folder = with_rot_in_a_table();
+    let read_all = || Index::open(folder.path()).unwrap().snapshot().scan(Vec::new(), None, false).count();
+    assert!(std::panic::catch_unwind(read_all).is_ok(), "a read has ended the gateway");
+}
+
+#[test]
+#[should_panic(expected = "the index that ended the gateway was kept")]
+fn known_bug_79_rot_that_a_compaction_finds_is_mended_by_the_next_start() {
+    let folder = with_rot_in_a_table();
+    let mut index = Index::open(folder.path()).unwrap();
+    let has_failed = (1..=12_000).any(|block| {
+        let position = index.position() + 1;
+        let failed = index.add(position, Timestamp(position.0), [0; 32], &[]).is_err();
+        // Four new tables start a compaction, which fails in the background, and so fails a later write.
+        if block <= 8 {
+            let _ = index.keyspace.rotate_memtable_and_wait();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        failed
+    });
+    assert!(has_failed, "no compaction met the rot");
+    drop(index);
+    let position = Index::open(folder.path()).map(|index| index.position());
+    assert_eq!(position.ok(), Some(Position(0)), "the index that ended the gateway was kept");
+}
+
+#[test]
+fn rot_that_a_read_finds_in_a_table_is_mended_by_the_next_start() {
+    let folder = with_rot_in_a_table();
     let read_all = || {
         let snapshot = Index::open(folder.path()).unwrap().snapshot();
         snapshot.scan(Vec::new(), None, false).count()
