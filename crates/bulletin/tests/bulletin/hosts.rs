@@ -10,7 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulletin::{Admission, AdmitAll, Admitted, Certified, Reader, Refusal, Replica, ReplicaKey};
+use bulletin::{
+    Admission, AdmitAll, Admitted, Certified, Preset, Reader, Refusal, Replica, ReplicaKey, Timing,
+};
 use tokio::{
     io::AsyncReadExt,
     net::{TcpListener, TcpSocket, TcpStream},
@@ -121,6 +123,38 @@ async fn a_replica_that_doubts_its_clock_is_not_ready() {
     load.flows(10).await;
     AHEAD_MS.store(0, Ordering::Relaxed);
     until("the replica to be ready again", || status.keeps_up()).await;
+}
+
+/// The syncs alone make each block older than two seconds before it is final, and a busy host only adds to that.
+/// The long timeouts spare the test the wait for them to grow.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the log grows, but its reader is never caught up")]
+async fn known_bug_84_a_reader_catches_up_with_a_log_that_grows_on_slow_disks() {
+    let mut net = Testnet::new(4).on_faulty_hosts();
+    let long = Timing { leader_timeout_ms: 6_000, view_timeout_ms: 8_000, ..Preset::OneSite.timing() };
+    net.setups.iter_mut().for_each(|setup| setup.config.timing = Some(long));
+    drop(start(&mut net).await);
+    let mut reader = Reader::new(net.cluster.clone(), None);
+    let progress = reader.progress();
+
+    net.slow_disks(300);
+    // By then no head from the time of fast disks counts any more.
+    let slow_from_ms = service::now_ms() + 4_000;
+    while eventually("a block", reader.next()).await.unwrap().timestamp_ms < slow_from_ms {}
+    let two_blocks = async {
+        for _ in 0..2 {
+            eventually("a slow block", reader.next()).await.unwrap();
+        }
+    };
+    let caught_up = async {
+        while !progress.is_caught_up() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = two_blocks => panic!("the log grows, but its reader is never caught up"),
+        () = caught_up => {}
+    }
 }
 
 /// Each replica keeps asking its mirrors for blocks, and here one of its peers has such a name too.

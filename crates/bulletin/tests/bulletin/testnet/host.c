@@ -46,13 +46,27 @@ static void hang_if_due(int file) {
     while (access(getenv("HANG_FILE"), F_OK) == 0) usleep(10000);
 }
 
+// Each sync takes as many more milliseconds as $SLOW_FILE has bytes.
+static void be_slow(void) {
+    struct stat file;
+    if (stat(getenv("SLOW_FILE"), &file) == 0) usleep(file.st_size * 1000);
+}
+
+int fsync(int file) {
+    be_slow();
+    __typeof__(&fsync) real = dlsym(RTLD_NEXT, "fsync");
+    return real(file);
+}
+
 int fdatasync(int file) {
+    be_slow();
     hang_if_due(file);
     __typeof__(&fdatasync) real = dlsym(RTLD_NEXT, "fdatasync");
     return real(file);
 }
 
 ssize_t pwritev2(int file, const struct iovec *parts, int count, off_t offset, int flags) {
+    if (flags & (RWF_SYNC | RWF_DSYNC)) be_slow();
     __typeof__(&pwritev2) real = dlsym(RTLD_NEXT, "pwritev2");
     ssize_t written = real(file, parts, count, offset, flags);
     if (written > 0 && flags & RWF_DSYNC) hang_if_due(file);

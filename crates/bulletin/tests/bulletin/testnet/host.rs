@@ -45,6 +45,15 @@ impl Testnet {
         fs::remove_file(self.hang_file(index)).unwrap();
     }
 
+    /// From now on, each sync of every replica takes this much longer.
+    pub fn slow_disks(&self, by_ms: usize) {
+        service::write_atomically(self.slow_file(), vec![0; by_ms]).unwrap();
+    }
+
+    pub(super) fn slow_file(&self) -> PathBuf {
+        self.path("slow")
+    }
+
     pub(super) fn hang_file(&self, index: usize) -> PathBuf {
         self.path(&format!("hang-{index}"))
     }
