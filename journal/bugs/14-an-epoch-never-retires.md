@@ -34,3 +34,5 @@ No test was eased, but the clause `form` of `lab/outside` does not know of backi
 
 **Still open.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
 With flat fees, which only regtest allows, a write-off waits for an overdrawn reserve, as in histories 1007476 and, with seasoning, 40448: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.
+It can also wait for a reserve that holds all of `sweep_cost`, as in histories 51043, with seasoning, and 51311, with amended prices. Their last coin cannot pay for a sweep's three outputs, so it must be written off, which costs its whole value, while `sweep_cost` counts one output.
+So `reserve_short` asks for nothing, though a small payment to the reserve ends the wait: `known_bug_14_with_flat_fees_a_reserve_that_holds_sweep_cost_holds_up_no_retirement`. Left to try: count an old key's write-offs in `sweep_cost`. With prices on, none of 192 vaults of one coin stalled in this way.
