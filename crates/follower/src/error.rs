@@ -52,6 +52,11 @@ pub enum Error {
          another replica. A key that is only minutes old may have signed none yet"
     )]
     NoBookmark(String),
+    #[error(
+        "the newest signed snapshot at {url} is of volume {volume}, which has ended, so no bookmark was saved. Try again \
+         once the signers have signed a later one, which is normally seconds after an amendment, or try another replica"
+    )]
+    OldBookmark { url: String, volume: u64 },
     #[error("the archive is not known to be complete, although {saved} more volumes were saved:\n  {}", problems.join("\n  "))]
     Incomplete { saved: usize, problems: Vec<String> },
     #[error(transparent)]

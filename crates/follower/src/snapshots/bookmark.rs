@@ -12,7 +12,10 @@ use std::{
 };
 
 use bulletin::Reader;
-use federation::{Checkpoint, Key, Position, RULES, State, endorsement::Endorsement, state::BadSnapshot};
+use federation::{
+    Checkpoint, Key, Position, RULES, State, Timestamp, endorsement::Endorsement, state::BadSnapshot,
+    succession::Succession,
+};
 
 use super::{Snapshot, Store, blocking, source::Source, store};
 use crate::{Error, Federation, genesis::patiently};
@@ -91,30 +94,52 @@ impl Federation {
 
     /// Adds a bookmark: the newest snapshot at `url` that a threshold of `group_key`'s holders has signed. The caller
     /// must know that this key is the active one, since those who held a retired key have nothing to lose by a lie.
+    ///
+    /// It fails if that snapshot's volume has ended, since the bookmark would lead nowhere once the volume is pruned.
     pub async fn add_bookmark(&self, url: &str, group_key: Key) -> Result<Checkpoint, Error> {
         let (federation, source) = (self.clone(), Source::new(url));
         let opening = Arc::new(blocking(move || federation.opening_state()).await?);
         for checkpoint in source.offers().await {
             let Some((snapshot, bytes)) = source.snapshot(checkpoint, &opening).await else { continue };
-            if self.is_endorsed(checkpoint, &snapshot.state, group_key).await.unwrap_or(false) {
-                let folder = self.beside_genesis(FOLDER);
-                let path = Store::at(folder.clone()).path(checkpoint);
-                let saved = fs::create_dir_all(folder).and_then(|()| service::write_atomically(&path, bytes));
-                return saved.map(|()| checkpoint).map_err(|error| Error::file(path, error));
+            let Ok(Some(head)) = self.head_if_endorsed(checkpoint, &snapshot.state, group_key).await else {
+                continue;
+            };
+            if self.volume_ends_by(head, &snapshot).await? {
+                return Err(Error::OldBookmark { url: url.into(), volume: snapshot.state.volume().number });
             }
+            let folder = self.beside_genesis(FOLDER);
+            let path = Store::at(folder.clone()).path(checkpoint);
+            let saved = fs::create_dir_all(folder).and_then(|()| service::write_atomically(&path, bytes));
+            return saved.map(|()| checkpoint).map_err(|error| Error::file(path, error));
         }
         Err(Error::NoBookmark(url.into()))
     }
 
-    /// Whether the log so far holds the signatures of a threshold of `group_key`'s holders on `checkpoint`.
-    async fn is_endorsed(
+    /// Whether an amendment up to `head` ends the volume of this snapshot, which must be trusted.
+    async fn volume_ends_by(&self, head: Position, snapshot: &Snapshot) -> Result<bool, Error> {
+        let Snapshot { state, hash } = snapshot;
+        let mut succession = Succession::after(state);
+        let mut reader = crate::reader::Reader::after(self, state, *hash);
+        for _ in state.position().0..head.0 {
+            let block = patiently(reader.next()).await??;
+            succession.apply(&block.hash, Timestamp(block.timestamp_ms), &block.entries);
+            if succession.volume().number > state.volume().number {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// How far the snapshot's volume has got, if it holds the signatures of a threshold of `group_key`'s holders on
+    /// `checkpoint`.
+    async fn head_if_endorsed(
         &self,
         checkpoint: Checkpoint,
         claimed: &State,
         group_key: Key,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<Position>, Error> {
         let Some(mut endorsement) = Endorsement::new(checkpoint, claimed, group_key) else {
-            return Ok(false);
+            return Ok(None);
         };
         // The claimed replicas are no more trusted than the source: only the holders' signatures count.
         let (cluster, from) =
@@ -126,9 +151,9 @@ impl Federation {
         for _ in from..head {
             endorsement.count(&patiently(reader.next()).await??.entries);
             if endorsement.is_complete() {
-                return Ok(true);
+                return Ok(Some(claimed.volume().base + head));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }

@@ -10,7 +10,10 @@ use follower::{
 };
 use tokio::{task::AbortHandle, time::timeout};
 
-use crate::site::{Site, eventually, patiently, until};
+use crate::{
+    site::{Site, eventually, patiently, until},
+    wiped::source,
+};
 
 /// Ends the volume, and waits until the replica has a snapshot from the next.
 async fn end_volume(site: &Site) -> Arc<State> {
@@ -157,6 +160,28 @@ async fn an_audit_goes_on_from_its_last_run_across_volumes_and_pruning() {
     assert!(live.ok && live.continued_from == end && live.position >= exported);
     fs::write(&progress, &saved[1..]).unwrap();
     assert!(matches!(audit::live(&site.afresh(), Some(&progress)).await, Err(Error::File { .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_of_a_volume_that_has_ended_makes_no_bookmark() {
+    let site = Site::new();
+    site.start_replica();
+    let key = site.make_key(&site.founder).await.active().unwrap().group_key;
+    site.start_member("founder", &site.founder).await;
+    let source_of_the_next_snapshot = async || {
+        let signed = site.next_checkpoint().await;
+        let mut file = fs::read(site.snapshot_path("founder", signed)).unwrap();
+        file.truncate(signed.bytes as usize);
+        source(vec![(signed, file)], vec![]).await
+    };
+    let stale = source_of_the_next_snapshot().await;
+    site.amend(|_| ()).await;
+    let refused = site.afresh().add_bookmark(&stale, key).await;
+    assert!(refused.is_err_and(|error| error.to_string().contains("volume 0, which has ended")));
+    assert_eq!(site.federation.bookmarks().unwrap(), []);
+
+    let fresh = source_of_the_next_snapshot().await;
+    site.afresh().add_bookmark(&fresh, key).await.unwrap();
 }
 
 /// Volume 0 has ended, and there is a bookmark after it, so that no command has to read it to find the log's end.
