@@ -91,6 +91,7 @@ The costs here are summaries, and most have not been measured.
 | 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. |
 | 84 | [On very slow disks the log grows, but no node can use it](84-a-slow-log-is-never-live.md) | open |  |
 | 85 | [`log bookmark` saved a snapshot of a volume that had ended](85-a-bookmark-in-an-ended-volume.md) | fixed | No bookmark can be made from an amendment until a later snapshot is signed. |
+| 86 | [`may-leave` could not be asked about a replica that was replaced under the same name](86-a-replica-replaced-under-its-name.md) | fixed | An item of `former` can be `name@address`. |
 
 ## What the fixes cost together
 

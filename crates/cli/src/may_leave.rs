@@ -14,7 +14,8 @@ Examples:
   custody may-leave --signer-only dave && systemctl disable --now custody@signer
   custody may-leave --briefly alice && systemctl restart custody@signer")]
 pub struct Args {
-    /// A member's name or identity key, or a replica's name.
+    /// A member's name or identity key, or a replica's name. For a replica whose name has passed to another, give
+    /// NAME@ADDRESS, with its client address.
     member: String,
     // This lets a node that is still needed stop while the others have a margin. The gain was not measured. It is off
     // because its yes does not hold for leaving. Give it before a restart or an upgrade (docs/runbook.md;

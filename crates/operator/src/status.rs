@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use federation::Epoch;
 use gateway::Client;
 use gateway::api::{self, Alarm, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff};
@@ -163,29 +163,40 @@ pub struct Leave {
 
 impl Leave {
     /// Asks about the member with this name or identity, with its replica unless `signer_only`, or else about the replica
-    /// with this name. Neither a mistyped name nor old news gets a yes.
+    /// with this name or `name@address`. Neither a mistyped name nor old news gets a yes.
     pub async fn ask(gateway: &Client, name: &str, briefly: bool, signer_only: bool) -> Result<Self> {
         ensure!(gateway.status().await?.caught_up, "the gateway is not caught up, so it cannot tell");
         let (switch_off, reason) = match gateway.member(name).await? {
             Some(member) if signer_only => (member.signer_switch_off, member.signer_switch_off_reason),
             Some(member) => (member.switch_off, member.switch_off_reason),
-            None => {
-                let Replicas { items, former, leaving, .. } = gateway.replicas().await?;
-                match items.into_iter().find(|it| it.name == name) {
-                    Some(replica) => (replica.switch_off, replica.switch_off_reason),
-                    None if former.iter().any(|it| it == name) => {
-                        (SwitchOff::ForGood, "An amendment has removed this replica.".into())
-                    }
-                    None => match leaving.into_iter().find(|it| it.name == name) {
-                        Some(replica) => (SwitchOff::Briefly, replica.reason),
-                        None => bail!("there has never been a member or a replica {name}"),
-                    },
-                }
-            }
+            None => replica_switch_off(gateway.replicas().await?, name)?,
         };
         let may_leave = switch_off == SwitchOff::ForGood || (briefly && switch_off == SwitchOff::Briefly);
         Ok(Self { may_leave, switch_off, reason })
     }
+}
+
+/// A bare name means the last replica that had it. With `@` and a client address, it can mean one that was replaced.
+fn replica_switch_off(replicas: Replicas, asked: &str) -> Result<(SwitchOff, String)> {
+    let Replicas { items, former, leaving, .. } = replicas;
+    let name = asked.split_once('@').map_or(asked, |(name, _)| name);
+    let is_meant = |other: &str, address: &str| asked == other || asked == format!("{other}@{address}");
+    if let Some(replica) = items.into_iter().find(|it| is_meant(&it.name, &it.address)) {
+        let leavers = leaving.iter().map(|it| format!("{}@{}", it.name, it.address));
+        let replaced = former.into_iter().chain(leavers).filter(|it| it.starts_with(&format!("{name}@")));
+        let hints: String =
+            replaced.map(|it| format!(" For the earlier replica of this name, ask about {it}.")).collect();
+        return Ok((replica.switch_off, replica.switch_off_reason + &hints));
+    }
+    if let Some(replica) = leaving.into_iter().find(|it| is_meant(&it.name, &it.address)) {
+        return Ok((SwitchOff::Briefly, replica.reason));
+    }
+    // If the last of a name may go, so may all before it.
+    ensure!(
+        former.iter().any(|it| it == asked || it == name),
+        "there has never been a member or a replica {asked}"
+    );
+    Ok((SwitchOff::ForGood, "An amendment has removed this replica.".into()))
 }
 
 impl fmt::Display for Leave {

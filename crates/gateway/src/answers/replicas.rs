@@ -3,9 +3,9 @@
 //! A proposal reaches only those that have a link to its leader. So the log is sure to grow while n - f voting replicas all have
 //! links to one another, since one of any n - f is a leader. Margins count the largest such group.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::net::IpAddr;
 
-use federation::{Card, State};
+use federation::{Card, State, genesis};
 use follower::replica::Census;
 
 use crate::{
@@ -38,18 +38,29 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
 /// The replicas that amendments have removed: those that may go, and those that may hold the last copies of a volume.
 fn removed(state: &State, census: &Census) -> (Vec<String>, Vec<Leaving>) {
     let current = state.volume();
-    let mut last_listed = BTreeMap::new();
+    let mut last_listed: Vec<(&genesis::Replica, u64)> = Vec::new();
     for volume in state.volumes() {
-        last_listed.extend(volume.replicas.iter().map(|card| (&card.name, (card, volume.number))));
+        for card in &volume.replicas {
+            last_listed.retain(|(earlier, _)| !is_same_process(earlier, card));
+            last_listed.push((card, volume.number));
+        }
     }
+    last_listed.sort_by_key(|(card, _)| &card.name);
     // Until the new volume has a block, its replicas may still need the last one's.
     let is_needed = |volume: u64| {
         !census.is_kept(volume) || volume + 1 == current.number && current.base == state.position()
     };
     let (mut former, mut leaving) = (Vec::new(), Vec::new());
-    for (card, last) in last_listed.into_values().filter(|(_, last)| *last < current.number) {
+    for &(card, last) in last_listed.iter().filter(|(_, last)| *last < current.number) {
         let Some(volume) = (0..=last).rfind(|volume| is_needed(*volume)) else {
-            former.push(card.name.clone());
+            // The bare name stands for the last card that had it, which may be in use.
+            let is_replaced =
+                last_listed.iter().any(|(other, until)| other.name == card.name && *until > last);
+            former.push(if is_replaced {
+                format!("{}@{}", card.name, card.client_address)
+            } else {
+                card.name.clone()
+            });
             continue;
         };
         let reason = format!(
@@ -59,6 +70,12 @@ fn removed(state: &State, census: &Census) -> (Vec<String>, Vec<Leaving>) {
         leaving.push(Leaving { name: card.name.clone(), address: card.client_address.clone(), reason });
     }
     (former, leaving)
+}
+
+/// Whether a later card takes over the process of an earlier one. A second process has ports of its own.
+fn is_same_process(one: &genesis::Replica, other: &genesis::Replica) -> bool {
+    one.name == other.name
+        && (one.client_address == other.client_address || one.peer_address == other.peer_address)
 }
 
 /// The pairs among these replicas that have no link.

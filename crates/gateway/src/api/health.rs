@@ -208,7 +208,8 @@ pub struct Replicas {
     pub position: Position,
     /// Every replica of the current volume, leaders first.
     pub items: Vec<Replica>,
-    /// The names of those that amendments have removed, and that may be switched off for good.
+    /// The names of those that amendments have removed, and that may be switched off for good. One whose name has
+    /// passed to another replica is listed as `name@address`, with its client address.
     pub former: Vec<String>,
     /// Those that have been removed, and may go only briefly, since they may hold the last copies of a finished volume.
     pub leaving: Vec<Leaving>,

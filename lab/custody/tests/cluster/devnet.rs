@@ -231,6 +231,59 @@ async fn a_removed_replica_may_not_leave_with_the_last_copy_of_a_volume() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_replaced_under_its_name_is_asked_about_by_its_address() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options { spare_replicas: 1, ..Options::quick() }).await?;
+    let file = devnet.dir().join("replicas.json");
+    let cards: Vec<federation::genesis::Replica> = serde_json::from_slice(&fs::read(file)?)?;
+    let [old, new] = [&cards[3], &cards[4]].map(|card| &card.client_address);
+    let custody = |words: &str| devnet.custody(&words.split(' ').collect::<Vec<_>>());
+    let (peer, key) = (&cards[4].peer_address, "--key b5/node.key --passphrase-file b5/passphrase");
+    run(
+        &mut custody(&format!("card replica --name b4 --peer {peer} --client {new} {key} --out new.replica")),
+        0,
+    );
+    let propose = async || {
+        let words = "motion new amend --remove-replica b4 --add-replica new.replica --out m --json --genesis genesis.toml";
+        Ok(serde_json::from_slice::<Value>(&custody(words).output()?.stdout)
+            .ok()
+            .filter(|it| it["id"].is_string()))
+    };
+    let motion = harness::eventually("the newcomer to sign the motion", propose).await?;
+    for voter in ["s1", "s2", "s3"] {
+        let key = format!("--key custodians/{voter}.key --passphrase-file custodians/passphrase");
+        let id = motion["id"].as_str().unwrap();
+        run(
+            &mut custody(&format!(
+                "motion approve m --id {id} {key} --out {voter}.vote --genesis genesis.toml"
+            )),
+            0,
+        );
+    }
+    run(&mut custody("motion submit s1.vote s2.vote s3.vote --genesis genesis.toml"), 0);
+
+    // A gateway that is not caught up gives no answer.
+    let await_answer = async |name: &str, part: &str| {
+        let words = format!("may-leave {name} --gateway {}", devnet.manifest().gateways[0]);
+        let answer = async || {
+            let output = custody(&words).output()?;
+            Ok(String::from_utf8(output.stdout)?.contains(part).then_some(output.status.success()))
+        };
+        harness::eventually("an answer of may-leave", answer).await
+    };
+    assert!(await_answer(&format!("b4@{old}"), "Yes, for good").await?);
+    for name in ["b4".into(), format!("b4@{new}")] {
+        assert!(!await_answer(&name, &format!("ask about b4@{old}")).await?);
+    }
+    assert!(
+        !custody(&format!("may-leave b4@typo:1 --gateway {}", devnet.manifest().gateways[0]))
+            .output()?
+            .status
+            .success()
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn amend_replaces_every_replica_and_a_later_command_still_finds_the_log() -> Result<()> {
     let devnet = Devnet::temporary(CUSTODY, &Options { spare_replicas: 4, ..Options::quick() }).await?;
     let amend =

@@ -1,0 +1,17 @@
+# 86. `may-leave` could not be asked about a replica that was replaced under the same name
+
+**Status:** fixed
+
+**Found by:** an independent tester of the operator's tools, by reading. Another reproduced it.
+
+**How it showed.** A replica got a new key and address by a new card under the same name, as the documents advise. `may-leave b4` then answered about the new process, and `former` and `leaving` were empty. The operator could not learn whether the old process held a needed copy. No wrong yes was seen.
+
+**Cause.** The gateway kept only the last card of each name.
+
+**Fix.** A card now hides an earlier one of its name only if they share an address, since they are then one process. The old replica is in `leaving` while it is needed, and then in `former` as `name@address`, so that no client takes it for the new one. `may-leave` takes that form. The bare name still means the new replica, and its answer says how to ask about the old one.
+
+**Tests.** `a_replica_that_was_replaced_under_its_name_is_asked_about_by_its_address` fails without the fix. In the tester's case, `may-leave b4` rightly still says no, and the question that it suggests gets "Yes, for good".
+
+**Cost.** An item of `former` can now be `name@address`, and a name in `leaving` can also be in use.
+
+**What failed.** Nothing.
