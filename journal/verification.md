@@ -419,3 +419,15 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `0a77f3c` | About 210 random damages, one at a time, to a stopped gateway's index and a stopped replica's files (seeds 140 and 144); then chosen bits | The random ones gave no panic and no wrong answer that we saw. In seed 140 the comparison wrongly included each item's position, which spoilt 15 trials. Chosen bits **broke** R3 in 2 of 2 runs: one in the number of a batch in the index's journal goes unnoticed, and the gateway shows a released deposit as held, or a settled withdrawal as broadcast. Another such bit made it panic. One in a replica's `volumes.json` **broke** R1 in 2 of 2 runs: it hangs, or says that keys have leaked. The controls passed |
 | `0a77f3c` | Four flipped bits in the blocks and indexes of running replicas | With one such replica, 326 audits and 25 rebuilds of another replica passed. With three, 42 rebuilds passed. With all four, 3 of 94 audits **failed** while the log grew, and in 3 of 6 other runs a wiped node was not ready within 60 s. We did not find why. No replica said that its blocks were damaged |
 | `0a77f3c` | The original cases of bugs 1 to 42 on real processes, but for those of bugs 25 and 30 | 53 passed as they are, and bug 3's **failed**, as expected. Five were stale. One of bug 28 looks for words that its alarm no longer has. Two of bug 9 and one of bug 13 were **void**, and passed once mended. That of three small rises was **void** twice, the second time for a cause that we do not know, and then passed seven times with three outputs. Bug 6's now stops in the command, before the log, and in bug 21's the request stays undecided, so those two show less than they did. Bug 25's needs a build that lies |
+| `357fb712` | The check of promises on the release build, by a reader who had written none of the code: `storm`, seed 155, with `--tamper`. This and the next nine ran two at a time on six vCPUs of a busy host, with their data in memory. The recorder was at most 1.1 s late | It passed the judge as it was, and all 63 checks noticed their falsifications. Judged again at `e106ffbe`, where `overloaded` needs a cause, it **broke** M14 (105 answers). That is new: from its start until it has caught up, a gateway says `overloaded` if the past state that it has replayed to was backlogged. Every breach in the next nine rows is of that kind |
+| `357fb712` | The same, `market`, seed 156, with `--small --thin-reserve` | It passed the judge as it was. Judged again by the changed checks, it **broke** M14 (41 answers). The reserve's least was 0.50 BTC |
+| `357fb712` | The same, with the stricter judge from here on: `amnesia`, seed 157, with `--leave` | **Broke** M14 (62 answers). The log stood still for at most 20 s. M9 had no evidence |
+| `357fb712` | The same, `storm`, seed 158, with `--leave --small` | Nothing was broken. M9 had no evidence |
+| `357fb712` | The same, `market`, seed 159, with `--leave` | Nothing was broken. M9 had no evidence |
+| `357fb712` | The same, `amnesia`, seed 160 | **Broke** M14 (35 answers). The log stood still for at most 20 s |
+| `357fb712` | The same, `amnesia`, seed 161, with `--small --thin-reserve` | **Broke** M14 (4 answers). The reserve's least was 0.44 BTC |
+| `357fb712` | The same, `market`, seed 162 | Nothing was broken. The reserve's least was 2.74 BTC, of 3.5 |
+| `357fb712` | The same, `storm`, seed 163, with `--thin-reserve` | **Broke** M14 (25 answers). The reserve's least was 0.47 BTC |
+| `357fb712` | The same, `storm`, seed 164 | Nothing was broken |
+| `357fb712` | That false `overloaded` on a small federation: a gateway is killed during a backlog, and starts again after it, cut off from the replicas | **Failed** in 2 of 2 runs: 21 s after the backlog it said `overloaded`, while the other gateway accepted. The control, killed after the backlog, said `catching_up` |
+| `e106ffbe` | Three holes in the judge are closed: a final export that fails, a history that is cut short (A12), and `overloaded` with no cause (M14). Their 12 falsifications were tried on the record of seed 151, and all falsifications on that of seed 155. The changed checks also judged the records of seeds 149, 151 and 152 again | The old judge noticed none of the 12, and the new one noticed all. Seeds 149 and 151 also **broke** M14 by `overloaded` from a past state. No second reader has checked these changes yet |
