@@ -28,13 +28,13 @@ So may a child, after a rewind or a higher `max_fee_rate` that the reserve does 
 And a deposit in each block of the grace window got a sweep each, which stalled a handover that began with `sweep_cost`. Such small sweeps now wait for cover, or for the window's end. No cost overdrew the reserve in the new random histories, some with amendments and rewinds.
 History 40590 later did: after an amendment, a child took the fee of the open batch. It must now leave that (`a_child_leaves_the_money_of_the_open_batch`).
 On real processes, 6,000 small deposits at up to 150 sat/vB, and a trickle into a handover with less than `sweep_cost`, overdrew nothing. The two tests that merges made us stage anew assert as much as before.
-On real processes the least gift that is kept is 29,915 sat, and not 29,918, since a sweep's share is of 366 vB. So the tests and `lab/outside`, whose changes the fix forces, are 3 sat less strict than they could be. The rule on the open batch was only read.
+Real processes showed that the documents, tests and checkers had the least gift 3 sat too high, since a sweep's share is of 366 vB. They are now exact. The rule on the open batch was only read.
 
 **The changed tests.** Another reader tightened five: the histories top up for a withdrawal only if a vote took its own cover; two tests of small vaults have their thin reserve, or a bound on the price, again;
 bug 11's has the least gift that is kept; and the checker of prices excuses only a rewind that undid a deposit. With the old reserve of 0.5 BTC, [`market` kept every promise](../verification.md#reviews-and-runs) on seeds 109, 210 and 211.
 A thin reserve is dear: from coins of 40,000 sat, 7,400,000 sat cost 2,436,625. It also broke M4, which is [bug 57](57-a-prepaid-price-outruns-its-quote.md).
 
-**Gifts.** 3,000 gifts of 29,000 sat stalled a handover that began with just `sweep_cost`: each brought its input, and not its share of the rest of a sweep. The least gift that is kept now brings both, and is 29,918 sat.
+**Gifts.** 3,000 gifts of 29,000 sat stalled a handover that began with just `sweep_cost`: each brought its input, and not its share of the rest of a sweep. The least gift that is kept now brings both, and is 29,915 sat.
 `the_least_gifts_stall_no_handover_that_began_with_sweep_cost` was the expected failure. It and `the_least_coins_stall_no_handover_if_fees_rise_while_they_are_swept` also play the new least gift.
 
 **Still open.** No money is lost, but with `fee_cover_percent` below 104 (the default is 125), thousands of uninsured deposits can stall such a handover until a top-up: `known_bug_10_deposits_at_cost_stall_no_handover_that_began_with_sweep_cost`.

@@ -15,7 +15,7 @@ Coins that settle while the opening balances are not yet covered are kept, since
 **Tests.** `rises_do_not_make_a_gift_of_dust_cost_more_than_it_brought` replaces the expected failure, which waited for the dust to be swept. It has that gift and those rises, a third rise, and gifts of 3,000, 28,999 and 29,000 sat,
 and the reserve must end no poorer than without the gift. `small_rises_do_not_make_a_sweep_of_any_coins_pay_the_maximum` now sweeps the least gift that is kept.
 
-**Cost.** A payment of less than 29,918 sat to the reserve is lost. `custody account deposit --reserve` already asked for at least `min_deposit`, which is more. A gift just above the bound can still cost more than it brought, by the earlier children of its sweep,
+**Cost.** A payment of less than 29,915 sat to the reserve is lost. `custody account deposit --reserve` already asked for at least `min_deposit`, which is more. A gift just above the bound can still cost more than it brought, by the earlier children of its sweep,
 though never more than three times.
 
 **What failed.** A trial let an epoch retire without any sweep that was worth less than its last child, which abandoned credited deposits too. We did not try spending dust whenever the reserve can insure it:

@@ -128,7 +128,7 @@ def check_books(facts):
     # With prices on, a gift that is not worth its input and its share of a sweep at the highest rate is left as it settles.
     gifts = {(event["position"], event["deposit"]["outpoint"]) for event in facts.happened("reserve_funded")}
     highest, full_sweep = facts.params.max_fee_rate, min(200, min(95_000, facts.params.block_vbytes // 2) // 2 // 58)
-    least_gift = min(58 * highest - (-367 * highest // full_sweep), facts.params.min_deposit) * (facts.params.fee_cover_percent >= 100)
+    least_gift = min(58 * highest - (-366 * highest // full_sweep), facts.params.min_deposit) * (facts.params.fee_cover_percent >= 100)
     left = (
         event
         for event in facts.happened("coin_left")

@@ -222,10 +222,10 @@ fn a_deposit_in_each_block_of_the_grace_window_stalls_no_handover_that_began_wit
     }
 }
 
-/// A gift of 29,000 sat brings what its input can cost, and one of 29,918 also its share of the rest of a sweep.
+/// A gift of 29,000 sat brings what its input can cost, and one of 29,915 also its share of the rest of a sweep.
 #[test]
 fn the_least_gifts_stall_no_handover_that_began_with_sweep_cost() {
-    for (gifts, amount) in [(200, 29_000), (3_000, 29_000), (3_000, 29_918), (12_000, 29_918)] {
+    for (gifts, amount) in [(200, 29_000), (3_000, 29_000), (3_000, 29_915), (12_000, 29_915)] {
         let mut world = vault(vault(0).state.sweep_cost().to_sat());
         world.rotate(4..8);
         world.pay(&world.address(0), &vec![amount; gifts], Some(Memo::Reserve));
@@ -261,7 +261,7 @@ fn is_handed_over_after_a_flood(
 #[test]
 fn the_least_coins_stall_no_handover_if_fees_rise_while_they_are_swept() {
     for rates in [&[1, 500][..], &[1, 5, 13, 29, 500]] {
-        assert!(is_handed_over_after_a_flood(125, &[29_918; 6_000], true, rates), "gifts, {rates:?}");
+        assert!(is_handed_over_after_a_flood(125, &[29_915; 6_000], true, rates), "gifts, {rates:?}");
         assert!(is_handed_over_after_a_flood(125, &[36_580; 6_000], false, rates), "deposits, {rates:?}");
     }
 }

@@ -9,9 +9,9 @@ use crate::History;
 
 const INPUT_VBYTES: u64 = 58;
 /// What a sweep and its last child have besides the swept inputs.
-const SWEEP_VBYTES: u64 = 367;
+const SWEEP_VBYTES: u64 = 366;
 /// A last child with its padding.
-const CHILD_VBYTES: u64 = 1_227;
+const CHILD_VBYTES: u64 = 1_226;
 /// The longest payment, and the rest of a payout with its last child and two new coins.
 const PAYMENT_VBYTES: u64 = 43;
 const PAYOUT_VBYTES: u64 = 100 + CHILD_VBYTES + 2 * INPUT_VBYTES;
