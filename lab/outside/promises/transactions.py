@@ -6,7 +6,7 @@ from itertools import accumulate, groupby, pairwise
 from facts import NEVER
 
 CLAUSES = {
-    "form": "a transaction spends one key's coins, and has its payments and then change to the active key",
+    "form": "a transaction spends one key's coins, and has its payments and then change to the active key, or is a backing",
     "fee": "it is of standard size, and pays a rate within the genesis bounds; a child only more",
     "ripe": "its coins had settled when it was planned, but for a child's first, which are its parent's last free outputs",
     "apart": "held coins that are kept apart are spent only with each other, and only to the federation",
@@ -42,7 +42,7 @@ def check_transaction(facts, transaction, position):
     is_plain = (transaction.version, transaction.lock_time) == (parent.version if is_child else version, bytes(4))
     is_plain = is_plain and set(transaction.sequences) == {255} and len({facts.coins[coin][1] for coin in inputs}) == 1
     has_change = payments < len(owners) and all(owner in active for owner in owners[payments:])
-    yield "form", is_plain and has_change, txid
+    yield "form", is_plain and (has_change or not early and is_backing(facts, transaction, position)), txid
 
     # A parent's outputs go to its children from the last one backwards.
     is_next = is_child and set(early) == last_free_outputs(facts, parent, position, len(early))
@@ -56,6 +56,15 @@ def check_transaction(facts, transaction, position):
     apart = [coin in facts.held and position < facts.releases.get(coin, [NEVER])[0] for coin in inputs]
     if any(apart):
         yield "apart", all(apart) and not payments, txid
+
+
+def is_backing(facts, transaction, position):
+    """Whether the active key sends one coin to an older key, at exactly the highest rate."""
+    active, highest = facts.epoch_at(position), facts.params_at(position).max_fee_rate
+    signer = facts.epoch_of.get(facts.coins[transaction.inputs[0]][1])
+    owner, *others = (facts.epoch_of.get(script) for _, script in transaction.outputs)
+    is_to_older = signer == active and not others and owner is not None and owner["epoch"] < active["epoch"]
+    return is_to_older and facts.fee(transaction) // transaction.vbytes == highest
 
 
 def last_free_outputs(facts, parent, position, count):
