@@ -2,8 +2,9 @@
 //! allows one only from an output that no other transaction has. A payout needs that of each undone ancestor too.
 //!
 //! So the first change output of every transaction, which holds its last bid, is a **handle** until its block has seasoned.
-//! A handle is a free coin that is spent last. Sweeps, splits and merges wait for it. A withdrawal, a child or a join takes it
-//! only if the **plain** coins will not do, since a need of today comes before a reorganisation that may never happen.
+//! A handle is a free coin that is spent last. Sweeps, splits and merges wait for it, unless a request waits for coins.
+//! A withdrawal, a child or a join takes it only if the **plain** coins will not do, since a need of today comes
+//! before a reorganisation that may never happen.
 
 use crate::{Epoch, Planned, State, coin::Coin, vault::Pool};
 
@@ -26,6 +27,12 @@ impl State {
     /// Chooses among a key's plain coins, or failing that among all that are free.
     pub(super) fn plain_first<T>(&self, epoch: Epoch, choose: impl Fn(&Pool) -> Option<T>) -> Option<T> {
         self.vault.plain_pool(epoch).and_then(&choose).or_else(|| choose(self.vault.pool(epoch)?))
+    }
+
+    /// Whether an old key has handles that its sweeps leave alone. A payout has one signer, so a request that no key can
+    /// pay may need them under the active key. Whoever can ask for that much could as well withdraw them.
+    pub(super) fn keeps_handles(&self, epoch: Epoch) -> bool {
+        self.vault.has_handles(epoch) && !self.lacks_liquidity()
     }
 
     pub(crate) fn release_seasoned_handles(&mut self) {
