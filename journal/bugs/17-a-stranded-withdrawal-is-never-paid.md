@@ -10,7 +10,7 @@ missing, and none of the 0.25 BTC was paid. A payout that is undone after its ch
 **Cause.** A payout is never replaced, and its withdrawals are never queued again. A child can spend only change that no other transaction has.
 
 **Fix.** The undone payout needs a child, and so does each undone ancestor, since the ledger takes no package of three. So the first change output of every transaction is a *handle* for `seasoning_blocks`, which by default covers every rewind (`planner/handles.rs`).
-Sweeps, splits and merges wait for it. A withdrawal takes it only if other coins will not do.
+Sweeps, splits and merges wait for it, unless a request has lately found no coins. A withdrawal takes it only if other coins will not do.
 
 The stranded payout is given up, since no rule can both pay it and rule out paying twice:
 
@@ -26,13 +26,19 @@ Custodians who accept the risk can pay the recipient from their own money. Shoul
 **Tests.** `a_payout_that_a_rewind_within_seasoning_undoes_is_mined_though_fees_stay_up` and `random_histories_are_paid_again_after_a_rewind_within_seasoning` fail without handles, the second on all 48 seeds. `a_withdrawal_that_needs_the_handles_does_not_wait_for_them_to_season` is the control.
 
 **Cost.** An old key with recent change retires up to `seasoning_blocks` later, as it already did after a deposit in its grace window, and its handles stay under it meanwhile. In a scaled-down `bench vault` at ten minutes a block, the handover took 139 blocks, and one coin in a hundred was still unswept after 70.
+By value it can be far more, since a handle holds up to half of the coin that a payout spent: 20 small withdrawals from 20 coins kept half the vault under the replaced key for 64 blocks. That matters if the rotation flees a leak.
 That outlasted the benchmark's depositors, who now stop asking once their balance is gone. The state holds each plain coin twice.
 After a rewind, a transaction with only its handle left bids `max_fee_rate` at once, which may need a top-up.
 
 **What failed.** With a rotation every 15 blocks or so, withdrawals found little but handles to spend, and 13 of 48 histories failed; the test has two rotations at most. A float of plain coins alone kept too many coins back in `bench vault`. Two stricter rules were not built.
 If no withdrawal could take a handle, a day's ordinary payouts would lock a vault of 10 BTC. And keeping handles beyond `seasoning_blocks` would keep every old key for longer than its custodians have chosen.
 
-**Review.** On real processes, three faults of handles showed, which this review did not mend: a healthy handover raised `retirement_stalled`, a request for 12 of 20 BTC waited 62 blocks for the old key's handles, and an uninsured request took a handle beside 19 plain coins, which left undone payouts unmined at 400 sat/vB. Two random runs with rewinds, rotations and lost disks paid every withdrawal.
+**Review.** On real processes, three faults of handles showed, and all are mended. Two random runs with rewinds, rotations and lost disks paid every withdrawal.
+
+- A request for 12 of 20 BTC waited 62 blocks for the old key's handles. Sweeps now take handles while a request lacks coins, as merges did, and so give up those transactions' children: `a_withdrawal_that_needs_an_old_keys_handles_does_not_wait_for_them_to_season`.
+- An uninsured request took a handle beside 19 plain coins, which left undone payouts unmined at 400 sat/vB. It now takes one only to save an input: `an_uninsured_withdrawal_takes_no_handle_while_a_plain_coin_will_do`.
+- A healthy handover raised `retirement_stalled`. That is now silent while the old key has only handles and less than 1% of the vault beside them: `a_handover_that_waits_for_a_handle_is_not_called_stalled`.
+
 By reading, the restaged expected failure is as strict as before, and the longer handover forces the change to the benchmark's depositors, though no figure counts the requests that they leave out.
 
 **Still open.** An accepted withdrawal is never paid if a reorganisation deeper than seasoning takes away a deposit that its payout descends from:

@@ -6,11 +6,11 @@ use anyhow::{Context, Result};
 use bitcoin::{Block, OutPoint, Transaction, Txid, transaction::Version};
 use federation::{Height, settlement::Memo};
 use gateway::api::WithdrawalStatus::{Broadcast, Settled};
-use harness::Options;
+use harness::{Devnet, Options};
 use ledger::Wallet;
 use ledger::sim::nobody;
 
-use super::{BLOCK_INTERVAL_MS, DEPOSIT, Scenario, eventually, new_account, with_spares};
+use super::{BLOCK_INTERVAL_MS, CUSTODY, DEPOSIT, Scenario, eventually, new_account, with_spares};
 
 /// Sixteen times what a payout has paid until then.
 const SPIKE_SAT_PER_VBYTE: f64 = 50.0;
@@ -112,6 +112,28 @@ async fn an_evicted_payout_is_shown_as_such_and_raises_alarms_until_it_is_mined(
         "{alarms:?}"
     );
     scenario.finish_with_all_paid().await
+}
+
+/// The payout's handle stays under the old key for many blocks after all else is swept.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handover_that_waits_for_a_handle_is_not_called_stalled() -> Result<()> {
+    const SEASONING_BLOCKS: u64 = 24;
+    let options = with_spares(1).with("grace_blocks", 3).with("seasoning_blocks", SEASONING_BLOCKS);
+    let scenario = Scenario::idle(Devnet::temporary(CUSTODY, &options).await?).await?;
+    scenario.listed(scenario.recorder.deposit(scenario.customer.public().into(), DEPOSIT).await?).await?;
+    let seasoned = scenario.tip().await? + SEASONING_BLOCKS;
+    scenario.await_status("the deposit to season", |it| it.settled_height >= seasoned).await?;
+    scenario.pays().await?;
+    scenario.ledger().mining(0).await?;
+    scenario.rotate("s2-s5").await?;
+    scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
+    let has_retired = async || {
+        let alarms = scenario.api.alarms().await?.items;
+        assert!(alarms.iter().all(|it| !it.message.contains("its last coins wait")), "{alarms:?}");
+        Ok(scenario.api.status().await?.sweeps.is_empty().then_some(()))
+    };
+    eventually("the old epoch to retire", has_retired).await?;
+    scenario.await_retirement().await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
