@@ -40,6 +40,35 @@ async fn while_payouts_are_behind_new_requests_are_turned_away_unchecked_and_old
     bank.close(accepted).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_has_not_caught_up_since_its_start_does_not_judge_by_an_old_backlog() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("max_backlog", 5)).await?;
+    bank.devnet.names(Role::Signer).iter().try_for_each(|signer| bank.devnet.pause(signer))?;
+    while !verdict(&bank.ask_once(0, &bank.request(1, 10_000)).await).ends_with("overloaded") {
+        assert!(bank.recorder.state().next_sequence().0 < 100, "nothing is turned away");
+    }
+    let backlogged = bank.recorder.catch_up().await?.position();
+    let is_read = async || bank.gateways[0].status().await.ok().filter(|it| it.position >= backlogged);
+    eventually("the gateway to read the backlog", is_read).await?;
+    bank.devnet.kill("g1").await?;
+    // Two replicas still serve the past, and cannot show that it is the present.
+    let has_all = async || bank.gateways[1].status().await.ok().filter(|it| it.position > backlogged + 5);
+    eventually("the log to go on", has_all).await?;
+    for replica in ["b3", "b4"] {
+        bank.devnet.kill(replica).await?;
+    }
+    let noticed = async || bank.gateways[1].status().await.ok().filter(|status| !status.caught_up);
+    eventually("the log to stand still", noticed).await?;
+    bank.devnet.start("g1").await?;
+    let has_replayed_it = async || {
+        let position = bank.gateways[0].status().await.err()?.problem()?.position;
+        (position >= backlogged).then_some(())
+    };
+    eventually("the gateway to read the backlog again", has_replayed_it).await?;
+    assert_eq!(verdict(&bank.ask_once(0, &bank.request(1, 10_000)).await), "503 catching_up");
+    Ok(())
+}
+
 const CALL: &str = "GET /healthz HTTP/1.1\r\nhost: gateway\r\n\r\n";
 
 /// A gateway with limits of its own, which nobody else calls.
