@@ -16,4 +16,5 @@
 
 **What failed.** Nothing.
 
-**Review.** A second tester paused two replicas on real processes: quotes and withdrawals waited, also beside a dead gateway, and gave up on time with nothing signed. Two faults were found: of two runs of one command that wait together, one is told to "choose another name" for its file, and doing so pays twice; and a liar that names another federation ends the wait at once.
+**Review.** A second tester paused two replicas on real processes: quotes and withdrawals waited, also beside a dead gateway, and gave up on time with nothing signed. Two faults were found and mended. Of two runs of one command that waited together, one was told to "choose another name" for its file, and doing so paid twice; it now sends the other's request (`two_runs_that_wait_for_a_quote_together_send_one_request`).
+And a liar that named another federation ended the wait at once (`a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote`). Both tests fail without their fixes.

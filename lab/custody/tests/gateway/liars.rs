@@ -93,10 +93,12 @@ impl Depositor {
 
     /// Whether the command succeeded, and all that it printed.
     async fn run(&self, line: &str, gateways: &[&str]) -> (bool, String) {
-        let line = format!(
-            "account {line} --patience 1s --passphrase-file passphrase --gateway {}",
-            gateways.join(",")
-        );
+        self.run_patiently(line, "1s", &gateways.join(",")).await
+    }
+
+    async fn run_patiently(&self, line: &str, patience: &str, gateways: &str) -> (bool, String) {
+        let line =
+            format!("account {line} --patience {patience} --passphrase-file passphrase --gateway {gateways}");
         let mut command = Command::new(env!("CARGO_BIN_EXE_custody"));
         let output = command.args(line.split(' ')).current_dir(&self.folder).output().await.unwrap();
         (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
@@ -244,8 +246,44 @@ async fn without_the_genesis_file_no_liar_shows_its_own_address_or_a_false_balan
 async fn a_withdrawal_waits_for_the_quote_of_a_gateway_that_is_catching_up() {
     let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
     let recovers = changing_gateway("quote", vec![lags.clone(), json!({})]).await;
-    let (succeeded, said) = depositor.withdraw(10_000, &[&recovers]).await;
+    let line = format!("withdraw --to {OURS} --amount 10000 --request rent");
+    let (succeeded, said) = depositor.run_patiently(&line, "2min", &recovers).await;
     assert!(succeeded, "{said}");
     assert!(!depositor.withdraw(20_000, &[&gateway("quote", lags).await]).await.0);
     assert_eq!(depositor.signed_bound(20_000), None);
+}
+
+/// Whichever run is the slower finds the other's request in its file, and must send that one.
+#[tokio::test]
+async fn two_runs_that_wait_for_a_quote_together_send_one_request() {
+    let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
+    let slow = changing_gateway("quote", [vec![lags; 20], vec![json!({})]].concat()).await;
+    let line = format!("withdraw --to {OURS} --amount 10000 --request rent --json");
+    let meanwhile = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        depositor.run_patiently(&line, "2min", &honest().await).await
+    };
+    let (first, second) = tokio::join!(depositor.run_patiently(&line, "2min", &slow), meanwhile);
+    let saved = std::fs::read_to_string(depositor.folder.path().join("rent")).unwrap();
+    let id = saved.lines().find_map(|line| line.strip_prefix("id = ")).unwrap();
+    for (succeeded, said) in [first, second] {
+        assert!(succeeded && said.contains(id), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote() {
+    let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
+    let recovers = changing_gateway("quote", vec![lags.clone(), lags.clone(), lags, json!({})]).await;
+    let foreign = gateway("status", json!({"federation_id": "22".repeat(32)})).await;
+    let order = operator::depositor::Order {
+        to: Box::new(gateway::api::AccountName(depositor.account)),
+        amount: federation::Amount::from_sat(10_000),
+        max_fee: None,
+        federation: Some(federation::Digest([0x11; 32])),
+        patience: harness::PATIENCE,
+    };
+    let (key, file) =
+        (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
+    order.request(&gateway::Client::new([recovers, foreign]), &key, &file, |_| {}).await.unwrap();
 }
