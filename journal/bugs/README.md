@@ -95,13 +95,17 @@ The costs here are summaries, and most have not been measured.
 
 ## What the fixes cost together
 
-We timed `custody bench handover --seed 1` at `d894cfd` and at `41728f2` in turn, on an otherwise idle machine with 32 vCPUs and without AVX-512 IFMA. No run refused a request or broke a promise.
-The machine shared its physical host, and the second run of `41728f2` lost the most time to that.
+We timed `custody bench handover --seed 1` at `d894cfd` and at `69b302b4` in turn, on an otherwise idle machine with 32 vCPUs and without AVX-512 IFMA. No run refused a request or broke a promise.
+The machine shared its physical host, and the second run of `d894cfd` lost much time to that.
 
-| | `d894cfd` | `41728f2` |
+| | `d894cfd` | `69b302b4` |
 |---|---|---|
-| wait p99 in the worst 5 s (ms) | 127, 153, 152 | 177, 180, 202 |
-| longest wait (ms) | 147, 162, 159 | 219, 180, 203 |
-| key generation (s) | 0.32, 0.33, 0.36 | 0.38, 0.35, 0.33 |
-| sweep (s) | 3.5, 3.4, 3.7 | 3.0, 3.3, 3.0 |
-| whole handover (s) | 18.5, 15.5, 16.6 | 20.2, 20.4, 19.8 |
+| wait p99 in the worst 5 s (ms) | 145, 348, 140 | 270, 383, 274 |
+| longest wait (ms) | 147, 351, 146 | 286, 472, 326 |
+| key generation (s) | 0.41, 0.64, 0.35 | 0.35, 0.37, 0.34 |
+| sweep (s) | 3.5, 6.3, 3.5 | 8.4, 8.5, 7.7 |
+| signers' processor time in the handover (s) | 123, 146, 114 | 250, 251, 245 |
+| whole handover (s) | 18.4, 18.5, 16.9 | 18.6, 17.8, 19.5 |
+
+So the worst waits have about doubled, and so has the sweep. We did not time the fixes one by one. At `41728f2`, which still kept a stockpile of nonces ([bug 44](44-restored-memory.md)), the same three runs gave 177, 180 and 202 ms, and sweeps of 3.0 to 3.3 s.
+This benchmark has no seasoning. With it, [bug 12](12-retirement-before-seasoning.md) and [bug 17](17-a-stranded-withdrawal-is-never-paid.md) also make a handover last much longer.
