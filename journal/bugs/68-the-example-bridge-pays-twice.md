@@ -11,12 +11,13 @@
 **Fix.** The books now mirror all of the federation's lists, withdrawals too, and an unknown account is booked under its own name until its user joins. A request's id ends in its order's number, so the books show whether an order is paid.
 A forgotten request may still be on its way. So an order from before a start is signed only after the lists have been read past the time at which such a request expires.
 A line that is not a sound order fails alone, and an order of an unknown user waits.
+A database in which the earlier example has booked a debit is refused at the start, with advice on what to do.
 
-**Tests.** `lab/example-bridge/check.py` ends with absurd orders, a database that is lost while a request is held back, and a user who joins late.
+**Tests.** `lab/example-bridge/check.py` ends with absurd orders, a database that is lost while a request is held back, and a user who joins late. It begins with a database of the earlier example, which must be refused.
 
 **Cost.** After each start, the earlier orders that still need a request wait for `request_lifetime_s`. The database holds every account's entries. Orders that the earlier example paid have random ids, so they are not recognised.
 
 **What failed.** We considered ids that follow from the order alone, so that a repeat would be the same request. But an id holds the time, and expires, so an order can need several.
 
 **Review.** Another tester killed the bridge 19 times during 45 orders, and gave it an old database ten times and none four times. Each order was paid once, the books were right, and 18 odd orders did not crash it.
-Given a database that the earlier example had written, it paid nothing twice, but booked an earlier debit a second time.
+Given a database that the earlier example had written, it paid nothing twice, but booked an earlier debit a second time. Such a database is now refused, and is left as it was.

@@ -246,6 +246,18 @@ class Story:
         print(dict(seen))
 
 
+def check_an_earlier_database(folder):
+    """An earlier version of the example named a debit after its order, so this one would book it again."""
+    folder.mkdir()
+    (folder / "orders.jsonl").touch()
+    with contextlib.closing(sqlite3.connect(folder / "bridge.db")) as db, db:
+        db.execute("CREATE TABLE entries (cause TEXT PRIMARY KEY, user TEXT, amount INTEGER)")
+        db.execute("INSERT INTO entries VALUES ('order 0', 'alice', -50000)")
+    command = [sys.executable, "-B", Path(__file__).with_name("bridge.py"), folder]
+    run = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert run.returncode == 1 and "an earlier version" in run.stderr, run.stderr
+
+
 def main(binary):
     with devnets.running(binary, *OPTIONS) as devnet:
         # The bridge imports this.
@@ -256,6 +268,7 @@ def main(binary):
         subprocess.run([generator, "generate", *options], check=True)
         os.environ["PYTHONPATH"] = str(devnet.folder)
 
+        check_an_earlier_database(devnet.folder / "earlier")
         story = Story(devnet)
         try:
             story.play()
