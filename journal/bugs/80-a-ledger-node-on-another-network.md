@@ -1,6 +1,6 @@
 # 80. Margins count a signer whose ledger node is on another network
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester.
 
@@ -9,12 +9,19 @@
 **Cause.** The network was checked only at the start, and that check passes while the node is down. The rule of [bug 60](60-margins-count-a-dead-ledger-node.md) saw a node that answered and was not behind.
 
 **Fix.** A signer takes no first tip from a node that names another network. So it never reports, is absent and not ready, and its log says why.
-Besides, a ledger node keeps up only if its block at the agreed height is the agreed one. That covers another chain of the same name, a fork, and a node that is swapped while the signer runs. It is not asked after a halt, when the agreed block itself has left the ledger.
+Besides, a ledger node keeps up only if its block at the agreed height is the agreed one. That covers another chain of the same name, a fork, and a node that is swapped while the signer runs.
+A difference counts only once the node's own tip, or one that more than n − t members have reached, makes that height deep. Before that, the ledger itself may have replaced the block.
+In a halt the agreed block has left the ledger, so the node is compared with the block that most members' reports build on. While the signer cannot tell, its last verdict stands.
 
 **Tests.** `no_tip_is_taken_from_a_node_on_another_network` and `a_member_whose_ledger_node_has_another_chain_counts_toward_no_margin` each fail without their half. In the tester's case the margin is now 0, and `may-leave` says no.
+`a_halt_does_not_count_again_a_member_on_another_chain` and `a_branch_that_is_too_short_for_a_halt_counts_no_sound_member_out` fail with the first version.
 
 **Cost.** Nothing.
 
-**What failed.** Nothing. The second rule changes only margins: a node that is swapped while its signer runs is still believed, as any member's own node is.
+**What failed.** The first version of the second rule ignored depth, and was not asked in a halt (see Review). The rule changes only margins: a node that is swapped while its signer runs is still believed, as any member's own node is.
+
+**What is left.** Reports name a new branch only one block after it is deep enough for a halt. Until then, a signer on another chain may count if it has no verdict yet, as after a restart, and a sound one that was counted out just before the halt stays out.
+`known_bug_80_a_restart_early_in_a_halt_does_not_count_a_member_on_another_chain` shows the first. The fix left to try is for reports to name the block that replaced the agreed one, or to ask the node for the oldest settled block that the state remembers.
 
 **Review.** A second tester reran the original case, and on real processes no sound signer was counted out for more than seconds by shallow reorganisations, a deep one onto a longer branch, halts, resumes, restarts, or a member on another chain. Two faults were found: a halt counts that member again, so that `may-leave` wrongly says yes; and a deep reorganisation onto a branch that is still too short to cause a halt counts every sound signer out, with `key_frozen`, until it grows.
+Both are mended as described above, and the tester's script now shows the right margins in both cases. Nobody else has attacked that mend.

@@ -85,7 +85,7 @@ The costs here are summaries, and most have not been measured.
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 | 78 | [An upgrade beside one dead replica could stop the log](78-an-upgrade-beside-a-dead-replica.md) | fixed | A stop takes one or two more syncs of the disk. |
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | partly fixed | We depend on the format of one more of the store's files. |
-| 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Nothing. |
+| 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | partly fixed | Nothing. |
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
 | 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | Beside a liar, `account deposit` waits for the next sheet. |
 | 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. |

@@ -4,9 +4,10 @@
 //! No duty goes by this. A member that is unable still does what it can, or a cut between signers would stop settlement
 //! too, and an outage of ledger nodes would stop signing.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use federation::{Epoch, Height, Key, State};
+use bitcoin::BlockHash;
+use federation::{Epoch, Height, Key, State, settlement::Report};
 
 use super::{ceremony::Ceremonies, chain::Chain, signing::Signing, step::Step};
 use crate::Time;
@@ -37,6 +38,10 @@ pub enum Inability {
 pub(crate) struct LedgerCheck {
     /// The highest tip that an honest member of the active committee has.
     vouched_tip: Height,
+    /// The block that a sound node has at the agreed height, if the log shows that.
+    expected: Option<BlockHash>,
+    /// Whether the node was found on another chain. That stands until it shows the expected block.
+    has_strayed: bool,
     /// When the goal was set, and its height.
     goal: Option<(Time, Height)>,
     /// Set at the start and when a goal is missed. Only a goal that is met in time clears it.
@@ -45,7 +50,13 @@ pub(crate) struct LedgerCheck {
 
 impl Default for LedgerCheck {
     fn default() -> Self {
-        Self { vouched_tip: Height(0), goal: None, fault: Some(Inability::LedgerDown) }
+        Self {
+            vouched_tip: Height(0),
+            expected: None,
+            has_strayed: false,
+            goal: None,
+            fault: Some(Inability::LedgerDown),
+        }
     }
 }
 
@@ -54,10 +65,15 @@ impl LedgerCheck {
     pub fn follow(&mut self, state: &State) {
         let Some(committee) = state.active().map(|active| &active.committee) else { return };
         let present = committee.members.iter().filter(|card| state.is_present(&card.identity));
-        let mut tips: Vec<Height> =
-            present.filter_map(|card| Some(state.heard(&card.identity)?.report.observation.tip)).collect();
+        let reports: Vec<&Report> =
+            present.filter_map(|card| Some(&*state.heard(&card.identity)?.report)).collect();
+        let mut tips: Vec<Height> = reports.iter().map(|report| report.observation.tip).collect();
         tips.sort_unstable();
         self.vouched_tip = tips.into_iter().nth_back(committee.max_faulty()).unwrap_or_default();
+        self.expected = match state.is_halted() {
+            true => common_block(&reports, state.agreed_height(), committee.max_faulty()),
+            false => state.agreed_hash(),
+        };
     }
 
     pub fn reconcile(&mut self, step: &Step, chain: &Chain) {
@@ -74,18 +90,33 @@ impl LedgerCheck {
             self.fault = is_judged.then_some(Inability::LedgerBehind);
         } else if !chain.has_read(goal) {
             self.fault = is_judged.then_some(Inability::BlocksUnread);
-        } else if is_on_another_chain(step.state, chain) {
+        } else if self.is_on_another_chain(step.state, chain, tip).unwrap_or(self.has_strayed) {
+            self.has_strayed = is_judged;
             self.fault = is_judged.then_some(Inability::OtherChain);
         } else {
+            self.has_strayed = false;
             (self.goal, self.fault) = (Some((step.now, newest)), self.fault.filter(|_| is_overdue));
         }
     }
+
+    /// None if we cannot tell. While no chain is long enough to make the agreed height deep, the ledger itself may
+    /// have replaced that block, and the halt is yet to come.
+    fn is_on_another_chain(&self, state: &State, chain: &Chain, tip: Height) -> Option<bool> {
+        let height = state.agreed_height();
+        let differs = chain.summary(height)?.hash != self.expected?;
+        let is_deep = height + state.params().confirmation_depth <= tip.max(self.vouched_tip) + 1;
+        (!differs || is_deep).then_some(differs)
+    }
 }
 
-/// After a halt it is the agreed block that is off the ledger, and no node is to blame.
-fn is_on_another_chain(state: &State, chain: &Chain) -> bool {
-    let ours = chain.summary(state.agreed_height()).map(|block| block.hash);
-    !state.is_halted() && ours.zip(state.agreed_hash()).is_some_and(|(ours, agreed)| ours != agreed)
+/// The block at this height that most of these reports build on, if they are too many to be all lies. In a halt it
+/// stands in for the agreed block, which has left the ledger.
+fn common_block(reports: &[&Report], height: Height, max_faulty: usize) -> Option<BlockHash> {
+    let mut counts = BTreeMap::new();
+    for next in reports.iter().filter_map(|report| report.blocks.iter().find(|it| it.height == height + 1)) {
+        *counts.entry(next.parent).or_insert(0) += 1;
+    }
+    counts.into_iter().find(|(_, count)| *count > max_faulty.max(reports.len() / 2)).map(|(hash, _)| hash)
 }
 
 /// Our unretired epochs that cannot count on us, oldest first.

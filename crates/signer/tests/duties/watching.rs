@@ -263,6 +263,67 @@ fn a_member_whose_ledger_node_has_another_chain_counts_toward_no_margin() {
     world.run_until("its return", |world| able(world) == [true; 4]);
 }
 
+/// Stops the mining, and replaces the agreed block and all after it with a branch of this many blocks.
+fn replace_the_agreed_block(world: &mut World, blocks: usize) {
+    world.mining = false;
+    world.run_for(ms(2_000));
+    world.ledger.invalidate(world.state.agreed_hash().unwrap());
+    (0..blocks).for_each(|_| drop(world.ledger.mine(world.now_us())));
+}
+
+#[test]
+fn a_halt_does_not_count_again_a_member_on_another_chain() {
+    let mut world = World::funded(4, 4, 100);
+    let span_ms = world.state.params().presence_ms + 3_000;
+    world.net.nodes[3].forks_at = Some(1);
+    world.run_for(ms(span_ms));
+    replace_the_agreed_block(&mut world, 2);
+    world.run_until("a halt", |world| world.state.is_halted());
+    assert_able_throughout(&mut world, span_ms, [true, true, true, false]);
+
+    // One block later the reports name the new branch, so a signer needs no memory of the time before the halt.
+    world.ledger.mine(world.now_us());
+    world.run_for(ms(2_000));
+    world.net.restart(3);
+    assert_able_throughout(&mut world, span_ms, [true, true, true, false]);
+    world.net.restart(0);
+    world.run_for(ms(3_000));
+    assert_able_throughout(&mut world, span_ms, [true, true, true, false]);
+
+    world.net.nodes[3].forks_at = None;
+    world.run_until("its return", |world| able(world) == [true; 4]);
+}
+
+#[test]
+#[should_panic(expected = "the restart has made it count")]
+fn known_bug_80_a_restart_early_in_a_halt_does_not_count_a_member_on_another_chain() {
+    let mut world = World::funded(4, 4, 100);
+    let span = ms(world.state.params().presence_ms + 3_000);
+    world.net.nodes[3].forks_at = Some(1);
+    world.run_for(span);
+    replace_the_agreed_block(&mut world, 2);
+    world.run_until("a halt", |world| world.state.is_halted());
+    world.net.restart(3);
+    world.run_for(span);
+    assert!(!able(&world)[3], "the restart has made it count");
+}
+
+#[test]
+fn a_branch_that_is_too_short_for_a_halt_counts_no_sound_member_out() {
+    let mut world = World::funded(4, 4, 100);
+    let span_ms = world.state.params().presence_ms + 3_000;
+    world.run_for(ms(3_000));
+    replace_the_agreed_block(&mut world, 1);
+    assert_able_throughout(&mut world, span_ms, [true; 4]);
+    assert!(!world.state.is_halted());
+
+    for _ in 0..2 {
+        world.ledger.mine(world.now_us());
+        assert_able_throughout(&mut world, span_ms, [true; 4]);
+        assert!(world.state.is_halted());
+    }
+}
+
 #[test]
 fn hiccups_of_a_ledger_node_change_no_margin() {
     let mut world = World::funded(4, 4, 100);
