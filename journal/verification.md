@@ -430,4 +430,4 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `357fb712` | The same, `storm`, seed 163, with `--thin-reserve` | **Broke** M14 (25 answers). The reserve's least was 0.47 BTC |
 | `357fb712` | The same, `storm`, seed 164 | Nothing was broken |
 | `357fb712` | That false `overloaded` on a small federation: a gateway is killed during a backlog, and starts again after it, cut off from the replicas | **Failed** in 2 of 2 runs: 21 s after the backlog it said `overloaded`, while the other gateway accepted. The control, killed after the backlog, said `catching_up` |
-| `e106ffbe` | Three holes in the judge are closed: a final export that fails, a history that is cut short (A12), and `overloaded` with no cause (M14). Their 12 falsifications were tried on the record of seed 151, and all falsifications on that of seed 155. The changed checks also judged the records of seeds 149, 151 and 152 again | The old judge noticed none of the 12, and the new one noticed all. Seeds 149 and 151 also **broke** M14 by `overloaded` from a past state. No second reader has checked these changes yet |
+| `e106ffbe` | Three holes in the judge are closed: a final export that fails, a history that is cut short (A12), and `overloaded` with no cause (M14). Their 12 falsifications were tried on the record of seed 151, and all falsifications on that of seed 155. The changed checks also judged the records of seeds 149, 151 and 152 again | The old judge noticed none of the 12, and the new one noticed all. Seeds 149 and 151 also **broke** M14 by `overloaded` from a past state. A second reader found all three stricter, by reading: every earlier demand is kept |

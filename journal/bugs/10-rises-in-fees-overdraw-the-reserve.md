@@ -32,6 +32,9 @@ Real processes showed that the documents, tests and checkers had the least gift 
 
 **The changed tests.** Another reader tightened five: the histories top up for a withdrawal only if a vote took its own cover; two tests of small vaults have their thin reserve, or a bound on the price, again;
 bug 11's has the least gift that is kept; and the checker of prices excuses only a rewind that undid a deposit. With the old reserve of 0.5 BTC, [`market` kept every promise](../verification.md#reviews-and-runs) on seeds 109, 210 and 211.
+A later reader found these easings, which the fix forces. A test in `dust.rs` demanded that a handover with an empty reserve ends unaided, and now demands that it waits for a top-up, and then ends. The advance's test went with it.
+The two tests of a whale's crumbs have a reserve of 0.3 BTC or more, and not about 0.2, so that the crumbs are insured. A payout's last child is demanded only after a second rise.
+Both checkers of prices take the usual or the prepaid price wherever their bounds on the exposure leave that open, and `lab/outside` never demands the prepaid one. The exact figures for gifts and sweeps made tests and checkers no less strict.
 A thin reserve is dear: from coins of 40,000 sat, 7,400,000 sat cost 2,436,625. It also broke M4, which is [bug 57](57-a-prepaid-price-outruns-its-quote.md).
 
 **Gifts.** 3,000 gifts of 29,000 sat stalled a handover that began with just `sweep_cost`: each brought its input, and not its share of the rest of a sweep. The least gift that is kept now brings both, and is 29,915 sat.

@@ -21,3 +21,4 @@ A move's first output holds the fee of a last child at `max_fee_rate`, and a chi
 **What failed.** A trial of the advice looked only at deposits of at least `min_deposit`, and let operators go before a move had seasoned. A deposit that comes after the operators have left is [bug 51](51-a-deposit-after-the-operators-left.md).
 
 **Review.** Two readers saw the advice and the first rule for releases, and found the two cases that the trail and the last bid now mend. A third switched off the trail, the first output's money and the limit on dust in turn, and the tests failed each time. That reader found no double release, by reading. A move that is never signed keeps the operators of the key that it pays, for good.
+The fix eased two scenarios, which demanded "for good" straight after a retirement. They now wait for it, but only while a deposit is held and the answer gives a retired key's need as its reason (`assert_may_leave`). Another reader found that forced.

@@ -30,7 +30,8 @@ A stub only for sweeps that nothing backed left history 30186 stuck, in which ot
 
 **Review.** A review of the first fix found a sweep that spent all its bids while a large coin was on its way, and such a sweep now waits for it. A second switched off each later rule in turn. A test written for it failed each time, but for the rule on an old key's child, which has none. Of 2,100 new histories, only 7245 failed, which the last two rules have mended.
 On real processes, a sweep of 40,000 sat to a replaced key was backed and mined at 480 sat/vB, also after an earlier child, and the audit passed. That earlier child was unmined when both epochs retired, and its 26,404 sat counted as frozen.
-No test was eased, but the clause `form` of `lab/outside` does not know of backings, and would report one.
+No test was eased but the clause `form` of `lab/outside`, which would have reported a backing, and now allows one. Another reader found that forced by the fix, and narrow: one output, from the active key to an older one, of settled coins, at exactly the highest rate.
+The clause does not ask whether a backing was due, or how much it sends.
 
 **Still open.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
 With flat fees, which only regtest allows, a write-off waits for an overdrawn reserve, as in histories 1007476 and, with seasoning, 40448: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.

@@ -25,3 +25,4 @@ A tiny vault's requests may wait one settlement for a merge. Transfers wait too 
 **What failed.** The full amount in both outputs tied up twice as much. Merging every small coin of a tiny vault, dust too, left merges that fees outran for good in the random histories.
 
 **Review.** A review of the first fix found no way to make others prepay, but found ordinary amounts unpayable in vaults of small coins. Such a request now waits for a merge: `an_ordinary_amount_in_a_vault_of_small_coins_waits_for_a_merge_and_gets_it`. A second switched the tiny vault's merges off, and both of their tests failed. Left idle, 300 random vaults all stopped merging.
+The fix forces one easing of the history checker: it takes the prepaid price for a lone payout that leaves the vault too little for a last child. And with crumbs of 40,000 sat, the whale's test no longer demands a payout of over 70 inputs, which it now does with crumbs of 80,000.

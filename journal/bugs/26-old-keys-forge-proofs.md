@@ -12,11 +12,11 @@
 
 **Tests.** `whoever_knows_the_incumbent_believes_no_retired_aborted_or_invented_committee` and `a_true_proof_passes_against_every_incumbent_that_was_ever_proven`. On real processes, `lies_with_old_keys` in `lab/custody/tests/gateway/proofs.rs` forges an address and an expiry with the founders' keys. Both work on a client that knows only the genesis file. The expiry fails beside a gateway with no proof yet, and both fail once the client has seen the new committee.
 
-**Cost.** A header is 33 bytes longer, which changes the format. Each command asks every gateway one more question, so a silent one adds 5 s. The client writes a file, and only warns if it cannot. A forger can withhold an answer, also beside an honest gateway, and so can any liar that repeats the old address within `--max-age` of a handover. If a forger is the only gateway, the client may remember an invented committee, and refuses true proofs until the file is deleted.
+**Cost.** A header is 33 bytes longer, which changes the format. Each command asks every gateway one more question, so a silent one adds 5 s. The client writes a file, and only warns if it cannot. A forger can withhold an answer, also beside an honest gateway, and so can any liar that repeats the old address within `--max-age` of a handover. If a forger is the only gateway, or the honest ones are cut off, the client may remember an invented committee, and refuses true proofs until the file is deleted.
 
 **What failed.** The trial fix told the committee from a proof's signers. That is ambiguous when two committees share a threshold, and could pin a client to an aborted one.
 
-**Review.** The first version had a new hole. A cut-off honest gateway cannot name today's committee, but still proves a payment. A forger's invented committee then had that proof thrown out, and the client said "nothing was paid". Such a proof now still opposes, and nothing is remembered from a dispute. The last step of `lies_with_old_keys` shows it. In the original case, brought up to date, all three forgers succeed alone, and none beside an honest gateway. By reading, a liar without keys can show only a true incumbent, and the argument below holds.
+**Review.** The first version had a new hole. A cut-off honest gateway cannot name today's committee, but still proves a payment. A forger's invented committee then had that proof thrown out, and the client said "nothing was paid". Such a proof now still opposes. The last step of `lies_with_old_keys` shows it. In the original case, brought up to date, all three forgers succeed alone, and none beside an honest gateway. By reading, a liar without keys can show only a true incumbent, and the argument below holds.
 A second attack got round that in two commands, which is [bug 58](58-a-remembered-forger.md). It also found that the test no longer demanded the truth from an honest gateway beside a forger. The client cannot tell which is which, so the test now demands that it refuses.
 
 **Still open.** If no honest gateway gives any proof in time, a threshold of a past committee's keys can deceive a client, unless that has already seen that committee replaced (`known_bug_26_the_keys_of_a_retired_committee_prove_no_address`). No fix is possible. Let those keys continue the history from a moment at which they served: all that the client has ever received is then just as in a true world where that happened, and where it must believe them. A limit on a committee's age fails, since its custodians can invent a chain of backdated successors. To wait for every gateway would let one dead gateway block all proofs, and would not help among liars only.

@@ -22,7 +22,7 @@
 
 **Cost.** None to the system.
 
-**What failed.** Leavers who went at the retirement, without asking `may-leave`, failed 8 of 400 seeds, so that advice is needed. Two easings are forced and stay: a higher fee in `costs.rs` (bug 10), and a deferral while the whale's smaller crumbs are merged (bug 15).
+**What failed.** Leavers who went at the retirement, without asking `may-leave`, failed 8 of 400 seeds, so that advice is needed. Some easings are forced and stay: a higher fee in `costs.rs` (bug 10), a deferral while the whale's smaller crumbs are merged (bug 15), and those that the entries of bugs 10, 13, 14, 15, 57 and 58 give. Bug 83 has one that no fix forces.
 
 **Review.** Second readers found the changes for halts, U2 and B12 at least as strict. So are the two restored expected failures.
 

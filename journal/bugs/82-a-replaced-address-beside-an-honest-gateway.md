@@ -8,11 +8,11 @@
 
 **Cause.** The honest gateway had no proof of the new address yet. The client took that for an error, and an error opposes nothing.
 
-**Fix.** Once two addresses have been named, only a proof from after the command's start is enough (`proven::instructions`). A liar that names a false address can therefore delay the answer, but not withhold it.
+**Fix.** Once two addresses have been named, only a proof from after the command's start is enough (`proven::instructions`). If the depositor's clock is right, a liar that names a false address can therefore delay the answer, but not withhold it.
 
 **Tests.** The step with `lies/OldAddress,lies/Refuses` in `lies_with_old_keys`. The original case no longer shows the old address, in three rotations.
 
-**Cost.** Beside such a liar, the command waits for the next sheet. It relies on the depositor's clock, as `--max-age` does: one that is behind leaves the gap open by as much.
+**Cost.** Beside such a liar, the command waits for the next sheet. It relies on the depositor's clock, as `--max-age` does: one that is behind leaves the gap open by as much, and one that is ahead lets a liar delay the answer by as much, or withhold it if that is beyond `--patience`.
 
 **What failed.** Nothing.
 

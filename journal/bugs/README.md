@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 84, 65 are fixed, 14 are partly fixed, 2 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 87, 67 are fixed, 15 are partly fixed, 2 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -63,7 +63,7 @@ The costs here are summaries, and most have not been measured.
 | 55 | [A request that an outage has held up is refused if coins are in flight](55-refused-after-an-outage.md) | fixed | A request for nearly the whole of a busy vault can get 503 until it expires. |
 | 56 | [Commands took the past for the present](56-commands-took-the-past-for-the-present.md) | fixed | A command waits for about one more block, and needs n − f replicas within reach. |
 | 57 | [With a thin reserve, a prepaid price outruns its quote](57-a-prepaid-price-outruns-its-quote.md) | partly fixed | With a thin reserve, whoever signs the quoted bound may pay the prepaid price. |
-| 58 | [A forger that had once been remembered beat an honest gateway](58-a-remembered-forger.md) | fixed | A forger, or a liar that repeats the old address just after a handover, can withhold an answer from any client. |
+| 58 | [A forger that had once been remembered beat an honest gateway](58-a-remembered-forger.md) | fixed | A forger, or a liar that repeats the old address just after a handover, can withhold an answer from any client. A forger can have an invented committee remembered, and true proofs are then refused until that file is deleted. |
 | 59 | [Wrong answers about a payout or deposit during and after a deep reorganisation](59-wrong-answers-after-a-deep-reorganisation.md) | fixed | While halted, no payout can be confirmed through the API. `orphaned` has a third value, and there is one more kind of event. |
 | 60 | [Margins count a signer whose ledger node has failed](60-margins-count-a-dead-ledger-node.md) | fixed | A signer is ready only once it has read its ledger node's blocks. |
 | 61 | [An address in the configuration outlived its card, and an amendment stopped the log](61-an-address-outlives-its-card.md) | fixed | To move a name's second card, its entry must name a volume. |
@@ -87,11 +87,12 @@ The costs here are summaries, and most have not been measured.
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | partly fixed | We depend on the format of one more of the store's files. |
 | 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | partly fixed | Nothing. |
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
-| 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | Beside a liar, `account deposit` waits for the next sheet. |
+| 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | Beside a liar, `account deposit` waits for the next sheet. The rule needs the depositor's clock to be neither behind nor ahead. |
 | 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. |
 | 84 | [On very slow disks the log grows, but no node can use it](84-a-slow-log-is-never-live.md) | open |  |
 | 85 | [`log bookmark` saved a snapshot of a volume that had ended](85-a-bookmark-in-an-ended-volume.md) | fixed | No bookmark can be made from an amendment until a later snapshot is signed. |
 | 86 | [`may-leave` could not be asked about a replica that was replaced under the same name](86-a-replica-replaced-under-its-name.md) | fixed | An item of `former` can be `name@address`. |
+| 87 | [A gateway that was catching up gave a backlog that was long gone as its reason](87-overloaded-while-catching-up.md) | fixed | Until it has caught up, a gateway checks signatures that it used not to. |
 
 ## What the fixes cost together
 
