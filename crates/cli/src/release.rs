@@ -13,7 +13,7 @@ use operator::scratch::Scratch;
 
 /// The environment variable that lists the earlier releases to which this process has handed over.
 const WENT_BACK_TO: &str = "HANDED_BACK_TO";
-/// The one that holds `PID:RULES:FILE` of the program that was started. The id keeps other processes from believing it.
+/// The one that holds `PID:RULES:STAMPS:FILE` of the program that was started. The id keeps other processes from believing it.
 const STARTED_AS: &str = "HANDED_OVER_BY";
 
 /// The option of a command that can hand its work on.
@@ -71,15 +71,24 @@ pub(crate) fn hand_over(error: anyhow::Error, more: &[&OsStr]) -> anyhow::Error 
 fn started_as() -> OsString {
     let process = format!("{}:", process::id());
     env::var_os(STARTED_AS).filter(|it| it.as_bytes().starts_with(process.as_bytes())).unwrap_or_else(|| {
-        let mut ours = OsString::from(format!("{process}{RULES}:"));
-        ours.push(env::current_exe().map_or_else(|_| env::args_os().next().unwrap_or_default(), Into::into));
+        let file = env::current_exe().map_or_else(|_| env::args_os().next().unwrap_or_default(), Into::into);
+        let mut ours =
+            OsString::from(format!("{process}{RULES}:{}:", stamps(RULES, &file).unwrap_or_default()));
+        ours.push(file);
         ours
     })
 }
 
 /// The program that was started does all the work under its own rules. Else the installed release would stand in for a
-/// build that is on trial, or that has a fix.
+/// build that is on trial, or that has a fix. But once either file has changed, the installed one is the operator's latest
+/// word, and the one that `motion check` has tried.
 fn file_for(rules: Rules, started_as: &OsStr) -> Option<&OsStr> {
     let prefix = format!("{}:{rules}:", process::id());
-    started_as.as_bytes().strip_prefix(prefix.as_bytes()).map(OsStr::from_bytes)
+    let mut note = started_as.as_bytes().strip_prefix(prefix.as_bytes())?.splitn(2, |byte| *byte == b':');
+    let (noted, file) = (note.next()?, OsStr::from_bytes(note.next()?));
+    (stamps(rules, file)?.as_bytes() == noted).then_some(file)
+}
+
+fn stamps(rules: Rules, file: &OsStr) -> Option<String> {
+    follower::release_stamps(rules, file.as_ref(), &env::var_os("PATH").unwrap_or_default())
 }

@@ -45,7 +45,7 @@ pub use crate::{
     genesis::{Federation, MIRRORS},
     present::Present,
     reader::Reader,
-    release::next_release,
+    release::{next_release, release_stamps},
     reopening::note_key_file,
     update::Update,
     writer::Writer,

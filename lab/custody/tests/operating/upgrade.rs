@@ -44,6 +44,7 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
         operator.hot.set("RELEASE", this.display()).set("RULES", RULES).step("install-release").await;
         operator.hot.set("RELEASE", &next).set("RULES", RULES.next());
     }
+    start_early_with_a_download(&mut founders.operators[BOB].hot).await;
     assert!(founders.alice().step("propose-upgrade").await.contains(&format!("Rules: {RULES} -> ")));
     install_for_all_but_dave(&founders).await;
     founders.vote_unchecked([0, BOB, CAROL]).await;
@@ -76,6 +77,16 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
         tokio::join!(founders.alice().json("audit --genesis genesis.toml"), payer.gateway.status());
     assert_eq!(audit["counts"]["withdrawals"], status.unwrap().next_sequence.0, "it starts at genesis");
     try_a_later_build(founders.alice(), &next).await;
+}
+
+/// The signer hands back to today's release. At the upgrade it must run the installed one, since the download is gone.
+async fn start_early_with_a_download(bob: &mut Machine) {
+    bob.run("cp \"$RELEASE\" download").await;
+    bob.kill("signer").await;
+    bob.start_by("signer", "exec ./download signer --config signer.toml");
+    let log = || std::fs::read_to_string(bob.file("signer.log")).unwrap();
+    eventually("the way back", async || log().contains("handing over").then_some(())).await;
+    bob.run("rm download").await;
 }
 
 /// The installed release of today's rules must not do the work of a build that is on trial, so here it cannot.
