@@ -8,10 +8,11 @@
 
 **Cause.** The next release starts afresh, and opens the key file again. A node called itself ready once that release's `--version` was right.
 
-**Fix.** A node names the next release only if it could also open its key file with nobody there (`follower/src/reopening.rs`). A typed passphrase never counts. Otherwise it tries again whenever the key file or the passphrase's file has changed, and only then, since strangers can ask.
+**Fix.** A node names the next release only if it could also open its key file with nobody there (`follower/src/reopening.rs`). A typed passphrase never counts, and nor does a passphrase or key that comes from a pipe, or from anything else but a regular file. Otherwise it tries again whenever the key file or the passphrase's file has changed, and only then, since strangers can ask.
 
-**Tests.** `a_passphrase_file_that_is_gone_or_out_of_date_opens_nothing_until_it_is_mended`. The upgrade test takes a signer's key file away, and then a replica's, and the check must fail each time. No test types a passphrase.
+**Tests.** `a_passphrase_file_that_is_gone_or_out_of_date_opens_nothing_until_it_is_mended`, and `a_pipe_cannot_be_read_again`. The upgrade test takes a signer's key file away, and then a replica's, and the check must fail each time. No test types a passphrase.
 
-**Cost.** One more opening of the key file after each change, if the next release is installed. The check speaks of its own moment, and does not see a configuration that has been spoilt since the node started.
+**Cost.** One more opening of the key file after each change, if the next release is installed. The check speaks of its own moment, and does not see a configuration that has been spoilt since the node started. A named pipe does not count even if something would write to it again.
 
-**Review.** A second tester reran the original case, which passes, and found that b0bdafc mistakes a pipe for a file. With the passphrase on `/dev/stdin` the check passed, and the signers exited at the upgrade. With a named pipe, nodes stopped answering `motion check` once the next release was installed. The changed test only gains steps.
+**Review.** A second tester reran the original case, which passes, and found that b0bdafc mistook a pipe for a file. With the passphrase on `/dev/stdin` the check passed, and the signers exited at the upgrade. With a named pipe, nodes stopped answering `motion check` once the next release was installed. The changed test only gains steps.
+That is mended: in the tester's cases the check now refuses the upgrade, and the nodes go on answering. Nobody else has attacked the mend.

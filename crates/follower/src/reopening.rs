@@ -55,6 +55,10 @@ impl Reopening {
         if self.source().is_none() && env::var(PASSPHRASE_VARIABLE).is_err() {
             return false;
         }
+        // A pipe gives its bytes only once, and to open one can block for ever.
+        if !self.key_file.is_file() || self.source().is_some_and(|file| !file.is_file()) {
+            return false;
+        }
         let stamps = self.stamps();
         if stamps != self.tried.0 {
             let passphrase = Passphrase::find(self.passphrase_file.as_deref(), &self.key_file);
@@ -69,11 +73,22 @@ impl Reopening {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::{fs, process::Command};
 
     use keys::{KeyFile, ReplicaKey, WorkFactor};
 
     use super::*;
+
+    #[test]
+    fn a_pipe_cannot_be_read_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let [file, pipe] = ["file", "pipe"].map(|name| folder.path().join(name));
+        fs::write(&file, "").unwrap();
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        for (key, secret, works) in [(&file, &file, true), (&file, &pipe, false), (&pipe, &file, false)] {
+            assert_eq!(Reopening::new(key, Some(secret)).works(), works);
+        }
+    }
 
     #[test]
     fn a_passphrase_file_that_is_gone_or_out_of_date_opens_nothing_until_it_is_mended() {
