@@ -10,15 +10,16 @@
 With the preset `regions` only alice and bob lead. Carol, who reaches both of the others, has one turn in 1,024 views.
 
 **Fix.** A replica's signed health names the peers that its engine has had no link to for two seconds (`bulletin/src/replica/links.rs`). The margin and `may-leave` now ask for n − f voting replicas that all have links to one another, of which one is always a leader (`gateway/src/answers/replicas.rs`).
-`status` and the alarm `replicas_absent` name the link.
+`status` and the alarm `replicas_absent` name the link. `motion check` wants such a group among an amendment's ready replicas too (`check_together` in `operator/src/motion/preflight.rs`). It counts a link that both ends call cut, unless the amendment changes the card of either, which may be the repair.
 
 A link does not count as cut while one end says that it is up. So what a peer said before a replica's restart moves no margin. A liar can cost only its own place in the count, which it could also give up by saying that it is not live.
 
-**Tests.** `a_cut_link_between_two_replicas_is_named_and_keeps_the_other_two_in_place`, and `cut_links_cost_the_fewest_replicas_that_have_an_end_of_each`.
+**Tests.** `a_cut_link_between_two_replicas_is_named_and_keeps_the_other_two_in_place`, which also checks an amendment, and `cut_links_cost_the_fewest_replicas_that_have_an_end_of_each`.
 
 **Cost.** A replica's health has the new field `unlinked`, and `/v1/replicas` has `no_link_to`. A gateway asks each replica for its health once a second in volume 0 too. The rule is cautious: it can hold an operator back where one leader that reaches a quorum would have kept the log going.
-A cut shows after about three seconds, or five if packets are dropped silently. A link that comes up again every two seconds does not show.
+A cut shows after about three seconds, or five if packets are dropped silently. A link that comes up again every two seconds does not show. A spare has no links yet, so `motion check` cannot see a cut that a newcomer will have.
 
 **What failed.** Nothing else was tried. Passing proposals on through a third replica would change the consensus engine, so the log still stops if too few are linked.
 
-**Review.** A second tester reran the original case, and cut four other sets of links, three of them silently. Each was named, and withdrawals went on without a replica that was allowed to go. But as of 567e323 `motion check` ignores cut links: it passed an amendment from seven replicas to four, with one dead and one link cut, and the log stopped.
+**Review.** A second tester reran the original case, and cut four other sets of links, three of them silently. Each was named, and withdrawals went on without a replica that was allowed to go. But as of 567e323 `motion check` ignored cut links: it passed an amendment from seven replicas to four, with one dead and one link cut, and the log stopped.
+That is mended, and the check now fails in the tester's case. Nobody else has attacked the mend.

@@ -26,31 +26,46 @@ pub enum BadClock {
     Apart { other: String, ahead_ms: i128 },
 }
 
+/// The least and the most that a replica's clock can have shown at some instant.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    least_ms: i128,
+    most_ms: i128,
+}
+
+impl Clock {
+    /// How far it is ahead at least, if that is more than replicas allow either way. Both must be of the same instant.
+    pub fn too_far_ahead_ms(self, other: Self) -> Option<i128> {
+        let ahead_ms = 0.clamp(self.least_ms - other.most_ms, self.most_ms - other.least_ms);
+        (ahead_ms.abs() > Preset::default().timing().max_clock_skew_ms.into()).then_some(ahead_ms)
+    }
+}
+
 /// Passes if this replica's clock may be within the allowed skew of those of f + 1 of the cluster's, of which one is honest.
-pub async fn check_clock(cluster: &Cluster, replica: &ReplicaInfo) -> Result<(), BadClock> {
-    let began = Instant::now();
-    // The least and the most that a replica's clock can have shown when we began.
+/// Gives what it showed at `began`.
+pub async fn check_clock(
+    cluster: &Cluster,
+    replica: &ReplicaInfo,
+    began: Instant,
+) -> Result<Clock, BadClock> {
     let read = async |replica| {
         let asked_ms = began.elapsed().as_millis() as i128;
         let clock_ms = i128::from(Health::of(cluster, replica).await?.clock_ms?);
-        Some((clock_ms - began.elapsed().as_millis() as i128, clock_ms - asked_ms))
+        Some(Clock { least_ms: clock_ms - began.elapsed().as_millis() as i128, most_ms: clock_ms - asked_ms })
     };
-    let (least, most) = read(replica).await.ok_or(BadClock::Silent)?;
+    let clock = read(replica).await.ok_or(BadClock::Silent)?;
     let mut answers = FuturesUnordered::new();
     for other in &cluster.replicas {
         answers.push(async move { (other, read(other).await) });
     }
-    let skew_ms = Preset::default().timing().max_clock_skew_ms.into();
     let (mut agreeing, mut problem) = (0, BadClock::Unknown);
     while agreeing <= cluster.max_faulty() {
         let Some((other, answer)) = answers.next().await else { return Err(problem) };
-        let Some((other_least, other_most)) = answer else { continue };
-        let ahead_ms = 0.clamp(least - other_most, most - other_least);
-        if ahead_ms.abs() <= skew_ms {
-            agreeing += 1;
-        } else {
-            problem = BadClock::Apart { other: other.name.clone(), ahead_ms };
+        let Some(others) = answer else { continue };
+        match clock.too_far_ahead_ms(others) {
+            None => agreeing += 1,
+            Some(ahead_ms) => problem = BadClock::Apart { other: other.name.clone(), ahead_ms },
         }
     }
-    Ok(())
+    Ok(clock)
 }

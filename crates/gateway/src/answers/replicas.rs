@@ -93,7 +93,7 @@ fn margin<'a>(these: impl Iterator<Item = &'a Replica> + Clone, needed: usize) -
 
 /// What is left of `spare` once an end of each cut link is left out, as few as can be. It is at most f, so at most 2,048
 /// choices are tried.
-fn spare_beside(cuts: &[[&str; 2]], spare: i32) -> i32 {
+pub fn spare_beside(cuts: &[[&str; 2]], spare: i32) -> i32 {
     let Some([one, other]) = cuts.first().filter(|_| spare >= 0) else { return spare };
     let without = |end| {
         let rest: Vec<_> = cuts.iter().filter(|cut| !cut.contains(end)).copied().collect();

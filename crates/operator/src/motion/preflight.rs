@@ -1,10 +1,12 @@
 //! Would this motion work, if it were carried now?
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
 use federation::governance::{Action, Motion};
 use federation::{Amendment, Card, Rules, State, genesis::Replica};
-use follower::replica::{Health, check_clock};
+use follower::replica::{Clock, Health, check_clock};
 use futures::future::join_all;
 
 use crate::checks::Checks;
@@ -74,12 +76,53 @@ async fn check_amendment(log: &Log, amendment: &Amendment, checks: &mut Checks) 
 }
 
 async fn call_replicas(log: &Log, kind: &str, replicas: &[Replica], rules: Rules, checks: &mut Checks) {
-    let callees = replicas.iter().map(|card| Callee {
+    let (began, needed) = (Instant::now(), replicas.len() - (replicas.len() - 1) / 3);
+    let answers = join_all(replicas.iter().map(|card| call_replica(log, card, rules, began))).await;
+    let together = check_together(&answers.iter().flatten().collect::<Vec<_>>(), needed);
+    let callees = replicas.iter().zip(answers).map(|(card, answer)| Callee {
         name: format!("{kind} {}", card.name),
         is_new: !log.state().volume().replicas.contains(card),
-        answer: call_replica(log, card, rules),
+        answer: async { answer.map(|_| "caught up, and answers with its key at both its addresses".into()) },
     });
-    call_all(&format!("{kind}s"), callees, replicas.len() - (replicas.len() - 1) / 3, checks).await;
+    call_all(&format!("{kind}s"), callees, needed, checks).await;
+    if let Err(problem) = together {
+        checks.require(&format!("{kind}s together"), Err(problem));
+    }
+}
+
+/// A replica that is ready by itself.
+struct Ready<'a> {
+    name: &'a str,
+    clock: Clock,
+    /// The replicas that it has no link to. A new card may mend a link, so it has none.
+    unlinked: Vec<String>,
+}
+
+impl Ready<'_> {
+    /// Why one of the two could not vote for the other's blocks. A cut shows at both ends, so one end's word is only old.
+    fn obstacle(&self, other: &Self) -> Option<String> {
+        let misses = |one: &Self, other: &Self| one.unlinked.iter().any(|name| name == other.name);
+        if misses(self, other) && misses(other, self) {
+            return Some(format!("{} has no link to {}", self.name, other.name));
+        }
+        let apart_s = self.clock.too_far_ahead_ms(other.clock)?.unsigned_abs() as f64 / 1e3;
+        Some(format!("the clocks of {} and {} are {apart_s:.1} s apart", self.name, other.name))
+    }
+}
+
+/// If a quorum is ready, then a quorum must have no obstacle between any two. So a liar can cost only its own place.
+fn check_together(ready: &[&Ready], needed: usize) -> Result<()> {
+    let Some(spare) = ready.len().checked_sub(needed) else { return Ok(()) };
+    let pairs =
+        ready.iter().enumerate().flat_map(|(at, one)| ready[at + 1..].iter().map(move |it| (one, it)));
+    let (cuts, reasons): (Vec<_>, Vec<_>) =
+        pairs.filter_map(|(one, other)| Some(([one.name, other.name], one.obstacle(other)?))).unzip();
+    ensure!(
+        gateway::spare_beside(&cuts, spare as i32) >= 0,
+        "no {needed} of them can all vote for one another's blocks: {}",
+        reasons.join("; ")
+    );
+    Ok(())
 }
 
 /// A node that the motion relies on.
@@ -114,7 +157,7 @@ fn member<'a>(
     Callee { name: card.name.clone(), is_new, answer: call_member(state, card, rules) }
 }
 
-async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String> {
+async fn call_replica<'a>(log: &Log, card: &'a Replica, rules: Rules, began: Instant) -> Result<Ready<'a>> {
     let Replica { name, key, peer_address, client_address } = card.clone();
     let replica = ReplicaInfo { name, key, peer_address, client_address };
     let (state, cluster) = (log.state(), log.federation().cluster());
@@ -132,15 +175,17 @@ async fn call_replica(log: &Log, card: &Replica, rules: Rules) -> Result<String>
     let at_its_address = replica.check_peer_address().await;
     at_its_address
         .with_context(|| format!("it does not answer at its peer address, {}", card.peer_address))?;
-    let Health { position, next_release, .. } = serde_json::from_slice(&cluster.health_of(&replica).await?)?;
+    let Health { position, next_release, unlinked, .. } =
+        serde_json::from_slice(&cluster.health_of(&replica).await?)?;
     ensure!(
         state.position() <= position + LAG_BLOCKS,
         "it is still reading the log, at {position} of {}",
         state.position()
     );
-    check_clock(&cluster, &replica).await?;
+    let clock = check_clock(&cluster, &replica, began).await?;
     check_release(state, rules, next_release)?;
-    Ok("caught up, and answers with its key at both its addresses".into())
+    let unlinked = if state.volume().replicas.contains(card) { unlinked } else { Vec::new() };
+    Ok(Ready { name: &card.name, clock, unlinked })
 }
 
 fn check_release(state: &State, rules: Rules, installed: Option<Rules>) -> Result<()> {

@@ -97,6 +97,37 @@ async fn a_new_replica_whose_clock_is_wrong_fails_the_check() {
     founders.alice().retry("review").await;
 }
 
+/// Each clock is near enough to Alice's and Bob's. But with Dave dead and Bob removed, every block needs both replicas.
+#[tokio::test]
+async fn replicas_whose_clocks_are_wrong_in_opposite_ways_fail_the_check() {
+    let mut founders = Founders::found_without_money().await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+    founders.add_operator().await.hot.step("replica-card").await;
+    founders.hand_out("genesis.toml", 0);
+    founders.hand_out("erin.replica", ERIN);
+    founders.operators[ERIN].configure_replica().await;
+    founders.operators[CAROL].hot.kill("bulletin").await;
+    let files = [CAROL, ERIN].map(|operator| founders.operators[operator].hot.file("clock-error"));
+    let set_clocks = |errors_ms: [i64; 2]| {
+        files.iter().zip(errors_ms).for_each(|(file, ms)| std::fs::write(file, ms.to_le_bytes()).unwrap())
+    };
+    set_clocks([0, 0]);
+    let (variable, binary) = (service::CLOCK_ERROR_FILE, env!("CARGO_BIN_EXE_custody"));
+    let start = format!("{variable}=clock-error exec {binary} bulletin --config bulletin.toml");
+    for operator in [CAROL, ERIN] {
+        let operator = &mut founders.operators[operator];
+        operator.hot.start_by("bulletin", &start);
+        eventually("its replica", async || operator.replica_is_ready().await.then_some(())).await;
+    }
+    founders.alice().run("custody motion new amend --remove-replica bob --add-replica erin.replica").await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+    founders.operators[DAVE].hot.kill("bulletin").await;
+    set_clocks([900, -900]);
+    founders.await_failed_check("the clocks of carol and erin are").await;
+    set_clocks([900, 900]);
+    founders.alice().retry("review").await;
+}
+
 /// None of them leaves a file to vote on.
 async fn refuse_bad_amendments(founders: &Founders) {
     for (options, why) in [

@@ -202,6 +202,15 @@ impl Founders {
         self.operators.iter().for_each(|to| self.operators[from].hot.carry(file, &to.hot));
     }
 
+    /// Waits until Alice's review of the motion has a failed line with these words.
+    pub async fn await_failed_check(&self, words: &str) {
+        eventually(words, async || {
+            let review = self.alice().run(&format!("{} || true", documents::step("review").trim())).await;
+            review.lines().any(|line| line.contains("FAILED") && line.contains(words)).then_some(())
+        })
+        .await;
+    }
+
     /// Does what the printed instructions for a deposit say.
     pub async fn pay(&self, instructions: &str, amount: u64) -> OutPoint {
         let address = instructions.split_whitespace().find(|word| word.starts_with("bcrt1")).unwrap();

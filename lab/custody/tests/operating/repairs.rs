@@ -15,6 +15,7 @@ use crate::machine::{Machine, eventually, labelled};
 const BOB: usize = 1;
 const CAROL: usize = 2;
 const DAVE: usize = 3;
+const ERIN: usize = 4;
 
 #[tokio::test]
 async fn a_stalled_ceremony_names_the_absent_member_and_is_aborted() {
@@ -176,6 +177,19 @@ async fn a_cut_link_between_two_replicas_is_named_and_keeps_the_other_two_in_pla
     .await;
     // The other three are all linked.
     founders.alice().retry("may-restart").await;
+
+    // So an amendment may rely on those, but not on both ends of the cut.
+    founders.add_operator().await.hot.step("replica-card").await;
+    founders.hand_out("genesis.toml", 0);
+    founders.hand_out("erin.replica", ERIN);
+    let erin = &mut founders.operators[ERIN];
+    erin.configure_replica().await;
+    erin.hot.start("bulletin");
+    eventually("Erin's replica", async || erin.replica_is_ready().await.then_some(())).await;
+    founders.alice().run("custody motion new amend --remove-replica bob --add-replica erin.replica").await;
+    founders.alice().retry("review").await;
+    founders.operators[ERIN].hot.kill("bulletin").await;
+    founders.await_failed_check("blocks: alice has no link to dave").await;
 }
 
 #[tokio::test]
