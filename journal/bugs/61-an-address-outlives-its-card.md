@@ -18,4 +18,5 @@ A node's log and `config check` name an entry that has lapsed. An entry can stil
 
 **What failed.** We thought of trying both addresses. A node would then leave the route that its operator chose whenever that is slow.
 
-**Review.** A second tester reran the original case, and took two replicas through a move, new cards, a second move under `NAME@VOLUME` and four amendments, with nodes that lost their disks. The log always ran. `motion check` still calls a moved replica at its card's address, so with two moved it fails an amendment that keeps their cards, though that works.
+**Review.** A second tester reran the original case, and took two replicas through a move, new cards, a second move under `NAME@VOLUME` and four amendments, with nodes that lost their disks. The log always ran. `motion check` still calls a moved replica at its card's address, so with two moved it fails an amendment that keeps their cards.
+We leave that as it is: what the check says is true, and those cards would give every node without the configured addresses a log that it cannot reach.

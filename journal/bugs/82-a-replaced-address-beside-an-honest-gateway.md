@@ -8,13 +8,12 @@
 
 **Cause.** The honest gateway had no proof of the new address yet. The client took that for an error, and an error opposes nothing.
 
-**Fix.** Once two addresses have been named, only a proof from after the command's start is enough (`proven::instructions`). If the depositor's clock is right, a liar that names a false address can therefore delay the answer, but not withhold it.
+**Fix.** If a gateway names another address, only a proof from the position at which it first did so, or a later one, is enough (`proven::instructions`).
 
 **Tests.** The step with `lies/OldAddress,lies/Refuses` in `lies_with_old_keys`. The original case no longer shows the old address, in three rotations.
 
-**Cost.** Beside such a liar, the command waits for the next sheet. It relies on the depositor's clock, as `--max-age` does: one that is behind leaves the gap open by as much, and one that is ahead lets a liar delay the answer by as much, or withhold it if that is beyond `--patience`.
+**Cost.** Beside such a liar, the command waits for the next sheet. One that also names a position far ahead withholds the answer, until the depositor leaves it out.
 
-**What failed.** Nothing.
+**What failed.** The first fix wanted a proof that was newer than the command, by the depositor's clock. With that clock 20 s behind, another tester still had the old address shown. The same step of the test now also runs with a clock that is behind, and fails with the first fix.
 
-**Review.** Another tester reran the original case, which passed, and found that two honest gateways still answer within 5 s across a handover.
-With the clock 20 s behind, the liar still had the old address shown, in both of two handovers. With it 30 s ahead, a liar that named a false address withheld the answer for all of a patience of 20 s.
+**Review.** That tester found that two honest gateways still answer within 5 s across a handover. Nobody else has attacked the second fix yet.

@@ -199,6 +199,7 @@ impl Depositor {
             format!("account {} --json --passphrase-file passphrase", line.replace("lies/", &self.liar));
         let mut command =
             tokio::process::Command::from(self.bank.devnet.custody(&Vec::from_iter(line.split(' '))));
+        command.env(service::CLOCK_ERROR_FILE, self.folder.path().join("clock"));
         let output = command.current_dir(self.folder.path()).output().await.unwrap();
         match output.status.success() {
             true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
@@ -315,6 +316,11 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
     depositor.forget_the_committee();
     assert!(deposit("lies/OldAddress --max-age 1h", "2min").await.is_ok());
     assert_fails(deposit("lies/OldAddress,lies/Refuses --max-age 1h", "1s").await, "names another address");
+    // Nor does it help the liar if the depositor's clock is behind.
+    let clock = depositor.folder.path().join("clock");
+    std::fs::write(&clock, (-1_200_000_i64).to_le_bytes()).unwrap();
+    assert_fails(deposit("lies/OldAddress,lies/Refuses --max-age 1h", "1s").await, "names another address");
+    std::fs::remove_file(clock).unwrap();
 
     // A forger that names a committee of its own must neither silence a true proof, nor be remembered.
     depositor.forget_the_committee();
