@@ -22,6 +22,7 @@ A start also checks each list of tables against its checksum, before the store r
 
 **Review.** Another tester reran both original cases, and stopped a sound gateway 168 times under load, through flushes and compactions: its index was never set aside, and its list of transfers stayed equal to that of another gateway.
 The fix missed rot that a compaction meets before any read does. The gateway then ended after every start with `Poisoned`, and rebuilt nothing, in both of two runs.
+A second tester flipped a bit in each keyspace's list of tables under a real gateway, which rebuilt its index and listed the same withdrawals as another; 12 quick restarts of a small sound index set nothing aside.
 
 **Still open.** Neither of these gives a wrong answer.
 

@@ -19,3 +19,4 @@
 **Review.** A second tester paused two replicas on real processes: quotes and withdrawals waited, also beside a dead gateway, and gave up on time with nothing signed. Two faults were found and mended. Of two runs of one command that waited together, one was told to "choose another name" for its file, and doing so paid twice; it now sends the other's request (`two_runs_that_wait_for_a_quote_together_send_one_request`).
 And a liar that named another federation ended the wait at once (`a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote`). Both tests fail without their fixes.
 That commit also eased the first test: its withdrawal that must succeed has a `--patience` of 2 minutes, where it had 1 s. Another reader found that it still demands the second question, but no longer that this comes within a second. The step that must give up still has 1 s.
+A third tester ran four and five copies of one command at once, with the log paused and running: each group made one withdrawal, and a run with another amount was refused. The mend for the liar was only read.

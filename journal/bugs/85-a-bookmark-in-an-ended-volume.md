@@ -15,3 +15,5 @@
 **Cost.** The command reads the blocks since the snapshot once more. From an amendment until a threshold has signed a later snapshot, it makes no bookmark, so a node that starts then needs an earlier bookmark, the unpruned log or the archive.
 
 **What failed.** Nothing. The command cannot see an end that none of the replicas that answer it has or shows.
+
+**Review.** On real processes, another tester got the refusal with two signers paused, and got bookmarks in plain use, with a replica dead, with two paused, just after an amendment and after a prune.

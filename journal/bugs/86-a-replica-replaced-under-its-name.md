@@ -15,3 +15,5 @@
 **Cost.** An item of `former` can now be `name@address`, and a name in `leaving` can also be in use.
 
 **What failed.** Nothing.
+
+**Review.** On real processes, another tester got the right answers with a second process and with mistyped addresses, but a wrong yes if one process keeps its key and its new card only spells both addresses differently: `motion check` passes that, `may-leave` lets the voting replica go under its old address, and with another replica down the log then stopped.

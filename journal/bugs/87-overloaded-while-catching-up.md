@@ -15,3 +15,5 @@
 **Cost.** Until it has caught up, a gateway checks the signatures of requests that it used to turn away unchecked.
 
 **What failed.** Nothing.
+
+**Review.** Another tester reran the original case, and asked a real gateway that could not catch up: it gave a paid request its decision, as it did in all 735 answers across 12 restarts, and said `catching_up` to new ones.
