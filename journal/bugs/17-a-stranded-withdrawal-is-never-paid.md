@@ -40,7 +40,7 @@ If no withdrawal could take a handle, a day's ordinary payouts would lock a vaul
 - A healthy handover raised `retirement_stalled`. That is now silent while the old key has only handles and less than 1% of the vault beside them: `a_handover_that_waits_for_a_handle_is_not_called_stalled`.
 
 By reading, the restaged expected failure is as strict as before, and the longer handover forces the change to the benchmark's depositors, though no figure counts the requests that they leave out.
-A second tester reran those three cases on real processes, and all passed. But after 25 payouts, a handover and a rewind of 13 blocks with fees at 50 sat/vB, four to seven payouts stayed unmined for as long as they were watched (40 to 130 blocks), before these mends too. Where that was examined, each had a child that was not broadcast, probably because an undone sweep, back in the mempool with a descendant of its own, held the one place that version 3 allows. No test shows that yet. One request for 12 of 20 BTC, which was refused and cost its sender nothing, now has the handles swept, and raised that to 16 or 17.
+A second tester reran those three cases on real processes, and all passed. But after 25 payouts, a handover and a rewind of 13 blocks with fees at 50 sat/vB, four to seven payouts stayed unmined for as long as they were watched (40 to 130 blocks), before these mends too. Where that was examined, each had a child that was not in the mempool, probably because an undone sweep, back in the mempool with a descendant of its own, held the one place that version 3 allows. No test shows that yet. One request for 12 of 20 BTC, which was refused and cost its sender nothing, now has the handles swept, and raised that to 16 or 17.
 
 **Still open.** An accepted withdrawal is never paid if a reorganisation deeper than seasoning takes away a deposit that its payout descends from:
 `known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_strands_is_still_paid`. An undone payout waits while fees stay up if the rewind was deeper than seasoning,
