@@ -8,7 +8,7 @@
 
 **Cause.** The gateway kept only the last card of each name.
 
-**Fix.** A card now hides an earlier one of its name only if they share an address, since they are then one process. The old replica is in `leaving` while it is needed, and then in `former` as `name@address`, so that no client takes it for the new one. `may-leave` takes that form. The bare name still means the new replica, and its answer says how to ask about the old one.
+**Fix.** A card now hides an earlier one of its name only if they share a key or an address, since they are then one process. The old replica is in `leaving` while it is needed, and then in `former` as `name@address`, so that no client takes it for the new one. `may-leave` takes that form. The bare name still means the new replica, and its answer says how to ask about the old one.
 
 **Tests.** `a_replica_that_was_replaced_under_its_name_is_asked_about_by_its_address` fails without the fix. In the tester's case, `may-leave b4` rightly still says no, and the question that it suggests gets "Yes, for good".
 
@@ -16,4 +16,4 @@
 
 **What failed.** Nothing.
 
-**Review.** On real processes, another tester got the right answers with a second process and with mistyped addresses, but a wrong yes if one process keeps its key and its new card only spells both addresses differently: `motion check` passes that, `may-leave` lets the voting replica go under its old address, and with another replica down the log then stopped.
+**Review.** On real processes, another tester got the right answers with a second process and with mistyped addresses, but a wrong yes if one process kept its key and its new card only spelled both addresses differently: `may-leave` let the voting replica go under its old address. So the key now counts too (`a_card_that_only_spells_its_addresses_anew_is_the_same_process`), and that case passes.

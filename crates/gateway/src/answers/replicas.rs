@@ -72,10 +72,13 @@ fn removed(state: &State, census: &Census) -> (Vec<String>, Vec<Leaving>) {
     (former, leaving)
 }
 
-/// Whether a later card takes over the process of an earlier one. A second process has ports of its own.
+/// Whether a later card takes over the process of an earlier one. A second process has a key and ports of its own. The
+/// key counts too, since one address can be written in several ways.
 fn is_same_process(one: &genesis::Replica, other: &genesis::Replica) -> bool {
     one.name == other.name
-        && (one.client_address == other.client_address || one.peer_address == other.peer_address)
+        && (one.key == other.key
+            || one.client_address == other.client_address
+            || one.peer_address == other.peer_address)
 }
 
 /// The pairs among these replicas that have no link.
@@ -184,5 +187,17 @@ mod tests {
         for host in ["127.0.0.2", "[::1]", "localhost"] {
             assert!(!share_a_machine(&format!("{host}:1"), &format!("{host}:2")));
         }
+    }
+
+    #[test]
+    fn a_card_that_only_spells_its_addresses_anew_is_the_same_process() {
+        let card = |key, host| genesis::Replica {
+            name: "b4".into(),
+            key: [key; 32],
+            peer_address: format!("{host}:1"),
+            client_address: format!("{host}:2"),
+        };
+        assert!(is_same_process(&card(1, "127.0.0.1"), &card(1, "localhost")));
+        assert!(!is_same_process(&card(1, "127.0.0.1"), &card(2, "127.0.0.2")));
     }
 }
