@@ -141,6 +141,8 @@ pub struct Chaos {
     strays: Vec<Transaction>,
     /// Payments to a key that was not watched yet.
     pub premature: BTreeSet<Txid>,
+    /// Transactions whose children the mempool refuses, so that none helps them.
+    pub crowded: BTreeSet<Txid>,
     /// Withdrawals and deposits are up to this large.
     pub scale: u64,
     amendments: Option<Draw>,
@@ -166,7 +168,14 @@ impl Chaos {
     }
 
     pub fn of(world: World, scale: u64) -> Self {
-        Self { world, strays: Vec::new(), premature: BTreeSet::new(), scale, amendments: None }
+        Self {
+            world,
+            strays: Vec::new(),
+            premature: BTreeSet::new(),
+            crowded: BTreeSet::new(),
+            scale,
+            amendments: None,
+        }
     }
 
     fn run(mut self) {
@@ -321,6 +330,7 @@ impl Chaos {
                     world.signs(child.planned.signer) && fee.to_sat() / vbytes >= world.market.0
                 })
             });
+            let bumped = bumped && !self.crowded.contains(&txid);
             if funded && signer.is_none_or(|epoch| world.signs(epoch)) && (*rate >= world.market.0 || bumped)
             {
                 absent.remove(&txid);
