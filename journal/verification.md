@@ -431,3 +431,11 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `357fb712` | The same, `storm`, seed 164 | Nothing was broken |
 | `357fb712` | That false `overloaded` on a small federation: a gateway is killed during a backlog, and starts again after it, cut off from the replicas | **Failed** in 2 of 2 runs: 21 s after the backlog it said `overloaded`, while the other gateway accepted. The control, killed after the backlog, said `catching_up` |
 | `e106ffbe` | Three holes in the judge are closed: a final export that fails, a history that is cut short (A12), and `overloaded` with no cause (M14). Their 12 falsifications were tried on the record of seed 151, and all falsifications on that of seed 155. The changed checks also judged the records of seeds 149, 151 and 152 again | The old judge noticed none of the 12, and the new one noticed all. Seeds 149 and 151 also **broke** M14 by `overloaded` from a past state. A second reader found all three stricter, by reading: every earlier demand is kept |
+| `c616a4d5` | The check of promises on the release build, by a reader who had written none of the code: `storm`, seed 170, with `--tamper`. This and the next four ran two or three at a time on eight vCPUs of a busy host, with their data in memory. The recorder was at most 0.9 s late | Nothing was broken, and each of the 63 checks noticed its falsification |
+| `c616a4d5` | The same, `market`, seed 171 | Nothing was broken. The reserve's least was 3.18 BTC, of 3.5 |
+| `c616a4d5` | The same, `amnesia`, seed 172 | Nothing was broken. The log stood still for at most 20 s |
+| `c616a4d5` | The same, `storm`, seed 173, with `--leave` | Nothing was broken |
+| `c616a4d5` | The same, `market`, seed 174, with `--small --thin-reserve` | **Broke** M14 (3 deferrals), with no fault, as seed 149 had. Two requests with no bound were deferred as `coins_in_flight` for want of cover, which could not have helped them, and were refused as `fee_too_low` within 1.5 s |
+| `c616a4d5` | Bug 82's second fix on a small federation, with a liar that has no keys: wrong clocks, a false address, a handover, and then a halt | **Failed** in 2 of 2 runs: in the halt, `account deposit --genesis` showed a retired address beside the honest gateway. The control, with no halt, passed, and so did the other cases. A position far ahead withheld the answer, as that fix's cost says |
+| `c616a4d5` | The mends of bugs 72 and 75: the case of the cut link; the same with a new client address on one end's card; and newcomers' clocks that are 1.1 s apart | The second **failed** in 2 of 2 runs: `motion check` passed, and the log stopped. Its control, with no cut, passed. The check rightly refused the first and the third, once each |
+| `c616a4d5` | The mends of bugs 80 and 68, once each: restarts, a second reorganisation and swaps of a ledger node during a halt; and a database of the earlier example bridge, with the advice followed | Both passed. The mends of bugs 62 and 76 were only read, for want of a next release of this commit |

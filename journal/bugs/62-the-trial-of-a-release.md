@@ -19,3 +19,4 @@ The runbook now also has `custody-rules-N` replaced, for nodes that are started 
 
 **Review.** A second tester reran the original case, which passes, and found a regression in 8715c64. A node that was started with the next release ahead of the vote went back to that file, while `motion check` tried the one on the path. With the first file deleted, the check passed and those nodes exited at the upgrade. The changed test only gains a step.
 That is mended by letting the note lapse, and the tester's case now passes. Nobody else has attacked the mend.
+A third tester only read the mend, at c616a4d5, and ran nothing. One narrow lead: if either file changes during a trial, even by `chmod`, the installed release finishes it, and only the line "handing over to" shows that.

@@ -21,3 +21,4 @@ A database in which the earlier example has booked a debit is refused at the sta
 
 **Review.** Another tester killed the bridge 19 times during 45 orders, and gave it an old database ten times and none four times. Each order was paid once, the books were right, and 18 odd orders did not crash it.
 Given a database that the earlier example had written, it paid nothing twice, but booked an earlier debit a second time. Such a database is now refused, and is left as it was.
+At c616a4d5 a third tester saw it refused and unchanged, and followed the advice: the next order was paid once, and the books were right.

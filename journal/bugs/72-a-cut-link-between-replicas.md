@@ -22,4 +22,5 @@ A cut shows after about three seconds, or five if packets are dropped silently. 
 **What failed.** Nothing else was tried. Passing proposals on through a third replica would change the consensus engine, so the log still stops if too few are linked.
 
 **Review.** A second tester reran the original case, and cut four other sets of links, three of them silently. Each was named, and withdrawals went on without a replica that was allowed to go. But as of 567e323 `motion check` ignored cut links: it passed an amendment from seven replicas to four, with one dead and one link cut, and the log stopped.
-That is mended, and the check now fails in the tester's case. Nobody else has attacked the mend.
+That is mended, and the check now fails in the tester's case.
+A third tester reran that case at c616a4d5, where the check fails rightly. But it passed, and the log stopped, when the amendment also changed only the client address on the card of one end, which cannot mend the link (2 of 2 runs).

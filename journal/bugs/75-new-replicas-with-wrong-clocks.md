@@ -21,4 +21,5 @@ The command's own clock only times the calls. Each call's duration counts in the
 **What failed.** Nothing else was tried. The log's time would be a poor standard, since a spare that lags looks like one whose clock is ahead.
 
 **Review.** A second tester reran the original case, and errors of 3 s either way, which all fail the check. But as of cd4a5b2 newcomers were not compared with one another: four, of which two were 0.9 s ahead and two 0.9 s behind, passed, and the log stopped. The existing tests are unchanged but for a helper's visibility.
-That is mended, and the check now fails in the tester's case. Nobody else has attacked the mend.
+That is mended, and the check now fails in the tester's case.
+A third tester tried four newcomers at c616a4d5, two 0.55 s ahead and two 0.55 s behind. The check failed rightly, and named each pair.

@@ -16,3 +16,4 @@
 
 **Review.** A second tester reran the original case, which passes, and found that b0bdafc mistook a pipe for a file. With the passphrase on `/dev/stdin` the check passed, and the signers exited at the upgrade. With a named pipe, nodes stopped answering `motion check` once the next release was installed. The changed test only gains steps.
 That is mended: in the tester's cases the check now refuses the upgrade, and the nodes go on answering. Nobody else has attacked the mend.
+A third tester only read the mend, at c616a4d5, and found no fault.

@@ -24,4 +24,5 @@ In a halt the agreed block has left the ledger, so the node is compared with the
 `known_bug_80_a_restart_early_in_a_halt_does_not_count_a_member_on_another_chain` shows the first. The fix left to try is for reports to name the block that replaced the agreed one, or to ask the node for the oldest settled block that the state remembers.
 
 **Review.** A second tester reran the original case, and on real processes no sound signer was counted out for more than seconds by shallow reorganisations, a deep one onto a longer branch, halts, resumes, restarts, or a member on another chain. Two faults were found: a halt counts that member again, so that `may-leave` wrongly says yes; and a deep reorganisation onto a branch that is still too short to cause a halt counts every sound signer out, with `key_frozen`, until it grows.
-Both are mended as described above, and the tester's script now shows the right margins in both cases. Nobody else has attacked that mend.
+Both are mended as described above, and the tester's script now shows the right margins in both cases.
+A third tester attacked that mend at c616a4d5, in one halt: restarts of the stray signer and of a sound one, a second reorganisation, the node mended and swapped again, and the resume. The margins and `may-leave` were right after each. The window that is left was not tried.

@@ -16,4 +16,5 @@
 
 **What failed.** The first fix wanted a proof that was newer than the command, by the depositor's clock. With that clock 20 s behind, another tester still had the old address shown. The same step of the test now also runs with a clock that is behind, and fails with the first fix.
 
-**Review.** That tester found that two honest gateways still answer within 5 s across a handover. Nobody else has attacked the second fix yet.
+**Review.** That tester found that two honest gateways still answer within 5 s across a handover.
+Another tester attacked the second fix at c616a4d5. It held with clocks 20 s behind and 30 s ahead. But in a halt the honest gateway's answer was still an error that opposed nothing, so a liar had a retired address shown, or hid the halt, in 2 of 2 runs.
