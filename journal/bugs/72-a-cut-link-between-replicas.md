@@ -10,7 +10,7 @@
 With the preset `regions` only alice and bob lead. Carol, who reaches both of the others, has one turn in 1,024 views.
 
 **Fix.** A replica's signed health names the peers that its engine has had no link to for two seconds (`bulletin/src/replica/links.rs`). The margin and `may-leave` now ask for n − f voting replicas that all have links to one another, of which one is always a leader (`gateway/src/answers/replicas.rs`).
-`status` and the alarm `replicas_absent` name the link. `motion check` wants such a group among an amendment's ready replicas too (`check_together` in `operator/src/motion/preflight.rs`). It counts a link that both ends call cut, unless the amendment changes the card of either, which may be the repair.
+`status` and the alarm `replicas_absent` name the link. `motion check` wants such a group among an amendment's ready replicas too (`check_together` in `operator/src/motion/preflight.rs`). It counts a link that both ends call cut, unless the amendment changes the name, key or peer address of either, which may be the repair.
 
 A link does not count as cut while one end says that it is up. So what a peer said before a replica's restart moves no margin. A liar can cost only its own place in the count, which it could also give up by saying that it is not live.
 
@@ -24,3 +24,4 @@ A cut shows after about three seconds, or five if packets are dropped silently. 
 **Review.** A second tester reran the original case, and cut four other sets of links, three of them silently. Each was named, and withdrawals went on without a replica that was allowed to go. But as of 567e323 `motion check` ignored cut links: it passed an amendment from seven replicas to four, with one dead and one link cut, and the log stopped.
 That is mended, and the check now fails in the tester's case.
 A third tester reran that case at c616a4d5, where the check fails rightly. But it passed, and the log stopped, when the amendment also changed only the client address on the card of one end, which cannot mend the link (2 of 2 runs).
+Now only a new name, key or peer address lets the check overlook a cut (`a_new_client_address_mends_no_link`).

@@ -94,7 +94,7 @@ async fn call_replicas(log: &Log, kind: &str, replicas: &[Replica], rules: Rules
 struct Ready<'a> {
     name: &'a str,
     clock: Clock,
-    /// The replicas that it has no link to. A new card may mend a link, so it has none.
+    /// The replicas that it has no link to. A new key or peer address may mend a link, so it then has none.
     unlinked: Vec<String>,
 }
 
@@ -123,6 +123,11 @@ fn check_together(ready: &[&Ready], needed: usize) -> Result<()> {
         reasons.join("; ")
     );
     Ok(())
+}
+
+/// Whether a link that is cut under one card is also cut under the other.
+fn has_the_same_links(one: &Replica, other: &Replica) -> bool {
+    (&one.name, one.key, &one.peer_address) == (&other.name, other.key, &other.peer_address)
 }
 
 /// A node that the motion relies on.
@@ -184,7 +189,11 @@ async fn call_replica<'a>(log: &Log, card: &'a Replica, rules: Rules, began: Ins
     );
     let clock = check_clock(&cluster, &replica, began).await?;
     check_release(state, rules, next_release)?;
-    let unlinked = if state.volume().replicas.contains(card) { unlinked } else { Vec::new() };
+    let unlinked = if state.volume().replicas.iter().any(|today| has_the_same_links(today, card)) {
+        unlinked
+    } else {
+        Vec::new()
+    };
     Ok(Ready { name: &card.name, clock, unlinked })
 }
 
@@ -235,4 +244,21 @@ fn reserve_covers_sweep(state: &State) -> Result<String> {
     );
     ensure!(state.can_afford(cost), "{sums}; pay it more first (`custody account deposit --reserve`)");
     Ok(sums)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_client_address_mends_no_link() {
+        let card = |peer: &str, client: &str| Replica {
+            name: "dave".into(),
+            key: [1; 32],
+            peer_address: peer.into(),
+            client_address: client.into(),
+        };
+        assert!(has_the_same_links(&card("a:1", "a:2"), &card("a:1", "b:2")));
+        assert!(!has_the_same_links(&card("a:1", "a:2"), &card("b:1", "a:2")));
+    }
 }
