@@ -18,3 +18,4 @@
 
 **Review.** That tester found that two honest gateways still answer within 5 s across a handover.
 Another tester attacked the second fix at c616a4d5. It held with clocks 20 s behind and 30 s ahead. But in a halt the honest gateway's answer was still an error that opposed nothing, so a liar had a retired address shown, or hid the halt, in 2 of 2 runs.
+One gateway's word of a halt now stops the command, which the step with `lies/Halted` shows.
