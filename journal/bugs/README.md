@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 87, 67 are fixed, 15 are partly fixed, 2 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 88, 67 are fixed, 15 are partly fixed, 3 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -93,6 +93,7 @@ The costs here are summaries, and most have not been measured.
 | 85 | [`log bookmark` saved a snapshot of a volume that had ended](85-a-bookmark-in-an-ended-volume.md) | fixed | No bookmark can be made from an amendment until a later snapshot is signed. |
 | 86 | [`may-leave` could not be asked about a replica that was replaced under the same name](86-a-replica-replaced-under-its-name.md) | fixed | An item of `former` can be `name@address`. |
 | 87 | [A gateway that was catching up gave a backlog that was long gone as its reason](87-overloaded-while-catching-up.md) | fixed | Until it has caught up, a gateway checks signatures that it used not to. |
+| 88 | [A request that can never be accepted is told to wait for coins](88-deferred-for-cover-in-vain.md) | open |  |
 
 ## What the fixes cost together
 

@@ -300,3 +300,19 @@ fn a_flood_of_deposits_is_merged_until_the_next_need_not_prepay() {
     world.advance(20);
     assert!(world.state.insures_a_deposit() && !is_alarmed(&world));
 }
+
+/// With prices on, a request without a bound is too low at any price, so no wait for cover can help it.
+#[test]
+#[should_panic(expected = "a request that can never be accepted is told to wait")]
+fn known_bug_88_a_request_below_the_usual_price_is_not_deferred_for_cover() {
+    // This reserve insures a few payouts, and then no more until those have settled.
+    let mut world = vault(4_000_000);
+    for payouts in 0..30 {
+        let request = Request { max_fee: None, ..world.request(10_000) };
+        let decision = world.ask(&request);
+        let is_refused = matches!(decision, Some(Event::Refused { reason: Refusal::FeeTooLow, .. }));
+        assert!(is_refused || payouts > 0, "the control");
+        assert!(is_refused, "a request that can never be accepted is told to wait: {decision:?}");
+        withdraw(&mut world);
+    }
+}
