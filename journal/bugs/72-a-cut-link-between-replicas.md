@@ -25,3 +25,4 @@ A cut shows after about three seconds, or five if packets are dropped silently. 
 That is mended, and the check now fails in the tester's case.
 A third tester reran that case at c616a4d5, where the check fails rightly. But it passed, and the log stopped, when the amendment also changed only the client address on the card of one end, which cannot mend the link (2 of 2 runs).
 Now only a new name, key or peer address lets the check overlook a cut (`a_new_client_address_mends_no_link`).
+A fourth tester reran that case on real processes, and the check fails rightly. But it still passes, and the log stops, if the peer address is only spelled anew, as `localhost` for `127.0.0.1` (2 of 2 runs; without the cut the log goes on).

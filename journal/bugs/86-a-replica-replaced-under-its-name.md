@@ -17,3 +17,4 @@
 **What failed.** Nothing.
 
 **Review.** On real processes, another tester got the right answers with a second process and with mistyped addresses, but a wrong yes if one process kept its key and its new card only spelled both addresses differently: `may-leave` let the voting replica go under its old address. So the key now counts too (`a_card_that_only_spells_its_addresses_anew_is_the_same_process`), and that case passes.
+A further tester reran that case on real processes, and it held. But if an amendment only renames a replica, which keeps its key, addresses and process, `may-leave` says "Yes, for good" under the old name, and with another replica down the log then stopped (2 of 2 runs; with a second process the yes is right).
