@@ -439,3 +439,8 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `c616a4d5` | Bug 82's second fix on a small federation, with a liar that has no keys: wrong clocks, a false address, a handover, and then a halt | **Failed** in 2 of 2 runs: in the halt, `account deposit --genesis` showed a retired address beside the honest gateway. The control, with no halt, passed, and so did the other cases. A position far ahead withheld the answer, as that fix's cost says |
 | `c616a4d5` | The mends of bugs 72 and 75: the case of the cut link; the same with a new client address on one end's card; and newcomers' clocks that are 1.1 s apart | The second **failed** in 2 of 2 runs: `motion check` passed, and the log stopped. Its control, with no cut, passed. The check rightly refused the first and the third, once each |
 | `c616a4d5` | The mends of bugs 80 and 68, once each: restarts, a second reorganisation and swaps of a ledger node during a halt; and a database of the earlier example bridge, with the advice followed | Both passed. The mends of bugs 62 and 76 were only read, for want of a next release of this commit |
+| before `9c38144` | `.ci/run` on the machine that decides what lands | **Failed** in `fund_and_votes_need_no_miner_and_bear_dead_nodes`, which is [bug 56](bugs/56-commands-took-the-past-for-the-present.md) |
+| `eab14a4` | Every step of `.ci/run`, going on after failures, on a very busy host. The workspace's tests stopped at the bulletin's, and ran again later | **One failed,** in both runs: the greedy leader got nothing onto the log, by [the test's own fault](bugs/49-tests-that-fail-by-their-own-fault.md). The second run also lacked a new recording of the rules |
+| `69b302b4` | The same, on a busy host | All passed, in 35 minutes |
+| `c616a4d5`, `0be28d7f` | `.ci/run` | Each was stopped for a later fix, after 8 and 6 minutes. Nothing had failed |
+| `d75e3e86` | `.ci/run`, whole, with dependencies already built | All passed, in 31 minutes. Only documents have changed since |

@@ -1,6 +1,6 @@
 # 72. A cut link between two replicas counted toward the margin
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester of the operator's tools.
 
@@ -26,3 +26,5 @@ That is mended, and the check now fails in the tester's case.
 A third tester reran that case at c616a4d5, where the check fails rightly. But it passed, and the log stopped, when the amendment also changed only the client address on the card of one end, which cannot mend the link (2 of 2 runs).
 Now only a new name, key or peer address lets the check overlook a cut (`a_new_client_address_mends_no_link`).
 A fourth tester reran that case on real processes, and the check fails rightly. But it still passes, and the log stops, if the peer address is only spelled anew, as `localhost` for `127.0.0.1` (2 of 2 runs; without the cut the log goes on).
+
+**Still open.** `motion check` overlooks a cut link if the amendment only spells one end's peer address differently. Left to try: compare resolved addresses. This was found last of all, and has no expected failure yet.

@@ -1,6 +1,6 @@
 # 86. `may-leave` could not be asked about a replica that was replaced under the same name
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester of the operator's tools, by reading. Another reproduced it.
 
@@ -18,3 +18,5 @@
 
 **Review.** On real processes, another tester got the right answers with a second process and with mistyped addresses, but a wrong yes if one process kept its key and its new card only spelled both addresses differently: `may-leave` let the voting replica go under its old address. So the key now counts too (`a_card_that_only_spells_its_addresses_anew_is_the_same_process`), and that case passes.
 A further tester reran that case on real processes, and it held. But if an amendment only renames a replica, which keeps its key, addresses and process, `may-leave` says "Yes, for good" under the old name, and with another replica down the log then stopped (2 of 2 runs; with a second process the yes is right).
+
+**Still open.** If an amendment only renames a replica, `may-leave` lets its old name go for good, although that process still votes. Left to try: let an equal key be enough in `is_same_process`. This was found last of all, and has no expected failure yet.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 88, 67 are fixed, 15 are partly fixed, 3 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 88, 64 are fixed, 18 are partly fixed, 3 are open, and 3 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -77,7 +77,7 @@ The costs here are summaries, and most have not been measured.
 | 69 | [A paused gateway called a valid request malformed](69-a-late-body-was-called-malformed.md) | fixed | Nothing. |
 | 70 | [After a crash, the replicas waited for ever for a block that nobody had](70-a-notarized-block-that-nobody-had.md) | fixed | One more sync of the disk before each vote for a block. |
 | 71 | [A lost payment that nobody was credited stopped all withdrawals](71-a-lost-held-deposit-stops-withdrawals.md) | fixed | A change of the rules: such a deposit's debt is taken off `missing`. |
-| 72 | [A cut link between two replicas counted toward the margin](72-a-cut-link-between-replicas.md) | fixed | New fields in a replica's health and in `/v1/replicas`. `may-leave` can be more cautious than it need be. |
+| 72 | [A cut link between two replicas counted toward the margin](72-a-cut-link-between-replicas.md) | partly fixed | New fields in a replica's health and in `/v1/replicas`. `may-leave` can be more cautious than it need be. |
 | 73 | [A damaged list of volumes was believed](73-a-damaged-list-of-volumes.md) | fixed | `volumes.json` and `first-volume` have checksums. |
 | 74 | [A replica on a full or failing disk named no file](74-a-failing-disk-names-no-file.md) | fixed | None. |
 | 75 | [`motion check` passed new replicas whose clocks were wrong](75-new-replicas-with-wrong-clocks.md) | fixed | A new field in a replica's health. |
@@ -87,11 +87,11 @@ The costs here are summaries, and most have not been measured.
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | partly fixed | We depend on the format of one more of the store's files. |
 | 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | partly fixed | Nothing. |
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
-| 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | A liar that names another address can delay or withhold the answer of `account deposit`. The rule needs the depositor's clock to be neither behind nor ahead. |
+| 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | partly fixed | A liar that names another address can delay or withhold the answer of `account deposit`. The rule needs the depositor's clock to be neither behind nor ahead. |
 | 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. |
 | 84 | [On very slow disks the log grows, but no node can use it](84-a-slow-log-is-never-live.md) | open |  |
 | 85 | [`log bookmark` saved a snapshot of a volume that had ended](85-a-bookmark-in-an-ended-volume.md) | fixed | No bookmark can be made from an amendment until a later snapshot is signed. |
-| 86 | [`may-leave` could not be asked about a replica that was replaced under the same name](86-a-replica-replaced-under-its-name.md) | fixed | An item of `former` can be `name@address`. |
+| 86 | [`may-leave` could not be asked about a replica that was replaced under the same name](86-a-replica-replaced-under-its-name.md) | partly fixed | An item of `former` can be `name@address`. |
 | 87 | [A gateway that was catching up gave a backlog that was long gone as its reason](87-overloaded-while-catching-up.md) | fixed | Until it has caught up, a gateway checks signatures that it used not to. |
 | 88 | [A request that can never be accepted is told to wait for coins](88-deferred-for-cover-in-vain.md) | open |  |
 
