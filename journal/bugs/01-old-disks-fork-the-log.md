@@ -20,9 +20,7 @@ A gateway syncs its disk for each run of blocks with events, and a signer twice 
 
 **What failed.** A rule that went by heads alone lost the last block in 11 of 50 runs. We also made an empty folder wait for all the others. That ended the second fork below for empty disks, but a liar's silence then stopped the log whenever a disk was replaced, so we took it out.
 
-**Review.** Reviews found a fork through a hung disk, a late notarization that hid a newer one, false certificates from former replicas or another federation, and a silent replica that was never called again. All are fixed. Sixteen real power cuts under load lost none of 1,151 withdrawals.
-A tester of the rule against late votes reran the four original cases and some 260 rounds of kills, pauses, cuts and lost disks, with four and seven replicas, both presets and changes of volume, and found no fork and none of 476 withdrawals lost.
-Beside a dead replica, though, a second restart as soon as the first replica votes now stops the log until the dead one returns (`hosts.rs` and `found` in `witnesses.rs` were eased to wait for a witness), and restarts in a row across regions stretch the timeouts until each takes 24 to 41 s, where it took under 5. The runbook now says to wait until a replica is ready.
+**Review.** Reviews found five holes, which are mended, and the costs above. A second restart before the first replica is ready, beside a dead one, stops the log, and two tests were eased for that. [The longer notes](notes.md#bug-1) have the runs.
 
 **Given up.** In each pair of runs below, the honest replicas that must decide have the same disks and get the same messages, so any rule does the same in both. The replicas are A, B, C and D, and `t` is a moment before block X.
 

@@ -28,15 +28,7 @@ The histories are now in the project, as `random_histories_end_well_although_fee
 **What failed.** Letting dust join a sweep until that could only just pay its last bid would have made a small rise cost the maximum. Good coins in the children of dust that nothing could save were stuck with it.
 A stub only for sweeps that nothing backed left history 30186 stuck, in which other children used up the backing.
 
-**Review.** A review of the first fix found a sweep that spent all its bids while a large coin was on its way, and such a sweep now waits for it. A second switched off each later rule in turn. A test written for it failed each time, but for the rule on an old key's child, which has none. Of 2,100 new histories, only 7245 failed, which the last two rules have mended.
-On real processes, a sweep of 40,000 sat to a replaced key was backed and mined at 480 sat/vB, also after an earlier child, and the audit passed. That earlier child was unmined when both epochs retired, and its 26,404 sat counted as frozen.
-No test was eased but the clause `form` of `lab/outside`, which would have reported a backing, and now allows one. Another reader found that forced by the fix, and narrow: one output, from the active key to an older one, of settled coins, at exactly the highest rate.
-The clause does not ask whether a backing was due, or how much it sends.
-On real processes with flat fees and one coin of 3,451 sat, `sweep_cost` was 1,904 sat before the fix for write-offs, and the retirement stalled with more than that in the reserve; it is now 5,355, and paying what was lacking retired the key. The replaced test's new staging is forced by the fix, but it sets no upper bound on `sweep_cost`.
-
-**Write-offs.** With flat fees, which only regtest allows, a write-off could wait for a reserve that held all of `sweep_cost`, as in histories 51043, with seasoning, and 51311, with amended prices. Their last coin could not pay for a sweep's three outputs, so it cost its whole value, while `sweep_cost` counted one output.
-`sweep_cost` now also counts all that a key holds if none of its coins pays for a sweep of its own. That is too much if they can be swept together, so the alarm may ask for more than is needed.
-`with_flat_fees_a_reserve_that_holds_sweep_cost_holds_up_no_retirement` takes the place of the expected failure, whose staging assumed the old sum. It demands the alarm before the rotation, and a retirement once just that has been paid.
+**Review.** Reviews found a sweep that spent its bids while a large coin was on its way, and a `sweep_cost` that was short for write-offs with flat fees. Both are mended. The fix eased one clause of `lab/outside`. [The longer notes](notes.md#bug-14) have the details.
 
 **Given up.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
 With flat fees its write-off also waits for an overdrawn reserve, as in histories 1007476 and, with seasoning, 40448: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.

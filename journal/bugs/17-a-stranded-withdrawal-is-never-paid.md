@@ -8,23 +8,10 @@
 missing, and none of the 0.25 BTC was paid. A payout that is undone after its change was spent also waits for as long as fees stay up.
 
 **Cause.** A payout is never replaced, and its withdrawals are never queued again. A child can spend only change that no other transaction has. And an undone payout returns to the mempool with all its descendants, where version 3 takes no child beside two of them, nor below an unmined parent.
-We read that in the ledger's record on real processes: every payout that stayed unmined had no change left, or had its child refused as a `TRUC-violation` for one of those reasons. BIP 431 gives the same limits, and the reviews of Core's changes 29306 and 33504 say that a reorganisation is exempt from them, and that only a lone sibling is evicted.
 
 **Fix.** All the change of a payout, and the first of any other transaction, is a *handle* for `seasoning_blocks` (`planner/handles.rs`). A payout takes other coins if as few will do, so undone payouts do not descend from one another. Nothing waits for a handle.
 
-We undid each history below, and kept fees at 50 sat/vB. A cell is the payouts that were mined again, in one run. The first row, the last, and the one that says so ran on real processes, and the others in the state machine with the ledger's rule. Half of the payouts in those have two recipients, except in the busy vault.
-
-| History | No handles | Our first fix: one handle each, and sweeps wait | All change, and sweeps wait | **As built** |
-|---|---|---|---|---|
-| 25 payouts from 20 coins | 0 | 4 | not run | 22 |
-| 50 payouts from 200 coins | 6 | 0 | 50 | 50 |
-| the same, and each recipient spends once | 6 | 0 | 25 | 25 |
-| the same 50, and then a handover | 0 | 0 | 50 | 0 |
-| 3 payouts from 20 coins, and then a handover (real processes, two runs) | not run | 3 | not run | 0 |
-| 400 payouts from 200 coins | 24 | 57 | 176 | 120 |
-| 25 payouts from 300 coins, and each recipient spends twice | not run | not run | 0 | not run |
-
-**What failed.** Sweeps that wait cure the handover, but planned the last sweep after 69 blocks instead of 6, and retired the key after 139 instead of 78. Twenty blocks in, the replaced key held 6 to 56% of the vault with one handle each, and 25 to 99.9% with all change.
+**What failed.** Our first fix kept one handle each, and made sweeps wait for it. That cured an undone handover, but planned the last sweep after 69 blocks instead of 6, and retired the key after 139 instead of 78. Twenty blocks in, the replaced key held 6 to 56% of the vault with one handle each, and 25 to 99.9% with all change.
 That harms every rotation that flees a leak, to shorten a delay after a reorganisation that may never come. So we undid it, with the three mends that it had needed. Working from the oldest undone payout down gains nothing, since the oldest is the one with descendants.
 
 **Tests.** `undone_descendants_keep_out_no_payouts_child_under_one_key`, `a_payout_that_a_rewind_within_seasoning_undoes_is_mined_though_fees_stay_up` and `random_histories_are_paid_again_after_a_rewind_within_seasoning` fail with the first fix, now that their miner has the ledger's rule. So does `a_replaced_key_is_swept_as_soon_with_handles_as_without`.
@@ -32,8 +19,7 @@ The histories with a handover after a payout have become expected failures. `a_p
 
 **Cost.** A payout ties up and cuts up a larger coin than the best fit, though no giant, and only for the handles of `pool_coins` ÷ 2 payouts at a time (75 at least). The state holds each plain coin twice. In one seed each of `bench vault`'s `full-blocks` and `hostile-clients`, prices and waits were within 2% of those without handles. The handover in `full-blocks` took 77 blocks, where the first fix took 140. In `hostile-clients` it takes 139 with or without handles, since young deposits wait under the old key too.
 
-**Review.** On real processes, 25 payouts from 20 coins were all mined again (none with the first fix), and a replaced key was empty after 20 blocks (it had held 28%); but only 18 of 45 were, and seed 68 of the random histories, which CI does not run, is reported to fail for the same want of plain coins, so that test, which also lost its handovers, shows no general cure.
-The same review found the step back after a handover, which is described under "Still open".
+**Review.** On real processes, 25 undone payouts from 20 coins were all mined again, but only 18 of 45 were. [The longer notes](notes.md#bug-17) have the figures for each design, the failing seeds and the reviews.
 
 **Still open, and given up.** An undone payout waits while fees stay up if its recipients have spent twice, or if a sweep, a merge or a vault that is short of plain coins has spent its change. No choice of coins or children cures the first:
 
@@ -43,15 +29,8 @@ The same review found the step back after a handover, which is described under "
 4. So the fee must be paid before the payout is first mined, at the highest rate that may come: 500 sat/vB by default, on every payout and its ancestors. Custodians who want some of that can raise `min_fee_rate`. After the event, anyone can pay a miner directly.
 
 The other cases need sweeps or withdrawals to wait for seasoning, which failed as above, and would leave the first. Each has a test named `known_bug_17_…`.
-`cargo simulate --profile hostile-ledger --real-settings --seed 7002174` meets the case of the sweep. A payout's first child had one of its two change outputs, and a sweep the other, when a rewind undid the payout. Fees then rose to 500 sat/vB, and mempools dropped it with that child. No output is left for a bid, and the sweep's child is refused for its missing inputs whatever it pays, so the old key does not retire while fees stay up.
 
-Five more of some 49,000 new runs of the simulator fail in such ways, and [the list of runs](../verification.md#reviews-and-runs) names them.
-
-**A handover makes it worse than our first fix did.** An independent tester undid three payouts and a handover. With sweeps that wait, all three were mined in one block. As built, none was in 40 blocks at 50 sat/vB.
-The undone sweep does get a child, which our stand-in ledger takes. But it bids for the sweep and itself alone, so the package with the payouts was mined only once the market had fallen to 44 sat/vB, or to 28 with 25 payouts.
-We did not try a child that bids for all undone ancestors, because BIP 431 allows no such child. Whatever descends from an unmined transaction of version 3 must be of version 3, and may have only one unmined ancestor. This child has at least two.
-The stand-in takes it only because it [compares versions with parents alone](../../docs/ledger.md), and we could not test which releases of Core do the same. So the rule would spend more of the reserve, beyond what a sweep's outputs are sized for, on a child that may never be relayed, and would still fail at the cluster limit.
-That is given up (`known_bug_17_an_undone_sweeps_child_pays_for_the_undone_payouts_above_it`). We keep the regression, since the first fix slowed every rotation that flees a leak.
+With a handover, this fix is worse than our first: 0 of 3 undone payouts were mined, against 3 of 3. A child that bids for all undone ancestors is forbidden by BIP 431, so we did not build it.
 
 The stranded payout (`known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_strands_is_still_paid`) is given up too, since no rule can both pay it and rule out paying twice:
 
@@ -60,6 +39,4 @@ The stranded payout (`known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_stra
 3. That coin cannot be ours, for two signed spends of it break P1. So it is one that the depositor controls, and the second payout must descend from a transaction of theirs that conflicts with the deposit. We cannot make one, and need never see one.
 4. Without it, the deposit can return at any time. Two histories are alike up to the moment at which we pay again, and in one of them it returns in the next block. A rule that pays in the one pays twice in the other.
 
-Waiting until a conflicting spend of the depositor's has seasoned does not close the gap. There may be none, as in the test, and this bug begins with a reorganisation that undid a seasoned block.
-A second reader looked for a way round, and found none. A lock time gives no expiry. An input that anyone can spend, shared by both payouts, is still a coin in two signed transactions. A payout that leaves its inputs open conflicts with nothing once the lost one is changed.
 Custodians who accept the risk can pay the recipient from their own money. Should the deposit return, the loss is then theirs and no depositor's.

@@ -22,9 +22,7 @@ That bound also pays for all the inputs of the amount's input cap. A request tha
 **What failed.** No bound can mend the second case. At 36,250 sat an input, the ceiling of 200,000 sat pays for one further input, and another account can make a payout need 170.
 Deferring such a request until it expires kept one unpaid that a new quote would have paid. Letting the reserve pay for the inputs beyond the cap was not built: 150,000 sat would burn 5,000,000 of a reserve that is thin already.
 
-**Review.** The clause `quoted` is as strict as before in today's profiles, whose reserves are too rich to reach its new case. With a thin reserve it would take either bound, and so would not notice the fix missing.
-On real processes, three requests whose large coin was taken waited for a merge, and were accepted within their quotes, in each of three runs. The replaced test is stricter, and the further case of `quoted` is forced by the fix, but likewise takes either bound.
-After the last two cases, none of 64 quoted requests on real processes was refused for its price, with a thin reserve and a handover, and all 30 with a bound of 30,000 sat were accepted, where 12 had been refused. No test was eased; by reading, a quote also keeps the usual bound if a small free coin exceeds the amount and the large ones are in flight, although no merge is due.
+**Review.** On real processes, none of 64 quoted requests was refused for its price, with a thin reserve and a handover. [The longer notes](notes.md#bug-57) say what the checkers would miss.
 
 **Two more cases.** A thin reserve quoted the usual bound while no coin was free, and now quotes the prepaid one: `it_does_so_too_while_no_coin_is_free`. An amount that waits for small coins to be merged keeps the usual bound, since merges lower the exposure.
 And a handover's sweeps could take the whole margin until they settled, while a request waited only for the cover of payouts. It now waits for that of any flight: `a_request_that_signed_the_usual_price_waits_for_the_cover_of_sweeps_too`. If the cover does not come, its refusal is later by up to `liquidity_patience_ms`.

@@ -26,7 +26,4 @@ Reads and commands are not affected, since they prove the present by votes, with
 **Given up.** If the newest block gets older than 16 s before the next is final, nobody is caught up for the rest of that wait. A replica cannot tell such a wait from being cut off, so any limit is also the time for which it gives the past as the present, and some log is slower than any limit.
 `known_bug_84_a_replica_stays_live_between_blocks_that_are_twenty_seconds_apart` shows it. For the same reason a read still gives up after 3 s, so that its client can ask another gateway: in the first case a third of the reads had to be repeated, and with 500 ms most of them.
 
-**Review.** With 160 ms more for each sync on all four disks, a tester cut off replicas and a gateway in turn and then killed a replica: 360 transfers were accepted, and none of 1,685 reads gave the past as the present.
-But one replica whose syncs took 0.5 to 0.9 s longer raised its own limit beside a quick log, so it counted toward the margin without a gap (before the fix, for 2 s in every 5 to 8) and for 11 s after its disk hung, and once `may-leave` had let another stop, nothing was accepted in 120 s.
-Its engine was working through views that the others had long left. A view now counts only if the replica's log is not yet 32 views beyond it (`a_replica_on_a_slow_disk_beside_quick_ones_is_not_live`, which failed before). In the tester's case the replica then stopped counting after 2 s, and never counted again.
-Another tester reran the slow and then hanging disk with 0.5 and 0.9 s, and the replica stopped counting within 3 s; four healthy replicas never stopped counting under load, also with the preset `regions`. Under load, syncs that are only 10 to 20 ms slower than its peers' now take a replica out of the count, and rightly: when another was stopped all the same, a withdrawal took 6 to 26 s.
+**Review.** A tester found that one replica on a slow disk raised its own limit beside a quick log, and so counted toward the margin. A view now counts only if the log is not yet 32 views beyond it. [The longer notes](notes.md#bug-84) have the test and the runs.
