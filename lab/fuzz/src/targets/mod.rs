@@ -22,6 +22,7 @@ mod keygen;
 mod ledger_rpc;
 mod link;
 mod log;
+mod proofs;
 mod signing;
 mod snapshots;
 mod state_machine;
@@ -38,6 +39,7 @@ pub const ALL: &[Target] = targets![
     ledger_rpc,
     link,
     log,
+    proofs,
     signing,
     snapshots,
     state_machine,
