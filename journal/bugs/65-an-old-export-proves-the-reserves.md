@@ -20,4 +20,6 @@
 Now it holds for every audit. An honest log lags by some seconds, so a live audit reads on until the log has followed the ledger that far (`audit::live_to`). It gives up at a halt, or after a minute without a newly settled block, so a long backlog does not fail it.
 `a_live_audit_waits_for_books_that_lag_and_proves_nothing_with_books_that_stand_still` failed before. The cost is that wait, and that no reserves are proven while too few members run to settle.
 
+A deposit that liars leave out of a block that did settle is [bug 110](110-a-deposit-left-out-of-a-block.md).
+
 **Review.** A further tester ran 1,095 live audits on real processes, beside payouts, 22 shallow reorganisations, a rotation and an amendment, and all passed. An audit waited out a backlog of 300 blocks and passed, and it failed, as it should, in the original case and when the log stopped during its wait.

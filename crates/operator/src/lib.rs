@@ -10,6 +10,7 @@
 mod canvass;
 pub mod card;
 pub mod checks;
+pub mod completeness;
 pub mod config;
 pub mod depositor;
 pub mod files;

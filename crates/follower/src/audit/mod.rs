@@ -8,11 +8,13 @@ mod brake;
 mod charges;
 mod failure;
 mod spending;
+mod testimony;
 
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader},
     path::Path,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -25,6 +27,7 @@ use tokio::runtime::Handle;
 pub use self::{
     auditor::{Auditor, Counts, Mispriced},
     failure::Failure,
+    testimony::{Claim, Testimony},
 };
 use crate::{EpochView, Error, Federation, Present, Reader, drafts::Drafts, genesis::patiently, open::Run};
 
@@ -65,6 +68,18 @@ pub struct Report {
     /// The state that the replay has reached.
     #[serde(skip)]
     pub state: State,
+    /// What the members have said of the ledger's blocks. Only a ledger node can bear it out.
+    #[serde(skip)]
+    pub testimony: Testimony,
+    #[serde(skip)]
+    auditor: Arc<Auditor>,
+}
+
+impl Report {
+    /// Saves a sound audit's progress again, so that the next one skips what has been borne out of `testimony`.
+    pub fn save(&self, progress: &Path) -> Result<(), Error> {
+        save(&self.auditor, &self.testimony, progress)
+    }
 }
 
 /// Audits all of the live log that was final when this was called. If it stands still, that is as far as any replica proves.
@@ -148,7 +163,7 @@ fn audit(
     if failure.is_none() {
         // Position 0 may be under an earlier release's rules, which could not read our encoding.
         let progress = progress.filter(|_| auditor.state().position() > continued_from);
-        progress.map_or(Ok(()), |path| save(&auditor, path))?;
+        progress.map_or(Ok(()), |path| save(&auditor, auditor.testimony(), path))?;
         handed_over?;
     }
     let (state, sound, mispriced) = (auditor.state(), failure.is_none(), auditor.mispriced().clone());
@@ -168,13 +183,15 @@ fn audit(
         counts: auditor.counts(),
         books: state.books(),
         state: state.clone(),
+        testimony: auditor.testimony().clone(),
+        auditor: Arc::new(auditor),
     })
 }
 
-fn save(auditor: &Auditor, path: &Path) -> Result<(), Error> {
+fn save(auditor: &Auditor, testimony: &Testimony, path: &Path) -> Result<(), Error> {
     let drafts = Drafts::beside(path)?;
     let draft = drafts.file("progress");
-    fs::write(&draft, auditor.save()).map_err(|error| Error::file(path, error))?;
+    fs::write(&draft, auditor.save(testimony)).map_err(|error| Error::file(path, error))?;
     drafts.publish(&draft)
 }
 

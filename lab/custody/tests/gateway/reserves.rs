@@ -8,8 +8,13 @@ use std::sync::{
 };
 
 use anyhow::Result;
-use bitcoin::{Amount, BlockHash, Transaction, TxOut};
-use federation::{Height, Key, Planned, State, coin::Coin, governance::Action, settlement::Memo};
+use bitcoin::{Amount, BlockHash, Transaction, TxOut, hashes::Hash};
+use federation::{
+    Height, Key, Planned, State, Statement,
+    coin::Coin,
+    governance::Action,
+    settlement::{Chunk, Memo, Report, Summary, scan},
+};
 use harness::{Devnet, Options};
 use keys::{KeyFile, SignerKeys};
 use serde_json::{Value, json};
@@ -192,6 +197,11 @@ async fn after_a_deep_reorganisation_an_audit_wants_a_lost_deposit_paid_in_and_a
     recorder.wait_for("the top-up", |state| state.settled_height() >= fork + 6).await?;
     let report = audit(devnet).await?;
     assert!(report["ok"] == true && report["reserves"]["lost"]["amount"] == value.to_sat(), "{report}");
+    // The rewound blocks are compared too, unless the auditor's node never saw their branch.
+    assert_eq!(report["blocks"]["not_compared"], 0, "{report}");
+    let unaware = lacking(devnet, block, -5, "Block not found").await?;
+    let report = audit_at(devnet, &unaware, &[]).await?;
+    assert!(report["ok"] == true && report["blocks"]["not_compared"] == 1, "{report}");
 
     let coin = payout.inputs[0];
     mine(&[steal(devnet, &state, &payout, coin)?], 1).await?;
@@ -306,5 +316,124 @@ async fn a_node_that_leaves_its_branch_and_returns_to_the_same_tip_shows_no_thef
     let output = tokio::process::Command::from(audit).output().await?;
     let said = String::from_utf8([output.stdout, output.stderr].concat())?;
     assert!(output.status.success() && !said.contains("MISSING"), "{said}");
+    Ok(())
+}
+
+/// The address of a ledger node that answers with this error when it is asked for one block.
+async fn lacking(devnet: &Devnet, block: BlockHash, code: i32, message: &'static str) -> Result<String> {
+    let (url, http) = (devnet.manifest().ledger.clone(), reqwest::Client::builder().no_proxy().build()?);
+    let pass_on = move |call: String| async move {
+        if call.contains(r#""getblock""#) && call.contains(&block.to_string()) {
+            return json!({"jsonrpc": "2.0", "error": {"code": code, "message": message}, "id": 0})
+                .to_string();
+        }
+        let answer = http.post(url).header("content-type", "application/json").body(call).send().await;
+        answer.unwrap().text().await.unwrap()
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let proxy = format!("http://user:password@{}", listener.local_addr()?);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future());
+    Ok(proxy)
+}
+
+/// Stops the miner and the signers, and mines a deposit until it has its confirmations. The members' key files then report
+/// every block, and `lie` may change what they say of the deposit's. Gives that block's height.
+async fn settle_a_deposit(bank: &Bank, lie: impl Fn(&mut Summary, &mut Vec<Chunk>)) -> Result<u64> {
+    let (devnet, ledger, writer) = (&bank.devnet, bank.devnet.ledger(), bank.devnet.federation().writer());
+    ledger.mining(0).await?;
+    let tip = u64::from(ledger.client().get_blockchain_info().await?.tip().height);
+    let has_followed = |state: &State| state.settled_height().0 + state.params().confirmation_depth > tip;
+    let state = bank.recorder.wait_for("the ledger's tip", has_followed).await?;
+    let (active, mut liars) = (state.active().unwrap(), Vec::new());
+    for card in &active.committee.members {
+        devnet.kill(&card.name).await?;
+        let folder = devnet.dir().join(&card.name);
+        liars.push(SignerKeys::unlock(folder.join("node.key"), Some(&folder.join("passphrase")))?.identity);
+    }
+    let to_vault = TxOut { value: Amount::ONE_BTC, script_pubkey: active.group_key.script() };
+    let memo = Memo::Account(devnet.depositors()?.account(0)).script();
+    let deposit = ledger.pay(&[to_vault, TxOut { value: Amount::ZERO, script_pubkey: memo }], false).await?;
+    ledger.client().generate_block(&somebody(), &[deposit]).await?;
+    for _ in 0..state.params().confirmation_depth {
+        ledger.client().generate_block(&somebody(), &[]).await?;
+    }
+
+    let (mut blocks, mut all_chunks) = (Vec::<Summary>::new(), Vec::new());
+    for height in state.agreed_height().0 + 1..=tip + 2 {
+        let block = ledger.client().get_block(ledger.client().get_block_hash(height as u32).await?).await?;
+        let (mut summary, mut chunks) = scan(&block, Height(height), state.watched_keys().map(|it| it.key));
+        if height == tip + 1 {
+            lie(&mut summary, &mut chunks);
+        }
+        summary.parent = blocks.last().map_or(summary.parent, |last| last.hash);
+        summary.chunks = chunks.iter().map(Chunk::digest).collect();
+        blocks.push(summary);
+        all_chunks.extend(chunks);
+    }
+    // A later position than in any report that the signers have sent.
+    let past = follower::audit::live(devnet.federation(), None).await?.position;
+    let state = bank.recorder.wait_for("a newer block", |state| state.position() > past).await?;
+    let last = &liars.iter().find_map(|liar| state.heard(&liar.public().into())).unwrap().report;
+    let report = Report {
+        position: state.position(),
+        attestation: state.attestation(),
+        blocks,
+        ..Report::clone(last)
+    };
+    for liar in &liars {
+        writer.append(Statement::Report(report.clone()).seal(&state, liar)).await?;
+    }
+    let state = bank.recorder.wait_for("agreement", |state| state.agreed_height().0 == tip + 2).await?;
+    for chunk in all_chunks {
+        writer.append(Statement::Chunk(chunk).seal(&state, &liars[0])).await?;
+    }
+    bank.recorder.wait_for("settlement", |state| state.settled_height().0 == tip + 2).await?;
+    Ok(tip + 1)
+}
+
+/// The audit names the block, also if one without a ledger has gone over it first, and again the next time.
+async fn assert_is_found_out(lie: impl Fn(&mut Summary, &mut Vec<Chunk>)) -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (devnet, height) = (&bank.devnet, settle_a_deposit(&bank, lie).await?);
+    let progress = devnet.dir().join("progress");
+    assert!(follower::audit::live(devnet.federation(), Some(&progress)).await?.ok);
+    for more in [&[][..], &["--progress", "progress"], &["--progress", "progress"]] {
+        let report = audit_at(devnet, &devnet.manifest().ledger, more).await?;
+        assert_eq!(report["ok"], false, "books that wrong a depositor have passed");
+        assert_eq!(report["blocks"]["misreported"][0]["height"], height, "{report}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_finds_a_deposit_that_liars_have_left_out_of_a_settled_block() -> Result<()> {
+    assert_is_found_out(|_, chunks| chunks.clear()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_finds_a_deposit_that_liars_have_given_to_the_reserve() -> Result<()> {
+    assert_is_found_out(|_, chunks| chunks[0].outputs[0].memo = Some(Memo::Reserve)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_finds_a_block_that_liars_have_invented_in_place_of_a_deposits() -> Result<()> {
+    assert_is_found_out(|summary, chunks| (summary.hash, *chunks) = (BlockHash::all_zeros(), Vec::new()))
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_says_which_blocks_it_cannot_compare_and_reads_no_true_one_twice() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (devnet, height) = (&bank.devnet, settle_a_deposit(&bank, |_, _| {}).await?);
+    let block = devnet.ledger().client().get_block_hash(height as u32).await?;
+    let pruned = lacking(devnet, block, -1, "Block not available (pruned data)").await?;
+    let counts = async |ledger: &str| {
+        let report = audit_at(devnet, ledger, &["--progress", "progress"]).await?;
+        assert_eq!(report["ok"], true, "{report}");
+        anyhow::Ok(["as_reported", "not_compared"].map(|it| report["blocks"][it].as_u64().unwrap()))
+    };
+    assert!(matches!(counts(&pruned).await?, [(1..), 1]));
+    assert_eq!(counts(&devnet.manifest().ledger).await?, [1, 0]);
+    assert_eq!(counts(&pruned).await?, [0, 0]);
     Ok(())
 }

@@ -1,0 +1,115 @@
+//! What the members have said of each ledger block, kept until an auditor's own ledger node has borne it out.
+//!
+//! The state machine takes a threshold's word for what a block pays the federation. A true word is exactly what [`scan`]
+//! gives, for the keys that were watched when the block was agreed. So no rule of crediting is repeated here.
+
+use bitcoin::{Block, BlockHash};
+use federation::{Digest, Event, Height, State, settlement::scan};
+use serde::{Deserialize, Serialize};
+
+/// Every agreed block, and what is still to be compared of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The height before the first of `blocks`.
+    base: Height,
+    blocks: Vec<(BlockHash, Option<Contents>)>,
+    /// Blocks that had settled before a rewind. What they classified stands, so a lie in them does too.
+    rewound: Vec<Claim>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Contents {
+    watched_keys: usize,
+    /// The digest of its chunks' digests.
+    chunks: Digest,
+}
+
+/// The members' word on one settled block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The block's height.
+    pub height: Height,
+    /// Its hash.
+    pub hash: BlockHash,
+    /// Whether the log has since left this block's branch, so that a ledger node need not know it.
+    pub is_rewound: bool,
+    parent: Option<BlockHash>,
+    contents: Contents,
+}
+
+fn digest(chunks: &[Digest]) -> Digest {
+    Digest::of("custody/audit/chunks/v1", &chunks)
+}
+
+impl Claim {
+    /// Whether that is true of the block with its hash. `state` is the audit's last.
+    pub fn is_true_of(&self, block: &Block, state: &State) -> bool {
+        let watched = state.watched_keys().take(self.contents.watched_keys).map(|it| it.key);
+        let (summary, _) = scan(block, self.height, watched);
+        self.parent.is_none_or(|it| it == summary.parent) && digest(&summary.chunks) == self.contents.chunks
+    }
+}
+
+impl Testimony {
+    /// Starts after the blocks that this state has agreed on.
+    pub(super) fn after(state: &State) -> Self {
+        Self { base: state.agreed_height(), blocks: Vec::new(), rewound: Vec::new() }
+    }
+
+    /// Notes one block of the log. `settled` is the height before it, and `state` the state after it.
+    pub(super) fn take(&mut self, settled: Height, events: &[Event], state: &State) {
+        for event in events {
+            match *event {
+                Event::Resumed { height } => self.rewind(height, settled),
+                // Chunks are taken only after their block is agreed, so one that has settled at once has none.
+                Event::BlockSettled { height, hash } => self.add(height, hash, &[], state),
+                _ => {}
+            }
+        }
+        state.agreed_blocks().for_each(|block| self.add(block.height, block.hash, &block.chunks, state));
+    }
+
+    fn add(&mut self, height: Height, hash: BlockHash, chunks: &[Digest], state: &State) {
+        if height > self.base + self.blocks.len() as u64 {
+            let contents = Contents { watched_keys: state.watched_keys().len(), chunks: digest(chunks) };
+            self.blocks.push((hash, Some(contents)));
+        }
+    }
+
+    fn rewind(&mut self, height: Height, settled: Height) {
+        // An empty block has classified nothing, so whatever it left out is judged if it is mined again.
+        let lost =
+            self.on_branch(settled).filter(|it| it.height > height && it.contents.chunks != digest(&[]));
+        let lost: Vec<_> = lost.map(|claim| Claim { is_rewound: true, ..claim }).collect();
+        self.rewound.extend(lost);
+        self.base = self.base.min(height);
+        self.blocks.truncate(height.since(self.base) as usize);
+    }
+
+    fn on_branch(&self, settled: Height) -> impl DoubleEndedIterator<Item = Claim> {
+        let claim = |(index, (hash, contents)): (usize, &(BlockHash, Option<Contents>))| {
+            let (height, parent) =
+                (self.base + index as u64 + 1, index.checked_sub(1).map(|it| self.blocks[it].0));
+            Some(Claim { height, hash: *hash, is_rewound: false, parent, contents: (*contents)? })
+        };
+        self.blocks.iter().enumerate().filter_map(claim).filter(move |claim| claim.height <= settled)
+    }
+
+    /// All that has not been borne out, of the blocks that have ever settled. The newest come first, before a node prunes them.
+    pub fn open_claims(&self, state: &State) -> Vec<Claim> {
+        self.on_branch(state.settled_height()).rev().chain(self.rewound.iter().copied()).collect()
+    }
+
+    /// How many settled blocks an earlier release has audited, which kept nothing of them.
+    pub fn unrecorded(&self, state: &State) -> u64 {
+        self.base.min(state.settled_height()).since(state.params().start_height)
+    }
+
+    /// Takes one of the [open claims](Self::open_claims) off the list.
+    pub fn bear_out(&mut self, claim: &Claim) {
+        match claim.is_rewound {
+            true => self.rewound.retain(|it| it != claim),
+            false => self.blocks[claim.height.since(self.base) as usize - 1].1 = None,
+        }
+    }
+}
