@@ -1,7 +1,14 @@
 //! After an outage, the signers have minutes of ledger blocks to read. No accepted withdrawal waits for that.
 
-use federation::FeeRate;
-use ledger::model::{Change, FeeMarket, Rate};
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Txid};
+use federation::{
+    FeeRate, Params, Planned, Statement,
+    settlement::{Report, Stuck},
+};
+use ledger::model::{Change, FeeMarket, Guards, Rate, Tx, Wallet};
+use signer::ledger::Question;
 
 use crate::world::{World, ms, worst};
 
@@ -114,4 +121,219 @@ fn a_rise_buys_no_child_for_a_stuck_payout_that_an_unread_block_holds() {
     world.withdraw(1_000);
     world.run_for(ms(20_000));
     assert_eq!(children(&world), 0, "it was mined already");
+}
+
+impl World {
+    /// Returns the first payout, once the log knows that the ledger has it.
+    fn broadcast_a_payout(&mut self) -> Arc<Planned> {
+        self.withdraw(1_000);
+        self.run_until("a submission", |world| !world.taken.is_empty());
+        let payout = self.planned[0].1.clone();
+        self.run_until("its broadcast", |world| world.state.relayed() > payout.number);
+        payout
+    }
+
+    /// Mines blocks that take nothing from the mempool, each followed by this pause.
+    fn pass_over(&mut self, blocks: usize, pause_ms: u64) {
+        for _ in 0..blocks {
+            let empty = self.ledger.draft(self.now_us()).seal(ledger::sim::nobody().script_pubkey());
+            self.ledger.apply(&Change::Extend(empty), self.now_us());
+            self.run_for(ms(pause_ms));
+        }
+    }
+
+    fn set_fees(&mut self, sat_per_vbyte: u64, evicts: bool) {
+        let rate = Rate(sat_per_vbyte * 1_000);
+        self.ledger.set_fee_market(FeeMarket { rate, share: 0.0 });
+        self.ledger.set_mempool_floor(if evicts { rate } else { Rate(0) });
+    }
+
+    /// The signers are down for this and 400 empty blocks, which take them 320 s to read.
+    fn in_an_outage(&mut self, happens: impl FnOnce(&mut Self)) {
+        (0..4).for_each(|node| self.net.kill(node));
+        self.run_for(ms(500));
+        happens(self);
+        self.pass_over(400, 0);
+        self.block_delay = ms(800);
+        (0..4).for_each(|node| self.net.restart(node));
+    }
+
+    fn children(&self, parent: &Planned) -> Vec<Txid> {
+        let children = self.planned.iter().filter(|(_, it)| it.parent() == Some(parent.txid));
+        children.map(|(_, it)| it.txid).collect()
+    }
+
+    fn has_pooled_a_child_of(&self, parent: &Planned) -> bool {
+        self.children(parent).iter().any(|child| self.ledger.mempool().get(*child).is_some())
+    }
+
+    fn pooled(&self, txid: Txid) -> Arc<Tx> {
+        self.ledger.mempool().get(txid).unwrap().tx.clone()
+    }
+
+    /// Much later, fees fall for a moment, in which a miner takes these.
+    fn mine_anyway(&mut self, transactions: &[Arc<Tx>]) {
+        self.pass_over(100, 0);
+        self.set_fees(1, false);
+        for tx in transactions {
+            drop(self.ledger.send("miner", tx, Guards::default(), self.now_us()));
+            self.ledger.mine(self.now_us());
+            assert!(self.ledger.chain().height_of(tx.txid).is_some());
+        }
+    }
+}
+
+#[test]
+fn a_payout_in_the_mempool_gets_its_child_while_blocks_are_unread() {
+    for blocks_before in [6, 0] {
+        let mut world = quiet_world();
+        let payout = world.broadcast_a_payout();
+        world.pass_over(blocks_before, 1_000);
+        world.in_an_outage(|world| world.set_fees(20, false));
+        world.run_for(ms(20_000));
+        assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
+        assert_eq!(world.children(&payout).len(), 1);
+    }
+}
+
+#[test]
+fn a_stuck_payout_that_was_evicted_is_sent_again_while_blocks_are_unread() {
+    let mut world = quiet_world();
+    let payout = world.broadcast_a_payout();
+    world.pass_over(6, 1_000);
+    world.in_an_outage(|world| world.set_fees(20, true));
+    world.run_for(ms(20_000));
+    assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
+}
+
+/// Nothing but the blocks tells it from the thousands of payouts that may have been mined, and have yet to settle.
+#[test]
+#[should_panic(expected = "it waits for the blocks")]
+fn known_bug_92_a_payout_that_was_not_stuck_is_sent_again_while_blocks_are_unread() {
+    let mut world = quiet_world();
+    let payout = world.broadcast_a_payout();
+    world.in_an_outage(|world| world.set_fees(20, true));
+    world.run_for(ms(120_000));
+    assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
+}
+
+#[test]
+fn a_look_in_the_mempool_buys_no_child_once_a_newer_block_is_unread() {
+    let mut world = quiet_world();
+    let payout = world.broadcast_a_payout();
+    world.set_fees(20, false);
+    world.run_for(ms(3_000));
+    world.block_delay = ms(8_000);
+    world.ledger.mine(world.now_us());
+    assert!(world.ledger.chain().height_of(payout.txid).is_some());
+    world.run_for(ms(20_000));
+    assert!(world.children(&payout).is_empty(), "it was mined already");
+}
+
+#[test]
+fn an_evicted_payout_that_was_mined_in_the_outage_gets_no_child() {
+    for later_rate in [10, 20] {
+        let mut world = quiet_world();
+        let payout = world.broadcast_a_payout();
+        let signed = world.pooled(payout.txid);
+        world.set_fees(10, true);
+        world.run_until("the eviction", |world| !nothing_is_shown_as_evicted(world));
+        world.in_an_outage(|world| {
+            world.mine_anyway(&[signed]);
+            world.set_fees(later_rate, true);
+        });
+        world.run_for(ms(20_000));
+        assert!(world.children(&payout).is_empty(), "it was mined already");
+        assert!(nothing_is_shown_as_evicted(&world));
+    }
+}
+
+/// Version 3 allows none, and a child that is listed without its parent would get one.
+#[test]
+fn an_unsigned_child_gets_no_child_of_its_own_after_an_outage() {
+    let mut world = World::unfounded_with(Params::default(), 4, 4, 400).found(400);
+    world.mining = false;
+    let payout = world.broadcast_a_payout();
+    world.set_fees(4, false);
+    world.pass_over(1, 0);
+    world.run_until("a child", |world| !world.children(&payout).is_empty());
+    let child = world.planned.last().unwrap().1.clone();
+    // The members report a block that has passed it over, and nobody has signed it.
+    (0..4).for_each(|node| world.net.kill(node));
+    world.pass_over(4, 100);
+    for node in 0..4 {
+        let mut report =
+            Report::clone(&world.state.heard(&world.net.nodes[node].card.identity).unwrap().report);
+        (report.position, report.attestation) = (world.state.position(), world.state.attestation());
+        report.observation.tip = report.observation.tip + 4;
+        report.stuck = vec![
+            Stuck { number: payout.number, missing: false },
+            Stuck { number: child.number, missing: true },
+        ];
+        world.post(node, &Statement::Report(report));
+    }
+    world.run_until("the tally", |world| world.state.stuck().count() == 2);
+    world.in_an_outage(|world| world.set_fees(200, false));
+    world.run_for(ms(20_000));
+    assert!(world.children(&child).is_empty(), "it has a child of its own");
+}
+
+#[test]
+fn a_line_of_rejected_payouts_goes_out_however_fast_new_blocks_come() {
+    for (gap_ms, takes_them) in [(300, false), (300, true), (1_200, true)] {
+        let mut world = quiet_world();
+        world.in_an_outage(|world| {
+            for _ in 0..10 {
+                world.withdraw(1_000);
+                world.run_for(ms(150));
+            }
+            world.set_fees(20, true);
+        });
+        let payouts: Vec<_> = world.planned.iter().map(|(_, planned)| planned.clone()).collect();
+        assert!(payouts.len() >= 6, "only {} were planned", payouts.len());
+        let began = world.net.now;
+        while payouts.iter().any(|it| !world.taken.contains_key(&it.txid)) {
+            assert!(world.net.now - began < ms(120_000), "they wait for the blocks");
+            if takes_them {
+                world.ledger.mine(world.now_us());
+            }
+            world.pass_over(usize::from(!takes_them), 0);
+            world.run_for(ms(gap_ms));
+        }
+        println!("{} payouts in {:?}", payouts.len(), world.net.now - began);
+        assert!(payouts.iter().all(|it| world.children(it).len() == 1));
+    }
+}
+
+#[test]
+fn no_payout_waits_behind_a_mined_one_whose_outputs_are_all_spent() {
+    let mut world = quiet_world();
+    // The ledger nodes take nothing, so it is given both its children and is never reported as broadcast.
+    (0..4).for_each(|node| world.net.nodes[node].fails = |it| matches!(it, Question::Submit { .. }));
+    for count in 1..=2 {
+        world.withdraw(1_000);
+        world.run_until("a payout", |world| world.planned.len() == count);
+    }
+    let (payout, later) = (world.planned[0].1.clone(), world.planned[1].1.txid);
+    for (rate, children) in [(4, 1), (25, 2)] {
+        world.set_fees(rate, true);
+        world.run_until("a child", |world| world.children(&payout).len() == children);
+        world.run_for(ms(5_000));
+    }
+    let ours = [vec![payout.txid], world.children(&payout)].concat();
+    let mut mined: Vec<_> = ours.iter().map(|txid| Tx::new(world.offered[txid].clone())).collect();
+    let (wallet, paid) = (Wallet::new(1), payout.paid().to_sat());
+    mined.push(Tx::new(
+        wallet.spend(&[(OutPoint::new(payout.txid, 0), paid)], vec![wallet.output(paid - 300)]),
+    ));
+    world.in_an_outage(|world| {
+        (0..4).for_each(|node| world.net.nodes[node].fails = |_| false);
+        world.mine_anyway(&mined);
+        world.taken.insert(payout.txid, world.net.now);
+        let again = world.ledger.send("miner", &mined[0], Guards::default(), world.now_us());
+        assert_eq!(again.unwrap_err().code(), chain::code::VERIFY);
+    });
+    assert!(world.state.relayed() <= payout.number);
+    world.run_for(ms(15_000));
+    assert!(world.taken.contains_key(&later), "it waits for the blocks");
 }
