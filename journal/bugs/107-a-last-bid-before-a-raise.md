@@ -32,5 +32,5 @@ A transaction of version 2 is not helped while full mempools refuse it even with
 
 **Review.** On real processes a sweep and a move each got a grandchild and settled three blocks later; the sweep also after a second raise, a rotation, an eviction, a mempool floor, a kill of every node and a deep reorganisation, with clean audits and no invalid transaction, and a reserve that could not pay bought none. No older test was eased.
 One more case is not helped: a move whose children a retired key signs gets no grandchild, and no report says whether those children were signed.
-By reading, a line within a few hundred vB of the cluster's limit, which takes over a dozen raises, would have overflowed the size of its next child and stopped every node. A line now gets none beyond 100,000 vB. No test stages that.
-After that change a sweep, with two raises, and a move still got their grandchildren and settled on real processes, with clean audits. The limit itself was only read.
+By reading, a line within a few hundred vB of the cluster's limit, which takes over a dozen raises, would have overflowed the size of its next child and stopped every node. A line now gets none beyond 100,000 vB. `every_line_that_may_grow_has_room_for_its_largest_child` tries that limit at every size, and fails with the older one, but no test plays such a history.
+After that change a sweep, with two raises, and a move still got their grandchildren and settled on real processes, with clean audits.
