@@ -19,9 +19,11 @@
 | the check of promises, A14, seed 116 | It judged every answer by the highest bookmark shown | Each `archived` is judged by the bookmark that it names, which an operator must have made. No decided request may be `expired` or 404 |
 | `lab/outside`, `hostile` seed 223 | Its miner stopped just as a block reward to a retired key matured, so that move could not settle | The calm lasts until the last such reward has moved |
 | `lab/outside`, `hostile` seed 226 | `deposits.grace` counted a report that the log skips as stale | It skips those too |
-| `known_bug_01_an_entry_outlives_a_liar…` | By its logs, a replica was cut off between a certificate and its blocks, which no running replica then had, so the log rightly waited and did not fork | The log rests for 2 s before the cut, also in the third test of that bug. A second reader found that as strict, and the race much narrowed but not closed |
+| `known_bug_01_an_entry_outlives_a_liar…` | By its logs, a replica was cut off between a certificate and its blocks, which no running replica then had, so the log rightly waited and did not fork | A rest of 2 s only narrowed that. Now another replica is paused first, so that no block gets a quorum without the one that drops out, and that one has archived all before (`make_a_keeper`). All three tests of that bug do so |
+| `three_old_disks_wait_for_the_fourth` and `three_empty_disks_are_no_founding` | By reading, the same race: the one replica that keeps its disk was paused at any moment. We never saw them fail so | The same staging |
+| `known_bug_03_two_replicas_that_run_twice…` | It hung in 3 of 27 runs, with eight copies on two cores. The second runs voted to skip a view that the first runs had voted to finalize, so replica 3 banned them for 10 s, again and again | The same staging, and replica 3 restarts before it meets the second runs, so that it holds no such vote. The liar in bug 1's tests hears the others before its override, for the same reason |
 | the history checker | It judged a rewound deposit by a grace window fixed after its credit | That deposit is judged as the key then stood |
-| thin-links seeds 1000744 and 710120 | A ceremony's phase gets 2 or 4 s at 250 kbit/s, where founders give at least 10 s | `--real-deadline` gives 10 s. Without it a new seed can still fail |
+| thin-links seeds 1000744 and 710120 | A ceremony's phase gets 2 or 4 s at 250 kbit/s, where founders give at least 10 s | `--real-deadline` gives 10 s. Without it a new seed can still fail, as 84413 does |
 | thin-links seed 7000125, with `--real-settings` | The log's clock ran ahead at an activation. The checker held a ledger block's stamp against the true time, where the rule has the log's | It reads the log's timestamp, as it does with real processes |
 | history 1007476 | With `max_fee_rate` at 1, a coin of 337 sat is not small and cannot be swept alone, so a retirement waits for the reserve | The test was right. The seed now passes, but the case is an expected failure of [bug 14](14-an-epoch-never-retires.md) |
 | histories 1002591, 1003332, 1005364, 1005732 and 1008864 | `may_overdraw` missed held dust | Bug 16's fix ended the overdraft, and the excuse is deleted |

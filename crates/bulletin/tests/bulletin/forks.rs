@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::{
     load::{eventually, override_until_voting, until_voting},
     testnet::{NOWHERE, Testnet, relay::Route},
-    witnesses::{append, found, roll_back, wipe},
+    witnesses::{append, found, make_a_keeper, roll_back, wipe, without},
 };
 
 /// `before` ends with an entry that was confirmed, and `cluster` must still have it.
@@ -26,26 +26,13 @@ async fn assert_kept(before: &[Block], cluster: &Cluster) {
     assert!(is_kept, "a confirmed entry is gone from the log");
 }
 
-/// If a replica dropped out between a certificate and its block, the log would later rightly wait for that block.
-async fn while_the_log_rests(net: &mut Testnet, fault: impl FnOnce(&mut Testnet)) {
-    [0, 1].into_iter().for_each(|index| net.pause(index));
-    sleep(Duration::from_secs(2)).await;
-    fault(net);
-    [0, 1].into_iter().for_each(|index| net.resume(index));
-}
-
-/// The cluster as seen by a client that cannot reach this replica.
-fn without(cluster: &Cluster, index: usize) -> Cluster {
-    let mut cluster = cluster.clone();
-    cluster.replicas[index].client_address = NOWHERE.into();
-    cluster
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a confirmed entry is gone from the log")]
 async fn known_bug_01_an_entry_outlives_the_disks_of_all_replicas_that_had_it() {
     let mut net = found(Testnet::new(4)).await;
-    while_the_log_rests(&mut net, |net| net.kill(3)).await;
+    make_a_keeper(&net, 3, 0).await;
+    net.kill(3);
+    net.resume(0);
     let before = append(&net.cluster).await;
     net.kill_all();
     (0..3).for_each(|index| roll_back(&net, index));
@@ -60,7 +47,9 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize)) {
     net.route_peers_of(2, &route);
     net.route_clients_of(2, &route);
     let mut net = found(net).await;
-    while_the_log_rests(&mut net, |_| route.cut(true)).await;
+    make_a_keeper(&net, 2, 3).await;
+    route.cut(true);
+    net.resume(3);
     let before = append(&without(&net.cluster, 2)).await;
     [0, 1, 3].into_iter().for_each(|index| net.kill(index));
     // What is still on its way to replica 2 is lost.
@@ -69,6 +58,13 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize)) {
     roll_back(&net, 0);
     forget(&net, 1);
     [0, 1].into_iter().for_each(|index| net.start(index));
+    // If it had not heard replica 2, it could contradict a vote that replica 2 holds, and be banned.
+    eventually("the liar to hear the others", async {
+        while net.cluster.awaited_by(&net.cluster.replicas[0]).await != ["b3"] {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
     override_until_voting(&net, &[0], 2).await;
     assert_kept(&before, &net.cluster).await;
 }
@@ -102,16 +98,16 @@ async fn a_liars_silence_does_not_stop_the_log_when_a_disk_is_replaced() {
 #[should_panic(expected = "a confirmed entry is gone from the log")]
 async fn known_bug_03_two_replicas_that_run_twice_fork_nothing() {
     let (mut net, mut twins) = (Testnet::new(4), Testnet::new(4));
-    let (before_the_split, after_it) = (Route::new(0), Route::new(0));
-    after_it.cut(true);
-    net.route_peers_of(3, &before_the_split);
-    net.route_clients_of(3, &before_the_split);
-    let net = found(net).await;
+    let [old_peers, old_clients, new_peers] = [0; 3].map(Route::new);
+    new_peers.cut(true);
+    net.route_peers_of(3, &old_peers);
+    net.route_clients_of(3, &old_clients);
+    let mut net = found(net).await;
     twins.cluster.replicas[2..].clone_from_slice(&net.cluster.replicas[2..]);
     let mut seen_by_twins = twins.cluster.clone();
     seen_by_twins.replicas[2].peer_address = NOWHERE.into();
-    before_the_split.divert(&mut seen_by_twins.replicas[2].client_address);
-    after_it.divert(&mut seen_by_twins.replicas[3].peer_address);
+    old_clients.divert(&mut seen_by_twins.replicas[2].client_address);
+    new_peers.divert(&mut seen_by_twins.replicas[3].peer_address);
     for index in [0, 1] {
         twins.setups[index].cluster = seen_by_twins.clone();
         twins.start(index);
@@ -120,12 +116,15 @@ async fn known_bug_03_two_replicas_that_run_twice_fork_nothing() {
         until_voting(&twins, index, 1).await;
     }
 
-    // The log rests for a moment, so that both sides have all of it.
-    [0, 1].into_iter().for_each(|index| net.pause(index));
-    sleep(Duration::from_secs(2)).await;
-    before_the_split.cut(true);
-    after_it.cut(false);
-    [0, 1].into_iter().for_each(|index| net.resume(index));
+    make_a_keeper(&net, 3, 2).await;
+    old_peers.cut(true);
+    // Its engine must forget the first runs' last votes, or it may ban the second runs again and again for contradicting them.
+    net.kill(3);
+    net.start(3);
+    until_voting(&net, 3, 2).await;
+    old_clients.cut(true);
+    new_peers.cut(false);
+    net.resume(2);
     let before = append(&without(&net.cluster, 3)).await;
     assert_kept(&before, &without(&twins.cluster, 2)).await;
 }

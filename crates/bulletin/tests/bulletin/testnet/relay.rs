@@ -106,7 +106,9 @@ impl Route {
         let far = TcpStream::connect(target).await?;
         far.set_nodelay(true)?;
         let (near, far) = (near.into_split(), far.into_split());
-        let carry = async { tokio::try_join!(self.carry(near.0, far.1), self.carry(far.0, near.1)) };
+        let (there, back) =
+            (self.carry(near.0, far.1, hang_ups.clone()), self.carry(far.0, near.1, hang_ups.clone()));
+        let carry = async { tokio::try_join!(there, back) };
         tokio::select! {
             biased;
             _ = hang_ups.changed() => Ok(()),
@@ -114,7 +116,12 @@ impl Route {
         }
     }
 
-    async fn carry(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> io::Result<()> {
+    async fn carry(
+        &self,
+        mut from: OwnedReadHalf,
+        mut to: OwnedWriteHalf,
+        hang_ups: watch::Receiver<()>,
+    ) -> io::Result<()> {
         let (sender, mut in_flight) = mpsc::channel(1024);
         let take = async move {
             let mut buffer = vec![0; (self.bytes_per_s as usize / 200).min(64 << 10)];
@@ -129,6 +136,10 @@ impl Route {
             while let Some((due, bytes)) = in_flight.recv().await {
                 sleep_until(due).await;
                 let _ = self.is_cut.subscribe().wait_for(|is_cut| !is_cut).await;
+                // A hang-up and the end of a cut can both come while this task is in mid-poll.
+                if hang_ups.has_changed().unwrap_or(true) {
+                    break;
+                }
                 to.write_all(&bytes).await?;
             }
             to.shutdown().await
