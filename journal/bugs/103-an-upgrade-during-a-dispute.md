@@ -18,3 +18,4 @@ Every audit then failed at the amendment's block with "attest another state", an
 **What failed.** Nothing.
 
 **Review.** On real processes, two live audits that reached an upgrade during a dispute both went on to hand over, and the one with `--progress` saved it; before the upgrade, the same kind of dispute failed the audit. We had no next release of this commit, so its half was only read.
+The test needed a committee of two, so the helper in `follower/tests/follower/member.rs` changed. A second reader found it as strict: a lone member makes the same statements in the same order, no check is gone, and no other test changed its use of it.

@@ -15,7 +15,7 @@
 **Cost.** One custodian's motion withholds the yes until it expires, as it does for a signer. A motion that is not on the log yet cannot be seen.
 
 **What failed.** Nothing.
-A tester of the fix got a yes for a former member whose new replica, which no volume had listed, an open amendment added. The answer for a member now counts proposed replicas too: `a_member_is_told_of_its_new_replica_that_an_open_amendment_adds`.
+A tester of the fix got a yes for a former member whose new replica, which no volume had listed, an open amendment added. The answer for a member now counts proposed replicas too: `a_member_is_told_of_its_new_replica_that_an_open_amendment_adds`, which fails with that mend undone. It reads the reason that a serving member is given, and not a former member's verdict.
 
-**Review.** On real processes, `may-leave` never said yes in 453 questions about a returning replica, across a gateway's restart and the carrying of the motion. At `d3fc73da` it still said "Yes, for good" to a former member whose new replica, which no volume had listed, an open amendment adds (2 of 2 runs); we have only read the mend of that.
+**Review.** On real processes, `may-leave` never said yes in 453 questions about a returning replica, across a gateway's restart and the carrying of the motion. At `d3fc73da` it still said "Yes, for good" to a former member whose new replica, which no volume had listed, an open amendment adds (2 of 2 runs).
 A tester of that mend reran both cases on real processes, and they pass. A former member still gets its yes while an open amendment adds somebody else's replica.

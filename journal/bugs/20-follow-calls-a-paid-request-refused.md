@@ -20,5 +20,6 @@
 (`follow_takes_no_liars_word_while_the_honest_gateway_has_no_answer`, whose first case we saw fail without the fix).
 A second reader, by reading only, found no way for a liar to have a false fate shown beside an honest gateway. But one silent gateway now makes `follow` give up on a paid withdrawal.
 A tester of the clients then had a liar's `settled` believed for an evicted payout, since `follow` compared our words for the answers, which were the same. It now compares every field. Likewise `balance` shows the least `outflow_room`, and a refusal every gateway's reason
-(`no_liar_chooses_a_field_that_the_words_for_an_answer_leave_out`). With all gateways silent, `follow` now ends after `--patience` (`follow_ends_when_no_gateway_answers`), and `quote` heeds `--genesis`.
+(`no_liar_chooses_a_field_that_the_words_for_an_answer_leave_out`). With all gateways silent, `follow` now ends after `--patience` (`follow_ends_when_no_gateway_answers`), and `quote` heeds `--genesis`
+(`with_the_genesis_file_a_quote_takes_no_price_from_another_federation`, which came later, and fails with that mend undone).
 Another tester reran that case on real processes, and `follow` now fails instead of calling the evicted payout settled. The other changes were only read.

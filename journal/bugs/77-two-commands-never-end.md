@@ -16,5 +16,5 @@ And with `follower.recovery.sources` set and the log standing still, `motion new
 **Cost.** A change of the rules. With sources, a command takes 20 s longer than without them to say that the log stands still, or 40 s if no replica answers any more.
 
 **Review.** A second tester reran both original cases; the command now ends after 41 s. An amendment closed its half-approved rival, which could be made anew, and a half-approved release was still carried in the next volume.
-A tester of the operator's tools then found that `watch --epoch N` took any later rotation for its own, and so did not end while one was open. It now follows that epoch alone once it is active: `watch_ends_for_its_own_epoch_while_a_later_rotation_is_open`.
+A tester of the operator's tools then found that `watch --epoch N` took any later rotation for its own, and so did not end while one was open. It now follows that epoch alone once it is active: `watch_ends_for_its_own_epoch_while_a_later_rotation_is_open`, which fails with that mend undone.
 Another tester reran that case on real processes at d3fc73da, and `watch` ended.

@@ -12,6 +12,7 @@ use axum::{
     http::{Method, StatusCode, Uri},
 };
 use federation::{Key, Params};
+use harness::{Devnet, Options};
 use keys::{AccountKey, KeyFile, Passphrase, WorkFactor};
 use serde_json::{Value, json};
 use threshold::Secret;
@@ -314,4 +315,19 @@ async fn a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote() {
     let (key, file) =
         (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
     order.request(&gateway::Client::new([recovers, foreign]), &key, &file, |_| {}).await.unwrap();
+}
+
+#[tokio::test]
+async fn with_the_genesis_file_a_quote_takes_no_price_from_another_federation() {
+    let (depositor, foreign) = (Depositor::new(), gateway("quote", json!({"fee": 1})).await);
+    let devnet = Devnet::scratch(env!("CARGO_BIN_EXE_custody"), &Options::quick()).unwrap();
+    std::fs::copy(devnet.dir().join("genesis.toml"), depositor.folder.path().join("genesis.toml")).unwrap();
+    let ours = gateway("status", json!({"federation_id": devnet.federation().genesis.id})).await;
+    let line = format!("quote --to {OURS} --amount 10000 --genesis genesis.toml --json");
+
+    let (succeeded, said) = depositor.run(&line, &[&foreign, &ours]).await;
+    assert!(succeeded, "{said}");
+    assert_eq!(serde_json::from_str::<Value>(&said).unwrap()["fee"], 1_000);
+    let (succeeded, said) = depositor.run(&line, &[&foreign]).await;
+    assert!(!succeeded && said.contains("another federation"), "{said}");
 }
