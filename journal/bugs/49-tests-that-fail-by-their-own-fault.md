@@ -37,7 +37,8 @@
 **Review.** A second reader agreed that the fuzzer, the dashboard's search and the count of an eviction were wrong.
 Another found that the checks of stale reports and of a window's start were wrong and now follow the rules, and that thin-links seed 7000125 passes. The longer calm in `lab/outside` does change that test's timing, but is needed and drops no clause; the default thin-links scripts keep their short deadline, so that fault is avoided by a variant and not removed.
 
-**Given up.** These have not come back and cannot be made to fail at will, so they have no expected failure.
+**Given up.** The old thin-links scripts keep their short deadline: `known_bug_49_no_seed_on_thin_links_fails_by_its_own_deadline`. Its seed was the one that failed of some 300 with ten members, 2 s and 250 kbit/s, so a change of the signers' timing may call for a new one.
+The following have not come back and cannot be made to fail at will, so they have no expected failure.
 
 - In thin-links seed 700154, at one commit, a restarted member needed 224 s to catch up, most likely because repeated reports filled its link, which is [bug 104](104-reports-kept-a-member-behind.md). It passes on later code.
 - Chaos `braked` 9101 and `hostile` 9201 failed on a saturated disk, and [a control](../30-greedy-parties.md#with-the-smaller-budget) that left no logs had a wait of 12 s. The causes are not known.

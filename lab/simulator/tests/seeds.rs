@@ -76,6 +76,27 @@ fn the_first_seeds_keep_to_the_outflow_limit_and_the_pause() {
     (0..12).into_par_iter().map(Scenario::braked).for_each(passes);
 }
 
+/// What these seeds are spared is bug 17. One of them is enough, so that a change of timing need not find new ones.
+#[test]
+#[should_panic(expected = "a seed passes only because the simulator lowers fees")]
+fn known_bug_48_no_seed_needs_fees_lowered_for_an_orphan() {
+    for scenario in [133, 327, 341, 209].map(Scenario::hostile_ledger) {
+        passes(scenario.clone());
+        let failures = run(scenario.sparing_no_orphan(), Trace::Off).failures;
+        assert!(failures.is_empty(), "a seed passes only because the simulator lowers fees: {failures:#?}");
+    }
+}
+
+/// Its ceremonies keep missing a deadline of 2 s, which no founders would set for 250 kbit/s.
+#[test]
+#[should_panic(expected = "a sound system fails by the script's short deadline")]
+fn known_bug_49_no_seed_on_thin_links_fails_by_its_own_deadline() {
+    let scenario = Scenario::thin_links(84413);
+    passes(scenario.clone().with_real_deadline());
+    let failures = run(scenario, Trace::Off).failures;
+    assert!(failures.is_empty(), "a sound system fails by the script's short deadline: {failures:#?}");
+}
+
 fn passes(scenario: Scenario) {
     let seed = scenario.seed;
     let failures = run(scenario, Trace::Off).failures;

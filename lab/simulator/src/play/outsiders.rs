@@ -162,7 +162,7 @@ impl World {
         };
         if !undone.iter().any(is_beyond_help) {
             self.faults.could_bump_at = self.now;
-        } else if self.now >= self.faults.could_bump_at + self.blocks(2) {
+        } else if self.scenario.spares_orphans && self.now >= self.faults.could_bump_at + self.blocks(2) {
             self.findings.count("orphans that needed fees to fall");
             self.faults.fee_spike.0 = self.now;
         }
