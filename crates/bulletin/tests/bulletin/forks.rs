@@ -2,13 +2,10 @@
 //!
 //! Each test first checks that a reader of the old history halts on the new one, and then fails as expected.
 
-use std::time::Duration;
-
 use bulletin::{Block, Cluster, Reader};
-use tokio::time::sleep;
 
 use crate::{
-    load::{eventually, override_until_voting, until_voting},
+    load::{eventually, override_until_voting, until_it_awaits_only, until_voting},
     testnet::{NOWHERE, Testnet, relay::Route},
     witnesses::{append, found, make_a_keeper, roll_back, wipe, without},
 };
@@ -59,12 +56,7 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize)) {
     forget(&net, 1);
     [0, 1].into_iter().for_each(|index| net.start(index));
     // If it had not heard replica 2, it could contradict a vote that replica 2 holds, and be banned.
-    eventually("the liar to hear the others", async {
-        while net.cluster.awaited_by(&net.cluster.replicas[0]).await != ["b3"] {
-            sleep(Duration::from_millis(10)).await;
-        }
-    })
-    .await;
+    until_it_awaits_only(&net, 0, "b3").await;
     override_until_voting(&net, &[0], 2).await;
     assert_kept(&before, &net.cluster).await;
 }

@@ -59,6 +59,16 @@ pub async fn until_a_witness(net: &Testnet, index: usize) {
     .await;
 }
 
+/// Until this starting replica says that it has heard all the others but this one.
+pub async fn until_it_awaits_only(net: &Testnet, index: usize, name: &str) {
+    eventually(&format!("a replica to wait for {name} alone"), async {
+        while net.cluster.awaited_by(&net.cluster.replicas[index]).await != [name] {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
 /// Has these replicas vote without the others, as their operators would. `starts` counts this start too.
 pub async fn override_until_voting(net: &Testnet, replicas: &[usize], starts: usize) {
     until("replicas to vote without the others", || {
