@@ -37,8 +37,8 @@ impl World {
     pub(super) async fn fund_pinner(&self) -> Result<()> {
         let account = pinners_account().public().into();
         self.recorder.deposit(account, PINNERS_DEPOSIT).await?;
-        let is_credited = |state: &State| state.accounts().balance(&account).is_some();
-        self.recorder.wait_for("the pinner's deposit", is_credited).await.map(drop)
+        let has_seasoned = |state: &State| state.available(&account) > Amount::ZERO;
+        self.recorder.wait_for("the pinner's deposit", has_seasoned).await.map(drop)
     }
 
     /// Calls `begin` once the fault is in place, and returns once it has ended. The handover is from `old`.

@@ -50,6 +50,8 @@ pub struct Report {
     pub accepted: usize,
     /// Those that were refused because prices had risen above what they allowed, or their accounts had left.
     pub outpriced: usize,
+    /// How many requests had each final answer other than acceptance.
+    pub turned_down: BTreeMap<String, usize>,
     /// Answers by which a gateway said that it had no room for another undecided request.
     pub busy: usize,
     /// The longest wait of an accepted request, from the scheduled send to the ledger.
@@ -89,7 +91,7 @@ impl Report {
     pub(super) fn too_few_accepted(&self) -> Option<String> {
         let Self { accepted, sent, outpriced, .. } = *self;
         (accepted + outpriced < sent || 2 * accepted <= sent)
-            .then(|| format!("only {accepted} of {sent} requests were accepted"))
+            .then(|| format!("only {accepted} of {sent} requests were accepted: {:?}", self.turned_down))
     }
 
     fn count(&mut self, history: &History) {
@@ -100,6 +102,11 @@ impl Report {
         let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted(_));
         self.accepted = history.exchanges.iter().filter(|it| it.answers.iter().any(is_accepted)).count();
         self.sent = history.exchanges.len();
+        for answer in history.exchanges.iter().filter_map(|it| it.answers.last()) {
+            if answer.is_final() && !is_accepted(answer) {
+                *self.turned_down.entry(format!("{answer:?}")).or_default() += 1;
+            }
+        }
         let params = &history.genesis.charter.params;
         let outpriced = history.events().filter_map(|(_, event)| match event {
             Event::Refused { request, reason, .. } if is_outpriced(*reason, params) => {
