@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::{
     Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, present::Present,
-    replicas::ReplicaWatch, shared::Gateway, view::View, waiters::Waiters,
+    replicas::ReplicaWatch, shared::Gateway, view::View, waiters::Waiters, waits::WaitHistory,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
@@ -41,6 +41,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     }
     let view = View { state: follower.state(), index: index.snapshot(), started: false };
     tracing::info!(listen = %config.listen, from = %view.state.position(), indexed = %index.position(), "gateway started");
+    let waits = Mutex::new(WaitHistory::resume(&view.state, &view.index));
     let gateway = Arc::new(Gateway {
         views: watch::Sender::new(Arc::new(view)),
         waiters: Waiters::default(),
@@ -52,7 +53,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
         progress: follower.progress(),
         present: Present::default(),
         replica_watch: ReplicaWatch::new(federation.clone()),
-        waits: Mutex::default(),
+        waits,
     });
 
     let limits = Limits {

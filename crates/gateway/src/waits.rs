@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use federation::{Event, Sequence, State, Timestamp};
 
 use crate::api::{WaitSecond, Waits};
+use crate::index::Snapshot;
 
 const HISTORY_MS: u64 = 600_000;
 
-/// Kept in memory only. After a restart it holds what the replay has brought back.
+/// Kept in memory only. After a restart, the waits that have ended are those that the replay has brought back.
 #[derive(Default)]
 pub(crate) struct WaitHistory {
     /// When each was accepted. The state machine bounds their number.
@@ -20,6 +21,19 @@ pub(crate) struct WaitHistory {
 }
 
 impl WaitHistory {
+    /// Begins with the withdrawals that wait in `state`. One that is older than the index counts from where that begins.
+    pub fn resume(state: &State, index: &Snapshot) -> Self {
+        let flights = state.vault().flights();
+        let unseen = flights.filter(|it| !it.orphaned && (it.passed || it.planned.number >= state.relayed()));
+        let payments = unseen.flat_map(|flight| &flight.planned.payments).chain(state.batched());
+        let accepted = |sequence: Sequence| {
+            let next = index.accepted(sequence.0.checked_sub(1).map(Sequence), false).next();
+            next.filter(|(found, _)| *found == sequence.0).map_or(index.start().time, |(_, it)| it.time)
+        };
+        let waiting = payments.map(|payment| (payment.sequence, accepted(payment.sequence))).collect();
+        Self { waiting, ..Self::default() }
+    }
+
     /// Takes one block's events. Only `live` ones go to the metrics, where a replay would look like a burst.
     pub fn take(&mut self, now: Timestamp, events: &[Event], live: bool) {
         self.advance(now);

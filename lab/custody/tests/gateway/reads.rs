@@ -237,3 +237,33 @@ async fn operators_are_told_of_a_move_that_lacks_its_signers_and_can_watch_the_s
     assert!(metrics.text().await?.contains("\nfederation_shortfall_sats 0"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_gateway_knows_which_withdrawals_still_wait() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("snapshot_interval", 20)).await?;
+    let signers = bank.devnet.names(harness::Role::Signer);
+    bank.devnet.kill_together(&signers)?;
+    bank.ask(0, &bank.request(0, 10_000)).await?;
+    let accepted = bank.recorder.catch_up().await?.position();
+    let snapshots = bank.devnet.data_dir("g2").join("snapshots");
+    eventually("a later snapshot", async || {
+        let names = std::fs::read_dir(&snapshots).ok()?.flatten().map(|file| file.file_name());
+        let mut positions = names.filter_map(|name| name.to_str()?.split('-').next()?.parse::<u64>().ok());
+        positions.any(|position| position > accepted.0).then_some(())
+    })
+    .await?;
+    bank.devnet.stop("g2").await?;
+    bank.devnet.start("g2").await?;
+    bank.devnet.await_ready("g2").await?;
+    let waits = async |gateway: usize| {
+        eventually("the waits", async || bank.gateways[gateway].waits().await.ok().filter(|it| it.caught_up))
+            .await
+    };
+    let (before, after) = (waits(0).await?, waits(1).await?);
+    assert_eq!((before.waiting, after.waiting), (1, 1), "a restart has hidden the withdrawal that waits");
+    assert!(after.oldest_waiting_ms >= before.oldest_waiting_ms, "{before:?} {after:?}");
+
+    bank.devnet.start_together(&signers)?;
+    eventually("its end", async || bank.gateways[1].waits().await.ok().filter(|it| it.waiting == 0)).await?;
+    bank.close(1).await
+}
