@@ -205,6 +205,9 @@ impl Leave {
         let (switch_off, reason) = match gateway.member(name).await? {
             Some(member) if signer_only => (member.signer_switch_off, member.signer_switch_off_reason),
             Some(member) => (member.switch_off, member.switch_off_reason),
+            None if signer_only => anyhow::bail!(
+                "there has never been a member {name}. To ask about a replica, leave out --signer-only"
+            ),
             None => replica_switch_off(gateway.replicas().await?, name)?,
         };
         let may_leave = switch_off == SwitchOff::ForGood || (briefly && switch_off == SwitchOff::Briefly);

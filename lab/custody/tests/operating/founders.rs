@@ -234,7 +234,7 @@ impl Founders {
         self.approve_after(documents::step("review"), voter).await;
     }
 
-    async fn approve_after(&mut self, review: &str, voter: usize) {
+    pub async fn approve_after(&mut self, review: &str, voter: usize) {
         let Operator { name, hot, cold, .. } = &mut self.operators[voter];
         let id = labelled(&hot.run(review).await, "Motion id");
         hot.carry("new.motion", cold);

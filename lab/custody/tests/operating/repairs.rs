@@ -525,3 +525,54 @@ async fn a_gateway_that_starts_while_the_log_stands_still_in_a_halt_tells_deposi
     };
     eventually("word of the halt", is_told).await;
 }
+
+#[tokio::test]
+async fn a_member_is_known_by_its_name_although_an_aborted_ceremony_gave_it_another() {
+    let mut founders = Founders::found_without_money().await;
+    let Operator { hot, cold, .. } = &mut founders.operators[DAVE];
+    let draft = r#"custody card draft --name dave-inc --endpoint "$ENDPOINT" --custodian "$CUSTODIAN" --out inc.draft"#;
+    hot.run(draft).await;
+    hot.carry("inc.draft", cold);
+    cold.run("custody card sign inc.draft --out inc.card").await;
+    hot.kill("signer").await;
+    founders.operators[DAVE].cold.carry("inc.card", founders.alice());
+    founders.alice().run("custody motion new rotate --remove dave --add inc.card --min-ready 4").await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
+    founders.alice().await_json("status", "/rotation/awaited", ["dave-inc"]).await;
+    let is_about_the_signer = async |founders: &Founders, words: &str| {
+        let answer = founders.alice().await_json("may-leave --signer-only dave", "/may_leave", false).await;
+        assert!(answer["reason"].as_str().unwrap().contains(words), "it is not about the signer: {answer}");
+    };
+    is_about_the_signer(&founders, "in the running ceremony").await;
+
+    founders.alice().step("propose-abort").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.alice().await_json("status", "/rotation", ()).await;
+    is_about_the_signer(&founders, "epoch 0").await;
+    assert!(!founders.alice().json("status").await["members"].to_string().contains("dave-inc"));
+}
+
+#[tokio::test]
+async fn a_former_member_keeps_its_custodians_key_while_a_motion_brings_it_back_with_new_keys() {
+    let mut founders = Founders::found_without_money().await;
+    founders.add_operator().await;
+    founders.hand_out("erin.card", ERIN);
+    let Operator { hot, cold, .. } = &mut founders.operators[DAVE];
+    let ports = service::free_ports(2).unwrap();
+    hot.set("NEXT_ENDPOINT", ports.address(0)).set("CUSTODY_NEW_PASSPHRASE", "next year's");
+    let old_identity = labelled(&hot.step("renew-keys").await, "4.");
+    Machine::new(hot.file("signer-2")).carry("dave.draft", cold);
+    cold.run("custody card sign dave.draft --out dave-2.card").await;
+    founders.operators[DAVE].cold.carry("dave-2.card", founders.alice());
+    founders.alice().run("custody motion new rotate --remove dave --add erin.card").await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
+    founders.alice().await_json("may-leave --signer-only dave", "/may_leave", true).await;
+
+    founders.alice().run("custody motion new rotate --remove erin --add dave-2.card").await;
+    founders.hand_out("new.motion", 0);
+    founders.approve_after("custody motion show new.motion", BOB).await;
+    founders.alice().run("custody motion submit bob.approval").await;
+    founders.alice().assert_fails("custody may-leave --signer-only dave", "still needed").await;
+    // The old signer itself is not wanted again.
+    founders.alice().run(&format!("custody may-leave --signer-only {old_identity}")).await;
+}
