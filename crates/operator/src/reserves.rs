@@ -34,7 +34,7 @@ pub struct Reserves {
     pub spent_since: Tally,
     /// Taken away by a deep reorganisation. The books know that, and the reserve must cover them.
     pub lost: Tally,
-    /// All others, and change that was spent as the log has not planned.
+    /// All others, further copies of a coin, and change that was spent as the log has not planned.
     pub missing: Vec<Coin>,
 }
 
@@ -65,8 +65,11 @@ pub async fn check(state: &State, ledger: &chain::Client, known: Tip) -> Result<
         "the ledger has another block {settled}"
     );
 
-    let (mut reserves, mut unaccounted, lost) =
-        (Reserves::default(), coins(state), state.vault().lost_with_deposits());
+    let (mut reserves, lost) = (Reserves::default(), state.vault().lost_with_deposits());
+    // A threshold of members can report one output in many blocks, and the ledger would bear out each copy.
+    let (mut seen, mut unaccounted) = (BTreeSet::new(), coins(state));
+    let copies = unaccounted.extract_if(.., |(_, coin)| !seen.insert(coin.outpoint));
+    reserves.missing.extend(copies.map(|(_, coin)| coin));
     let flights = state.vault().flights();
     let change: Vec<Coin> = flights.flat_map(|flight| flight.planned.change_coins()).collect();
     let is_planned = |spend: &Spend| state.vault().flight_of(&spend.txid).is_some();

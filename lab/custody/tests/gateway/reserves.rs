@@ -437,3 +437,22 @@ async fn an_audit_says_which_blocks_it_cannot_compare_and_reads_no_true_one_twic
     assert_eq!(counts(&pruned).await?, [0, 0]);
     Ok(())
 }
+
+/// The audit's own node has pruned the block, so only the coins can show the lie.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_counts_a_coin_once_although_liars_have_reported_it_again() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("seasoning_blocks", 64)).await?;
+    let (devnet, state) = (&bank.devnet, bank.recorder.catch_up().await?);
+    let coin = state.vault().pools().next().unwrap().1.largest_first().next().unwrap();
+    let copy = |_: &mut Summary, chunks: &mut Vec<Chunk>| {
+        let output = &mut chunks[0].outputs[0];
+        (output.outpoint, output.amount) = (coin.outpoint, coin.amount);
+    };
+    let height = settle_a_deposit(&bank, copy).await?;
+    let block = devnet.ledger().client().get_block_hash(height as u32).await?;
+    let pruned = lacking(devnet, block, -1, "Block not available (pruned data)").await?;
+    let report = audit_at(devnet, &pruned, &[]).await?;
+    assert_eq!(report["ok"], false, "one coin has been counted twice: {report}");
+    assert_eq!(report["reserves"]["missing"], json!([coin]));
+    Ok(())
+}

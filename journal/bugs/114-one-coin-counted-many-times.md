@@ -1,0 +1,20 @@
+# 114. The proof of reserves counted one coin as often as the members had reported it
+
+**Status:** fixed
+
+**Found by:** an independent tester of the audit, on real processes.
+
+**How it showed.** The ledger held one coin of 10 BTC. Four members of five reported that same output as a new deposit in each of five more blocks. `audit --ledger` found "6 coins unspent", worth 60 BTC, and passed.
+Since the fix of [bug 110](110-a-deposit-left-out-of-a-block.md) it took a block that the auditor's node cannot compare, such as a pruned one.
+
+**Cause.** Each coin of the books was looked up and added, and nothing demanded that their outpoints differ.
+
+**Fix.** The proof of reserves looks up each outpoint once (`operator/src/reserves.rs`). Every further copy is `missing`, whatever its amount, and fails the audit. An audit without a ledger does not check this, since liars can as well invent outputs for that one.
+
+**Tests.** `an_audit_counts_a_coin_once_although_liars_have_reported_it_again` fails without the fix. In the original case the audit now names the five copies and their blocks.
+
+**Cost.** The audit keeps a set of the outpoints. No rule has changed.
+
+**What stays.** A threshold of liars can make the state machine panic in this way. When a copy has seasoned and its twin is still in the pool, the assertion "entered the pool twice" in `vault.rs` stops every node that applies that block.
+We ran the original case that far: every replica, signer and gateway ended with a panic, so the log stood, and no vote could mend it. By reading, so does each restart, and an audit of that block, which then gives no report. We leave it so. The assertion keeps P1, as it stops the federation from giving one coin to two transactions. The state does not remember spent outputs, so no rule could refuse every copy.
+And t members are beyond [the assumed adversary](../../SECURITY.md): they hold the key, and can take or freeze every coin without any report.
