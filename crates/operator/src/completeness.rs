@@ -47,7 +47,8 @@ impl fmt::Display for Blocks {
             writeln!(
                 f,
                 "  WARNING: {} settled blocks could not be compared, so the books may lack deposits in them. That takes a \
-                 ledger node that has those blocks, and no progress from before version 2 of the rules",
+                 ledger node that has those blocks, and no progress from before version 2 of the rules. A rewound block \
+                 that no node has may be the members' invention",
                 self.not_compared
             )?;
         }

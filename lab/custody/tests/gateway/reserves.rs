@@ -456,3 +456,24 @@ async fn an_audit_counts_a_coin_once_although_liars_have_reported_it_again() -> 
     assert_eq!(report["reserves"]["missing"], json!([coin]));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_words_of_an_audit_that_passes_say_what_it_has_not_checked() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (devnet, height) = (&bank.devnet, settle_a_deposit(&bank, |_, _| {}).await?);
+    let last_line = async |more: &[&str]| {
+        let audit = devnet.custody(&[&["audit", "--genesis", "genesis.toml"], more].concat());
+        let output = tokio::process::Command::from(audit).output().await?;
+        assert!(output.status.success());
+        anyhow::Ok(String::from_utf8(output.stdout)?.lines().last().unwrap().to_owned())
+    };
+    let block = devnet.ledger().client().get_block_hash(height as u32).await?;
+    let pruned = lacking(devnet, block, -1, "Block not available (pruned data)").await?;
+    let said = last_line(&["--ledger", &pruned]).await?;
+    assert!(said.starts_with("Not checked") && said.contains("1 settled blocks"), "{said}");
+    let said = last_line(&[]).await?;
+    assert!(said.starts_with("Not checked") && said.contains("the ledger has these coins"), "{said}");
+    let said = last_line(&["--ledger", &devnet.manifest().ledger]).await?;
+    assert!(!said.contains("settled blocks") && !said.contains("these coins"), "{said}");
+    Ok(())
+}
