@@ -148,6 +148,36 @@ async fn an_audit_of_the_live_log_or_of_an_export_names_change_that_is_stolen_be
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_payout_in_a_block_that_has_replaced_the_one_noted_for_an_export_is_no_theft() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("confirmation_depth", 4)).await?;
+    let (devnet, ledger, url) = (&bank.devnet, bank.devnet.ledger(), &bank.devnet.manifest().ledger);
+    ledger.mining(0).await?;
+    ledger.client().generate_block(&somebody(), &[]).await?;
+    let noted = ledger.client().get_blockchain_info().await?.tip();
+    let has_followed = |state: &State| state.settled_height().0 + 3 >= u64::from(noted.height);
+    bank.recorder.wait_for("that block", has_followed).await?;
+    devnet.federation().export(None, &devnet.dir().join("export")).await?;
+    ledger.client().invalidate_block(noted.hash).await?;
+    let (state, payout, block) = mine_a_payout(&bank).await?;
+    assert_eq!(ledger.client().get_block_header(block).await?.height, noted.height);
+
+    let as_of = async |block: String| audit_at(devnet, url, &["--log", "export", "--as-of", &block]).await;
+    let report = as_of(noted.height.to_string()).await?;
+    let reason = report["failure"]["reason"].as_str().unwrap();
+    assert!(reason.contains("was replaced"), "an honest export is accused without a doubt: {reason}");
+    let report = as_of(noted.hash.to_string()).await?;
+    assert!(report["ok"] == true && report["reserves"]["spent_since"]["count"] != 0, "{report}");
+
+    // A theft in the very block that is named is still found.
+    let coin = state.vault().pools().next().unwrap().1.largest_first().next().unwrap();
+    ledger.client().invalidate_block(block).await?;
+    ledger.client().generate_block(&somebody(), &[steal(devnet, &state, &payout, coin)?]).await?;
+    let robbed = ledger.client().get_block_hash(noted.height).await?;
+    assert_eq!(as_of(robbed.to_string()).await?["reserves"]["missing"], json!([coin]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_audit_fails_if_every_coin_is_there_and_they_do_not_cover_the_balances() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let [coins, balances] = ["coins", "balances"].map(|name| folder.path().join(name));
