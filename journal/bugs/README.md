@@ -113,6 +113,7 @@ The costs here are summaries, and most have not been measured.
 | 105 | [`may-leave` freed a former replica that an open amendment adds again](105-a-replica-that-comes-back.md) | fixed | An open motion withholds that yes until it expires. |
 | 106 | [After a power cut, `status` said nothing of the replicas that wait](106-no-status-after-a-power-cut.md) | fixed | One more parameter in the API. |
 | 107 | [Raising `max_fee_rate` does nothing for what has made its last bid](107-a-last-bid-before-a-raise.md) | partly fixed, and the rest given up | The reserve pays for a grandchild. |
+| 108 | [`custody list withdrawals` and the dashboard passed a part of a list off as the whole](108-a-part-of-a-list-passed-for-the-whole.md) | fixed | A list that reaches back to a bookmark asks every gateway. |
 | 110 | [The audit passed books that lacked a deposit](110-a-deposit-left-out-of-a-block.md) | fixed | An audit with `--ledger` reads every settled block, or with `--progress` each one once. |
 | 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | fixed | Nothing. |
 

@@ -104,6 +104,21 @@ def look_up(watcher, request):
     watcher.shoot("4-retired")
 
 
+def partial_lists(watcher, request):
+    """An empty list means "none" only from a gateway that has both the past and the present."""
+    cases = [(0, True, "made no withdrawal"), (1200, True, "after position 1,200"), (0, False, "not caught up")]
+    for history_after, caught_up, text in cases:
+        answer = {"position": 2000, "caught_up": caught_up, "history_after": history_after, "items": [], "next": ""}
+        for page in watcher.pages.values():
+            page.route(re.compile(r"/withdrawals\?account="), lambda route: route.fulfill(json=answer), times=1)
+            page.get_by_label("Account").fill(request["account"])
+            page.get_by_label("Request id").fill("")
+            page.get_by_role("button", name="Look up").click()
+        watcher.sees("#found", text)
+        for page in watcher.pages.values():
+            assert ("made no withdrawal" in page.inner_text("#found")) == (text == "made no withdrawal")
+
+
 def staleness(watcher, devnet):
     for nodes, reason in [(["b1", "b2", "b3", "b4"], "from the log"), (["g1"], "does not answer")]:
         with devnet.paused(*nodes):
@@ -125,4 +140,5 @@ def check(devnet, folder):
             at_rest(watcher, devnet)
             rotation(watcher, devnet)
         look_up(watcher, first)
+        partial_lists(watcher, first)
         staleness(watcher, devnet)

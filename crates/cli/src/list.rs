@@ -1,8 +1,9 @@
 //! `custody list`: a gateway's lists, as tables.
 
 use anyhow::Result;
-use gateway::api::{AccountName, DepositQuery, DepositStatus, WithdrawalQuery};
-use operator::lists::Table;
+use federation::Position;
+use gateway::api::{AccountName, DepositQuery, DepositStatus};
+use operator::lists::{self, Table};
 
 use crate::options::Gateways;
 use crate::print::Format;
@@ -46,13 +47,15 @@ pub fn run(Args { list, gateways, format }: Args) -> Result<()> {
                 let query =
                     DepositQuery { status: Some(DepositStatus::Held), allow_old, ..Default::default() };
                 let page = gateway.deposits_to_the_end(query).await?;
-                format.print(&Table { caught_up: page.caught_up, items: page.items })
+                // A bookmark holds every deposit that was held at it.
+                format.print(&Table {
+                    caught_up: page.caught_up,
+                    history_after: Position(0),
+                    items: page.items,
+                })
             }
             List::Withdrawals { account, limit } => {
-                let (newest_first, limit) = (Some(true), Some(limit));
-                let query = WithdrawalQuery { account, after: None, newest_first, limit, allow_old };
-                let page = gateway.withdrawals(&query).await?;
-                format.print(&Table { caught_up: page.caught_up, items: page.items })
+                format.print(&lists::newest_withdrawals(&gateway, account, limit).await?)
             }
             List::Transactions => format.print(&Table::from(gateway.transactions().await?)),
             List::Motions => format.print(&Table::from(gateway.motions().await?)),

@@ -92,6 +92,23 @@ async fn a_request_from_before_the_bookmark_is_never_called_expired_or_paid_agai
         (&bookmark.0.into(), &true.into())
     );
 
+    let list = async |gateways: &[&str], more: &[&str]| {
+        let urls: Vec<_> = gateways.iter().map(|name| bank.devnet.node(name).unwrap().url()).collect();
+        let (account, urls) = (account.to_string(), urls.join(","));
+        let line = ["list", "withdrawals", "--account", &account, "--gateway", &urls];
+        let list = tokio::process::Command::from(bank.devnet.custody(&[&line, more].concat())).output().await;
+        String::from_utf8(list.unwrap().stdout).unwrap()
+    };
+    let said = list(&["g2"], &[]).await;
+    assert!(said.starts_with("INCOMPLETE"), "a part of the list is passed off as the whole: {said}");
+    assert_eq!(
+        serde_json::from_str::<Value>(&list(&["g2"], &["--json"]).await)?["history_after"],
+        bookmark.0
+    );
+    assert!(list(&["g2"], &["--limit", "1"]).await.starts_with("SEQUENCE"));
+    let said = list(&["g2", "g1"], &[]).await;
+    assert!(said.starts_with("SEQUENCE") && said.contains(&paid.id.to_string()), "{said}");
+
     let find = async |request: &SignedRequest| {
         custody(&bank, &format!("log find {} {}", request.account, request.id)).await
     };
