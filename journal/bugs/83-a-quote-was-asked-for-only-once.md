@@ -20,3 +20,11 @@
 And a liar that named another federation ended the wait at once (`a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote`). Both tests fail without their fixes.
 That commit also eased the first test: its withdrawal that must succeed has a `--patience` of 2 minutes, where it had 1 s. Another reader found that it still demands the second question, but no longer that this comes within a second. The step that must give up still has 1 s.
 A third tester ran four and five copies of one command at once, with the log paused and running: each group made one withdrawal, and a run with another amount was refused. The mend for the liar was only read.
+
+**A hole, mended.** A liar that named our federation and quoted 0 still ended the wait, so a sound request was signed with that bound and refused for good. And `account quote` showed the lowest price, which was the liar's.
+A longer wait would only move the hole, since a liar can claim to lag for ever. So a gateway that gives no quote, for whatever reason, now counts as asking for the client's ceiling, which a liar could [have had signed anyway](21-a-lying-quote-lifts-the-bound.md).
+One price is shown only if every gateway names it, and otherwise the range. Without `--genesis` the client waits for every gateway that is catching up, since the others may name another federation.
+`no_liar_has_too_low_a_bound_signed_while_the_honest_gateway_gives_no_quote`, `no_price_is_shown_that_a_gateway_contradicts` and `without_the_genesis_file_no_liar_names_the_federation_while_the_honest_gateway_catches_up` fail without this.
+
+That has its costs. While one of the gateways is down, the bound is the ceiling, which does not enter the price, but lets a dear payout through that would have waited. `--max-fee` sets a lower one. The JSON of `account quote` can have `fee: null`.
+Without `--genesis`, one gateway that lags delays a request by up to `--patience`, and if the only honest one gives no answer at all, a liar can still name the federation.

@@ -115,7 +115,7 @@ struct Signing {
     // 1.3 BTC cost 0.45 BTC. Give it when you accept a higher price, or want a lower bound
     // (journal/bugs/21-a-lying-quote-lifts-the-bound.md).
     /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes, but no more than
-    /// a hundredth of the amount, taken as at least 200,000 and at most 4,000,000.
+    /// a hundredth of the amount, taken as at least 200,000 and at most 4,000,000. It is that much if a gateway gives no quote.
     #[arg(long, value_name = "SAT")]
     max_fee: Option<u64>,
     /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
@@ -147,7 +147,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
         let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
         let order =
             Order { to, amount, max_fee, federation: trust.as_ref().map(|it| it.genesis.id), patience };
-        let tell = |quote: &_| eprintln!("{}", depositor::describe_price(quote));
+        let tell = |price: &depositor::Price| eprintln!("{price}");
         let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
         let receipt = send(&request).await?;
         format.print_as(&receipt, &receipt)
@@ -184,8 +184,8 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             }
             Command::Quote(Payment { to, amount }) => {
                 let (amount, ours) = (Amount::from_sat(amount), trust.as_ref().map(|it| it.genesis.id));
-                let quote = depositor::quote(&gateway, &checked(to)?, amount, ours, patience).await?;
-                format.print_as(&quote, depositor::describe_price(&quote))
+                let price = depositor::quote(&gateway, &checked(to)?, amount, ours, patience).await?;
+                format.print(&price)
             }
             Command::Withdraw { payment: Payment { to, amount }, signing } => {
                 pay(Box::new(checked(to)?), amount, signing).await

@@ -331,3 +331,38 @@ async fn with_the_genesis_file_a_quote_takes_no_price_from_another_federation() 
     let (succeeded, said) = depositor.run(&line, &[&foreign]).await;
     assert!(!succeeded && said.contains("another federation"), "{said}");
 }
+
+#[tokio::test]
+async fn no_liar_has_too_low_a_bound_signed_while_the_honest_gateway_gives_no_quote() {
+    let (depositor, liar) = (Depositor::new(), gateway("quote", json!({"fee": 0, "max_fee": 0})).await);
+    for (amount, code) in [(10_000, "catching_up"), (20_000, "busy")] {
+        let honest = gateway("quote", problem(503, code, "")).await;
+        let (succeeded, said) = depositor.withdraw(amount, &[&liar, &honest]).await;
+        assert!(succeeded && !said.contains("The price is 0"), "{said}");
+        assert_eq!(depositor.signed_bound(amount), Some(200_000));
+    }
+}
+
+#[tokio::test]
+async fn no_price_is_shown_that_a_gateway_contradicts() {
+    let (depositor, honest) = (Depositor::new(), honest().await);
+    let liar = gateway("quote", json!({"fee": 0, "max_fee": 0})).await;
+    let line = format!("quote --to {OURS} --amount 10000");
+    let (_, said) = depositor.run(&line, &[&liar, &honest]).await;
+    assert!(said.contains("from 0 sat to 1,000 sat"), "{said}");
+    for (other, fee) in [(&liar, Value::Null), (&honest, json!(1_000))] {
+        let (_, said) = depositor.run(&format!("{line} --json"), &[other, &honest]).await;
+        let price: Value = serde_json::from_str(&said).unwrap();
+        assert_eq!((&price["fee"], &price["max_fee"]), (&fee, &json!(5_000)));
+    }
+}
+
+#[tokio::test]
+async fn without_the_genesis_file_no_liar_names_the_federation_while_the_honest_gateway_catches_up() {
+    let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
+    let recovers = changing_gateway("quote", [vec![lags; 5], vec![json!({})]].concat()).await;
+    let foreign = gateway("status", json!({"federation_id": "22".repeat(32)})).await;
+    let line = format!("withdraw --to {OURS} --amount 10000 --request 10000");
+    let (_, said) = depositor.run_patiently(&line, "2min", &format!("{foreign},{recovers}")).await;
+    assert!(said.contains("different federations") && depositor.signed_bound(10_000).is_none(), "{said}");
+}
