@@ -73,7 +73,7 @@ The costs here are summaries, and most have not been measured.
 | 65 | [An old export proved the reserves](65-an-old-export-proves-the-reserves.md) | fixed | Books prove the reserves only as of a height that they have reached. A live audit waits for that, and fails after a minute without settlement. |
 | 66 | [On a quiet ledger, a proof waited for heartbeats](66-proofs-wait-for-heartbeats.md) | fixed | An idle member reports about a fifth more often. |
 | 67 | [One flipped bit in a gateway's index gave wrong answers for good](67-a-flipped-bit-in-an-index.md) | fixed | A start reads the index's journals once more, and we depend on their format. |
-| 68 | [The example bridge paid every order again after losing its database](68-the-example-bridge-pays-twice.md) | fixed | After a start, the example's earlier orders that still need a request wait for `request_lifetime_s`. |
+| 68 | [The example bridge paid every order again after losing its database](68-the-example-bridge-pays-twice.md) | fixed | After a start, the example's earlier orders that still need a request wait for `request_lifetime_s`. An order must name its account. |
 | 69 | [A paused gateway called a valid request malformed](69-a-late-body-was-called-malformed.md) | fixed | Nothing. |
 | 70 | [After a crash, the replicas waited for ever for a block that nobody had](70-a-notarized-block-that-nobody-had.md) | fixed | One more sync of the disk before each vote for a block. |
 | 71 | [A lost payment that nobody was credited stopped all withdrawals](71-a-lost-held-deposit-stops-withdrawals.md) | fixed | A change of the rules: such a deposit's debt is taken off `missing`. |

@@ -126,6 +126,10 @@ class Story:
         (self.folder / "orders.jsonl").touch()
         self.bridge = Victim(self.folder, devnet.manifest()["gateways"])
 
+    def give_key(self, user):
+        key = ec.PrivateKey(os.urandom(32))
+        self.accounts[user], self.secrets[user] = key.xonly().hex(), key.secret.hex()
+
     def write_users(self):
         (self.folder / "users.json").write_text(json.dumps(self.secrets))
 
@@ -143,7 +147,7 @@ class Story:
 
     def order(self, user, amount, to=None, ends="paid"):
         to = to or script.p2wpkh(ec.PrivateKey(os.urandom(32)).get_public_key()).address(networks.NETWORKS["regtest"])
-        self.orders.append({"user": user, "to": to, "amount": amount, "ends": ends})
+        self.orders.append({"user": self.accounts[user], "to": to, "amount": amount, "ends": ends})
         with open(self.folder / "orders.jsonl", "a") as file:
             print(json.dumps(self.orders[-1]), file=file)
 
@@ -217,29 +221,38 @@ class Story:
         self.await_orders()
 
         # The bridge has read past this user's deposit before it hears of the user.
-        key = ec.PrivateKey(os.urandom(32))
-        accounts["dave"], self.secrets["dave"] = key.xonly().hex(), key.secret.hex()
+        self.give_key("dave")
         early = self.deposit("dave", 600_000, new)
         eventually("its credit", lambda: devnet.get(f"deposits?txid={early}")["items"])
         self.await_entry("deposit " + self.deposit("carol", 500_000, new))
         self.write_users()
-        eventually("the new user's deposit", lambda: self.bridge.rows("SELECT 1 FROM entries WHERE user = 'dave'"))
+        self.order("dave", 70_000, devnets.RECIPIENT.upper())
+        self.await_orders()
+
+        # Nothing then ties this user's name to the account that has paid the order.
+        accounts["dave, before"] = accounts["dave"]
+        self.give_key("dave")
+        self.write_users()
+        self.await_entry("deposit " + self.deposit("dave", 400_000, new))
+        self.bridge.kill("database lost after a change of key", loses_database=True)
+        self.order("dave", 80_000)
+        self.await_orders()
 
     def check(self):
         """The ledger and the federation's balances are the judges, and not the bridge's own account of things."""
         assert self.bridge.rows("SELECT state FROM orders ORDER BY number") == [(it["ends"],) for it in self.orders]
         paid = [order for order in self.orders if order["ends"] == "paid"]
-        transfers = [(self.accounts[it["user"]], it["to"], it["amount"]) for it in paid if len(it["to"]) == 64]
+        transfers = [(it["user"], it["to"], it["amount"]) for it in paid if len(it["to"]) == 64]
         assert [(it["account"], it["to"], it["amount"]) for it in self.devnet.get("transfers")["items"]] == transfers
         withdrawals = [order for order in paid if len(order["to"]) != 64]
         assert len(self.devnet.get("withdrawals")["items"]) == len(withdrawals)
         taken = {it["txid"]: it["hex"] for it in self.devnet.ledger("sim_submissions", 0, 10_000) if it["accepted"]}
         for order in withdrawals:
-            output = order["amount"].to_bytes(8, "little") + script.address_to_scriptpubkey(order["to"]).serialize()
+            output = order["amount"].to_bytes(8, "little") + script.address_to_scriptpubkey(order["to"].lower()).serialize()
             assert sum(transaction.count(output.hex()) for transaction in taken.values()) == 1, order
 
         books = dict(self.bridge.rows("SELECT user, SUM(amount) FROM entries GROUP BY user"))
-        assert books == {user: self.devnet.get(f"accounts/{key}")["balance"] for user, key in self.accounts.items()}
+        assert books == {key: self.devnet.get(f"accounts/{key}")["balance"] for key in self.accounts.values()}
         seen = self.bridge.seen
         assert not self.bridge.faults and seen["expired"] and seen["dust"] and seen["killed as a page arrives"], seen
         print(f"{len(transfers)} transfers and {len(withdrawals)} withdrawals, each paid once; the books are right")
