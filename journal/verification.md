@@ -491,3 +491,33 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `254517a1` | The lints, and every step of `.ci/run` from the tests on. Only a test had changed since the steps before those passed | All passed. Since then only documents and one more test in `forks.rs` have changed |
 | `1dc3b061` | The original reproductions of bugs 1, 3 to 13, 15, 18 to 28, 30, 32 to 35, 37, 38, 40 and 42 on real processes, by a tester who had written none of the code: 61 scripts, on four vCPUs that other work shared. Not run: those that are patches, or that need the simulator or a test's executable (all of bugs 2, 14, 16, 17, 29, 31, 36, 39, 41, 43 to 45, 48 and 49) | 46 passed as they are. Bug 3's **failed**, as expected. Bug 30's **failed** (next row). Eleven were stale, and passed once adapted: one each of bugs 6, 10, 13, 18, 19, 25, 26, 28 and 42, and two of bug 9. One each of bugs 21 and 40 passed, and again when made stricter. Bug 6's now appends its approvals straight to the log. Bug 26's had passed only because its forgeries had an old format. In today's format they deceive a new client that has no honest gateway, as the known issues say, and neither one beside an honest gateway nor one that has seen the new committee. The script of three small rises is **void** if it waits for a fixed number of outputs, which varies with the merges before the handover. It passed seven times watching the sweep with the fewest |
 | `1dc3b061` | [Bug 30's](bugs/30-large-withdrawals.md) original reproduction, with its 64 signers on four vCPUs and not ten, which is outside [the conditions of the two minutes](../SECURITY.md#the-two-minutes) | It **failed** twice while other work shared them, with waits of 133 s and over 163 s. With all four to itself it passed, but the longest wait was 92 s. Each time 10,000 or more inputs of sweeps reached the ledger before the first large payout, and signers did the work 6 to 30 times over. The control swept all 40,000 coins in 34 s. With 24 signers the longest wait was 61 s. We did not find the cause, and did not run it on ten |
+| `1dc3b061` | The check of promises on the release build, by a tester who had written none of the code: `storm`, seed 310, with `--tamper`. This and the next 29 ran up to four at a time on six vCPUs of a very busy host, with their data in memory. The recorder was at most 1.9 s late | Nothing was broken, and each of the 63 checks noticed its falsification |
+| `1dc3b061` | The same, `market`, seed 311 | Nothing was broken. The reserve's least was 3.16 BTC, of 3.5 |
+| `1dc3b061` | The same, `amnesia`, seed 312 | Nothing was broken. The log stood still for at most 20 s |
+| `1dc3b061` | The same, `amnesia`, seed 313, with `--replicas 7` | Nothing was broken. The log stood still for at most 20 s |
+| `1dc3b061` | The same, `market`, seed 314, with `--small --thin-reserve` | **Broke** B11. Fees stayed at 500 sat/vB, the reserve fell to 30 sat, and two old keys waited for a top-up, which is the rest of [bug 10](bugs/10-rises-in-fees-overdraw-the-reserve.md). M9 had no evidence |
+| `1dc3b061` | The same, `storm`, seed 315, with `--leave --regions` | Nothing was broken. The log stood still for at most 25 s |
+| `1dc3b061` | The same, `market`, seed 316, with `--leave --small` | Nothing was broken. L3 had no evidence. The ledger did not answer one of the check's own rises in fees |
+| `1dc3b061` | The same, `amnesia`, seed 317, with `--regions --thin-reserve` | Nothing was broken. The log stood still for at most 23 s |
+| `1dc3b061` | The same, `storm`, seed 318, with `--small --replicas 7` | Nothing was broken |
+| `1dc3b061` | The same, `market`, seed 319, with `--regions` | Nothing was broken. The reserve's least was 3.22 BTC, of 3.5 |
+| `1dc3b061` | The same with that tester's additions, from here on. All also check that no read lags at all, and that answers at one position agree. `storm`, seed 320, with *bad links* (lost packets, resets, flapping, large packets dropped, nodes that run in slices) and *odd requests* (signed anew, spelled otherwise, abandoned, huge, in bursts, to our own address, spent straight after a transfer, and nine lists followed across gateways) | No promise was broken. The new check of lists **failed** by its own fault: it expected payments to the reserve and refused transfers. Mended, it passed the same record. The script's `custody account` did not run, and a first start of this seed and the next ended before any node ran |
+| `1dc3b061` | `storm`, seed 321, with odd requests and *odd disks* (a copy taken file by file from a running node, another node's folder, or one part of a folder lost or old) | The line of R2 **failed**: two replicas exited on an `engine` folder that had been copied while they ran. They named it, as the runbook says, and came back once wiped. The check of lists failed and passed as in seed 320 |
+| `1dc3b061` | `storm`, seed 322, with odd requests and *other sizes* (1 to 11 members, and 4 or 5 replicas) | **Void.** Our script drew more victims than a committee had members |
+| `1dc3b061` | `market`, seed 323, with bad links, amendments of nine more parameters, rotations back to back, and `custody account` killed and run again | Nothing was broken |
+| `1dc3b061` | `amnesia`, seed 324, with odd disks and `custody account` | Nothing was broken |
+| `1dc3b061` | `storm`, seed 325, with `--leave`, bad links, other sizes and amended parameters | **Void**, as seed 322 |
+| `1dc3b061` | `storm`, seed 326, with `--regions`, odd disks, odd requests and rotations back to back | Nothing was broken. H2 had no evidence |
+| `1dc3b061` | `amnesia`, seed 327, with `--small`, bad links, odd requests and `custody account` | Nothing was broken. No withdrawal by that command succeeded, most likely since this vault was too small for our script's way of funding its accounts |
+| `1dc3b061` | `market`, seed 328, with `--small`, other sizes, amended parameters, rotations back to back and odd requests | Nothing was broken |
+| `1dc3b061` | `storm`, seed 329, with `custody account` and *deep reorganisations*, with votes to resume and abandon. The judge does not know those, so a further check asks that each payout is mined once, no deposit is credited twice or missed, and the final lists are true | That check held after three halts. The lines of B4 to B6, A10, M8, M9 and M11, and a new one that expects no orphan, **failed** outside their promises, on lost blocks. M11 differed by exactly the lost deposits |
+| `1dc3b061` | `market`, seed 330, with odd requests, `custody account`, and *long absences* of 35 to 80 s | **Broke** L5 (47 s), by the cost of [bug 1's fix](bugs/01-old-disks-fork-the-log.md): three replicas restarted, and waited for the fourth, which was down for 48 s |
+| `1dc3b061` | `storm`, seed 331, with other sizes, odd requests and `custody account` | Nothing was broken |
+| `1dc3b061` | `market`, seed 332, with odd requests, `custody account`, and *moody ledger nodes* (late calls, replies that are late, lost or torn, and nodes that are busy or warming up) | Nothing was broken |
+| `1dc3b061` | `market`, seed 333, with `--small`, deep reorganisations, rotations back to back and odd requests | The further check held after three halts. B4, B5, A10, M8 and M11 **failed** as in seed 329 |
+| `1dc3b061` | `storm`, seed 334, with `--leave`, moody ledger nodes, bad links and reorganisations of 7 to 18 blocks | Nothing was broken. None of those reached a settled block. M9 and M17 had no evidence |
+| `1dc3b061` | `storm`, seed 335, with `--rate 40`, moody ledger nodes, long absences and amended parameters | Nothing was broken. H2 had no evidence |
+| `1dc3b061` | `storm`, seed 336, with `--leave`, bad links, other sizes and amended parameters | **Void**, and stopped. Our script voted a replica back in without switching it on, and after later restarts the others waited for it |
+| `1dc3b061` | `storm`, seed 337, with `--leave`, odd requests, `custody account`, rotations back to back, and deep reorganisations that always reach a settled block, also during a halt | **Broke** B11. One went 74 blocks below the highest settled one, beyond `reorg_memory_blocks`, so no vote could end the halt, which is the rest of [bug 52](bugs/52-when-an-assumption-fails.md). B4 to B6, A10, M6, M8, M11, R8 and the further check **failed** with it, and were not traced one by one |
+| `1dc3b061` | `market`, seed 338, with `--small`, such reorganisations, odd disks and amended parameters | The further check held after eight halts, and the lines of seed 329 **failed** as there. So did B11, since our script had not abandoned all 75 lost transactions in time; M9, since the judge does not know an amended `min_fee_rate`; and M14, on `overloaded` just after a resume, a cause that the judge leaves out |
+| `1dc3b061` | `amnesia`, seed 339, with such reorganisations, long absences and odd requests | The further check held after four halts, and the lines of seed 329 **failed** as there. So did B11, since our script had not abandoned all 339 lost transactions in time |
