@@ -116,6 +116,7 @@ The costs here are summaries, and most have not been measured.
 | 108 | [`custody list withdrawals` and the dashboard passed a part of a list off as the whole](108-a-part-of-a-list-passed-for-the-whole.md) | fixed | A list that reaches back to a bookmark asks every gateway. |
 | 110 | [The audit passed books that lacked a deposit](110-a-deposit-left-out-of-a-block.md) | fixed | An audit with `--ledger` reads every settled block, or with `--progress` each one once. |
 | 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | fixed | Nothing. |
+| 111 | [A retired key's signers called one another at endpoints that they had given up](111-old-endpoints-of-a-retired-key.md) | fixed | None. |
 
 ## What the fixes cost together
 
