@@ -222,5 +222,11 @@ async fn ledger(url: &str, federation: &Federation) -> Result<String> {
         info.blocks,
         info.headers
     );
+    let start_height = federation.genesis.charter.params.start_height;
+    ensure!(
+        u64::from(info.blocks) >= start_height.0,
+        "it is at height {}, below the genesis file's start_height of {start_height}: no key is made before that block",
+        info.blocks
+    );
     Ok(format!("{network}, at height {}", info.blocks))
 }

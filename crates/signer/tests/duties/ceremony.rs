@@ -1,6 +1,6 @@
 //! Members' parts in key generation.
 
-use federation::{MemberIndex, Statement, ceremony::Exclusion};
+use federation::{Height, MemberIndex, Params, Statement, ceremony::Exclusion};
 use signer::Signer;
 use threshold::keygen::misbehave;
 
@@ -48,4 +48,21 @@ fn escrows_are_made_and_checked_although_the_background_never_runs() {
     world.net.background_cost = ms(3_600_000);
     world.rotate(0..7);
     assert_eq!(world.state.newest_ceremony().ready.len(), 6);
+}
+
+/// Settlement reads no block up to `start_height`, so whatever was paid to the key in one would be lost.
+#[test]
+fn no_key_exists_until_the_start_block_is_confirmed_however_long_that_takes() {
+    let params = Params { start_height: Height(5), phase_deadline_ms: 2_000, ..Params::default() };
+    let mut world = World::unfounded_with(params, 4, 4, 10);
+    world.mining = false;
+    for _ in 0..=5 {
+        world.run_for(ms(3_000));
+        assert_eq!(world.state.watched_keys().len(), 0, "there is a key whose deposits may never be read");
+        world.ledger.mine(world.now_us());
+    }
+    // One member's node stays behind, which holds up nobody for good.
+    world.net.nodes[3].stuck_at = Some(4);
+    world.mining = true;
+    assert_eq!(world.found(10).state.newest_ceremony().id.0, 0);
 }

@@ -223,3 +223,14 @@ async fn watch_says_that_an_epoch_has_not_been_proposed() {
     eventually("the note", async || watch().await.contains("Epoch 7 has not been proposed").then_some(()))
         .await;
 }
+
+#[tokio::test]
+async fn a_start_height_above_the_ledgers_tip_fails_the_check() {
+    let founders = Founders::found_without_money().await;
+    founders.alice().run("sed 's/^start_height = 0$/start_height = 900000/' genesis.toml > other.toml").await;
+    // The replicas know no such file, so other checks fail too.
+    let said =
+        founders.alice().run(&format!("{GENESIS} custody config check signer signer.toml || true")).await;
+    let is_it = |line: &str| line.contains("FAILED") && line.contains("start_height of 900000");
+    assert!(said.lines().any(is_it), "{said}");
+}
