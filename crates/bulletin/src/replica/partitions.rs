@@ -1,6 +1,10 @@
 //! How the engine's folder is divided among volumes: each name in it starts with a volume's number.
 
-use std::{fs, io, path::Path};
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use super::node::Node;
 
@@ -11,12 +15,43 @@ pub(super) fn partition(node: &Node, name: &str) -> String {
 
 /// What a failure leaves behind goes with the next volume.
 pub(super) fn forget_votes_before(folder: &Path, number: u64) -> io::Result<()> {
-    for partition in fs::read_dir(folder)? {
-        let partition = partition?;
-        let volume = partition.file_name().to_str().and_then(|name| name.split_once('-')?.0.parse().ok());
-        if volume.is_some_and(|volume: u64| volume < number) {
-            fs::remove_dir_all(partition.path())?;
-        }
+    let volumes: BTreeSet<_> = list(folder)?.into_iter().map(|(volume, _)| volume).collect();
+    for &volume in volumes.range(..number) {
+        fs::File::create(mark(folder, volume))?;
+        service::sync_folder(folder)?;
+        finish_forgetting(folder, volume)?;
     }
     Ok(())
+}
+
+/// Deletes a volume's partitions if they are marked. A replica that is killed meanwhile may come back to that volume, and its
+/// engine can start from all of its files or from none, but not from some.
+pub(super) fn finish_forgetting(folder: &Path, number: u64) -> io::Result<()> {
+    let mark = mark(folder, number);
+    if !mark.try_exists()? {
+        return Ok(());
+    }
+    for (_, path) in list(folder)?.into_iter().filter(|(volume, path)| *volume == number && *path != mark) {
+        fs::remove_dir_all(path)?;
+    }
+    service::sync_folder(folder)?;
+    fs::remove_file(mark)?;
+    // A mark that came back after a power cut would take new votes with it.
+    service::sync_folder(folder)
+}
+
+/// An empty file, which exists for as long as the volume's partitions are being deleted.
+fn mark(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("{number}-forgotten"))
+}
+
+/// Every partition and mark, with its volume.
+fn list(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let volume = entry.file_name().to_str().and_then(|name| name.split_once('-')?.0.parse().ok());
+        found.extend(volume.map(|volume| (volume, entry.path())));
+    }
+    Ok(found)
 }
