@@ -76,6 +76,45 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     assert_eq!((done.pruned, done.reason), (vec![0], "no snapshot has been taken since it ended"));
 }
 
+/// A replica that has stopped, with a finished volume that is not archived yet.
+async fn stopped_after_a_volume() -> Site {
+    let site = Site::new();
+    let running = site.start_replica();
+    site.make_key(&site.founder).await;
+    end_volume(&site).await;
+    site.afresh().archive(0).await.unwrap();
+    fs::rename(site.path("archive"), site.path("elsewhere")).unwrap();
+    crate::volumes::stop(&running, &site.federation.genesis.charter.replicas[0]).await;
+    site
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_makes_room_on_a_full_disk_but_never_with_the_last_copy() {
+    let site = stopped_after_a_volume().await;
+    let (log, draft) = (site.path("b1/bulletin/log"), site.path("b1/first-volume.tmp"));
+    std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+    assert!(site.prune("b1").await.unwrap().pruned.is_empty() && log.exists());
+
+    fs::rename(site.path("elsewhere"), site.path("archive")).unwrap();
+    // This disk stays full, whatever is deleted.
+    assert!(site.prune("b1").await.is_err());
+    assert!(!log.exists(), "it has made no room");
+    fs::remove_file(draft).unwrap();
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_that_was_cut_short_is_finished_by_the_next_run_if_the_archive_has_the_volume() {
+    let site = stopped_after_a_volume().await;
+    let log = site.path("b1/bulletin/log");
+    fs::write(site.path("b1/first-volume"), "1").unwrap();
+    assert!(site.prune("b1").await.unwrap().pruned.is_empty() && log.exists());
+
+    fs::rename(site.path("elsewhere"), site.path("archive")).unwrap();
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [0], "it has left the volume on the disk");
+    assert!(!log.exists() && site.prune("b1").await.unwrap().pruned.is_empty());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
     let site = Site::new();
