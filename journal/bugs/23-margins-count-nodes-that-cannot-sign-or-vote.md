@@ -31,3 +31,7 @@ A later tester reran the cut replica and the member without blocks at d3fc73da, 
 Two limits remain. The majority does not see cuts between single pairs of members, several of which can stop a committee that has no margin. And a replica whose clock is one to two seconds ahead is live: it votes, though its own proposals fail.
 
 **Alerts.** A tester of the operator's tools later found that a replica which could not vote, or a member which could not sign, raised its alarm but fired no alert while a margin remained. The alerts `CustodyReplicaAbsent` and `CustodyMemberUnable` now follow those alarms, and `deploy/prometheus/alerts_test.yml` tests each. A member that is simply down now fires two.
+
+**A replica's key.** Another tester found that `config check bulletin` still went by the founders' cards, or a bookmark's. On a new disk it called today's key a spare's, and passed the one that an amendment had removed. It now judges the key, and lists the replicas that it cannot reach,
+after it has found the log's present volume. Without the log it warns that it cannot tell, as at a founding. If more than f of the replicas that it knows of are down, but one answers or there is a mirror, it looks for their successors for 5 s.
+`the_check_of_a_lost_replica_goes_by_todays_replicas_and_not_the_founders` failed before.

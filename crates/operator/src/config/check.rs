@@ -2,15 +2,17 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bulletin::Sighting;
-use federation::{Committee, Key};
+use federation::{Committee, Key, Position};
 use follower::Federation;
 use futures::future::join_all;
 use keys::{KeyFile, ReplicaKey, SignerKeys};
 use service::DataDir;
 use service::config::{load, resolve};
+use tokio::time::timeout;
 
 use super::role::Role;
 use crate::card::replica_public_key;
@@ -18,6 +20,9 @@ use crate::checks::Checks;
 use crate::log::Log;
 use crate::scratch::{Scratch, needs_another_release};
 use crate::words::names;
+
+/// How long it looks for the log when too few of the replicas that it knows of answer. Mostly they are just down.
+const LOOK_FOR_SUCCESSORS: Duration = Duration::from_secs(5);
 
 /// Fails at once if the file or its genesis file cannot be read, or if another release must go on. Otherwise it lists
 /// what it found. It starts where the node would, so it needs no bookmark that the node does not need.
@@ -47,17 +52,17 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
             checker.genesis(&federation)?;
             let key = checker.unlock(&config.key_file, &config.passphrase_file);
-            match key {
-                Ok(key) => checker.checks.advise("key_file", whose_replica_key(&key, &federation)),
-                Err(error) => checker.checks.require("key_file", Err(error)),
-            }
+            let key = key.map_err(|error| checker.checks.require("key_file", Err(error)));
             let ports = [
                 ("peer_listen", config.peer_listen),
                 ("client_listen", config.client_listen),
                 ("metrics", config.metrics),
             ];
             checker.folder_and_ports(&config.data_dir, &federation, &ports);
-            checker.bulletin(&federation).await?;
+            let is_log_up = checker.bulletin(&federation).await?;
+            if let Ok(key) = key {
+                checker.checks.advise("key_file", whose_replica_key(&key, &federation, is_log_up));
+            }
         }
         Role::Gateway => {
             let config: gateway::Config = load(file)?;
@@ -114,34 +119,55 @@ impl Checker<'_> {
         }
     }
 
-    /// Replicas that are down are no fault of this node, and at founding they all are. Says whether the log can be read.
+    /// Replicas that are down are no fault of this node, and at founding they all are. Says whether the log can be read, and
+    /// if so, `federation` now knows today's volume.
     async fn bulletin(&mut self, federation: &Federation) -> Result<bool> {
+        let (known, mut down) = (federation.volume().number, out_of_reach(federation).await);
+        let position = match federation.check_replicas().await {
+            Ok(()) => self.find_the_log(federation, down.len()).await?,
+            Err(foreign) => {
+                self.checks.require("follower.genesis", Err(foreign.into()));
+                return Ok(false);
+            }
+        };
+        if federation.volume().number != known {
+            down = out_of_reach(federation).await;
+        }
         for advice in federation.outdated_addresses() {
             self.checks.advise("follower.replicas", Err(anyhow!(advice)));
-        }
-        let cluster = federation.cluster();
-        let replicas = &cluster.replicas;
-        let sightings = join_all(replicas.iter().map(|replica| cluster.sight(replica))).await;
-        let missing = replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting != Sighting::Ours);
-        let down: Vec<_> = missing.map(|(replica, _)| replica.name.clone()).collect();
-        if let Err(foreign) = federation.check_replicas().await {
-            self.checks.require("follower.genesis", Err(foreign.into()));
-            return Ok(false);
         }
         if !down.is_empty() {
             self.checks.advise("replicas", Err(anyhow!("cannot reach {}", names(&down))));
         }
-        if down.len() > cluster.max_faulty() {
-            return Ok(false);
-        }
-        let mut position = federation.live_position().await.map_err(Into::into);
+        let Some(position) = position else { return Ok(false) };
+        let is_up = position.is_ok();
+        self.checks.require("bulletin", position.map(|position| format!("at position {position}")));
+        Ok(is_up)
+    }
+
+    /// Where the log is, or None if it seems not to run. Replicas that are `down` may have been replaced long ago.
+    async fn find_the_log(
+        &mut self,
+        federation: &Federation,
+        down: usize,
+    ) -> Result<Option<Result<Position>>> {
+        let cluster = federation.cluster();
+        let mut position = if down <= cluster.max_faulty() {
+            federation.live_position().await.map_err(Into::into)
+        } else if down == cluster.replicas.len() && cluster.mirrors.is_empty() {
+            return Ok(None);
+        } else {
+            let found = timeout(LOOK_FOR_SUCCESSORS, federation.live_position()).await;
+            match found.map(|position| position.map_err(Into::into)) {
+                Ok(position) if position.is_ok() || needs_another_release(&position) => position,
+                _ => return Ok(None),
+            }
+        };
         if needs_another_release(&position) {
             let log = Log::open_or_hand_on(federation.clone(), self.scratch).await;
             position = under_these_rules(log)?.map(|log| log.state().position());
         }
-        let is_up = position.is_ok();
-        self.checks.require("bulletin", position.map(|position| format!("at position {position}")));
-        Ok(is_up)
+        Ok(Some(position))
     }
 
     /// Only today's state knows which cards have a share. Without it, the answer is no better than a warning.
@@ -199,13 +225,26 @@ fn whose_signer_keys<'a>(
     Ok(whose)
 }
 
-fn whose_replica_key(key: &ReplicaKey, federation: &Federation) -> Result<String> {
-    match federation.volume().replicas.iter().find(|replica| replica.key == replica_public_key(key)) {
-        Some(replica) => Ok(format!("the key of replica {}", replica.name)),
-        None => {
-            bail!("no replica that it knows of has this key, so it is a spare until an amendment lists it")
-        }
-    }
+/// The names of the newest known volume's replicas that do not answer as this federation's.
+async fn out_of_reach(federation: &Federation) -> Vec<String> {
+    let cluster = federation.cluster();
+    let sightings = join_all(cluster.replicas.iter().map(|replica| cluster.sight(replica))).await;
+    let missing = cluster.replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting != Sighting::Ours);
+    missing.map(|(replica, _)| replica.name.clone()).collect()
+}
+
+/// Only the log knows today's replicas. Without it, the answer is no better than a warning.
+fn whose_replica_key(key: &ReplicaKey, federation: &Federation, is_log_up: bool) -> Result<String> {
+    let volume = federation.volume();
+    let listed = volume.replicas.iter().find(|replica| replica.key == replica_public_key(key));
+    let whose = listed.map(|replica| format!("the key of replica {}", replica.name));
+    ensure!(
+        is_log_up,
+        "{} in volume {}; only the log can tell whether it is one of today's, and that cannot be read",
+        whose.as_deref().unwrap_or("no replica's key"),
+        volume.number
+    );
+    whose.context("none of today's replicas has this key, so it is a spare until an amendment lists it")
 }
 
 async fn ledger(url: &str, federation: &Federation) -> Result<String> {

@@ -207,6 +207,40 @@ async fn a_cut_link_between_two_replicas_is_named_and_keeps_the_other_two_in_pla
 }
 
 #[tokio::test]
+async fn the_check_of_a_lost_replica_goes_by_todays_replicas_and_not_the_founders() {
+    let mut founders = Founders::found_without_money().await;
+    founders.add_operator().await.hot.step("replica-card").await;
+    founders.hand_out("genesis.toml", 0);
+    founders.hand_out("erin.replica", ERIN);
+    let erin = &mut founders.operators[ERIN];
+    erin.configure_replica().await;
+    erin.hot.start("bulletin");
+    eventually("Erin's replica", async || erin.replica_is_ready().await.then_some(())).await;
+    founders.alice().run("custody motion new amend --remove-replica dave --add-replica erin.replica").await;
+    founders.alice().retry("review").await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.alice().await_json("status", "/volume", 1).await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+
+    let check = "custody config check bulletin bulletin.toml";
+    for lost in [DAVE, ERIN] {
+        founders.operators[lost].hot.kill("bulletin").await;
+        fs::remove_dir_all(founders.operators[lost].hot.file("bulletin-data")).unwrap();
+    }
+    let said = founders.operators[ERIN].hot.run(check).await;
+    assert!(said.contains("the key of replica erin") && !said.contains("only the log can tell"), "{said}");
+    assert!(said.contains("cannot reach erin"), "{said}");
+    let said = founders.operators[DAVE].hot.run(check).await;
+    assert!(said.contains("it is a spare") && !said.contains("replica dave"), "{said}");
+
+    for operator in [0, BOB, CAROL] {
+        founders.operators[operator].hot.kill("bulletin").await;
+    }
+    let said = founders.operators[DAVE].hot.run(check).await;
+    assert!(said.contains("only the log can tell"), "{said}");
+}
+
+#[tokio::test]
 async fn a_lost_replica_returns_at_another_address() {
     let mut founders = Founders::found().await;
     let ports = service::free_ports(2).unwrap();
