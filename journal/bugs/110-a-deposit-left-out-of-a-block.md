@@ -24,3 +24,5 @@ In a trial that we did not keep, the simulator made the same comparison after 46
 A year of Bitcoin's blocks is some 80 GB, which we have not timed. The progress file grows by 33 bytes a block, and by twice that until the block is compared. No rule has changed.
 
 **What we did not do.** Comparing the ledger's outputs with the log's events would name the very deposit. But it would repeat the rules of crediting and of rewinds, and the progress file would have to hold every output.
+
+**Review.** At 466e039c another tester found no test weakened, and ran 299 audits of honest logs on real processes, with and without `--progress`, beside odd deposits to every key, rotations, deep reorganisations, wrong votes to resume and an upgrade. No block was `misreported` or `not_compared`, and the 53 audits that did not pass met a deep reorganisation, its halt or a restart of the ledger.

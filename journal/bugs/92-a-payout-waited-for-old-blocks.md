@@ -22,3 +22,6 @@
 
 **Still open, and given up.** A broadcast payout that the mempool drops during the outage, and that was not stuck before, is sent again only once the blocks are read: `known_bug_92_a_payout_that_was_not_stuck_is_sent_again_while_blocks_are_unread`. No later payout waits for it, and nothing is lost.
 It is absent from the mempool just as every mined payout is that has yet to settle, and there can be thousands of those. The node's verdict needs signatures, which a signer keeps nowhere. To sign them all again after each restart would hold up the new payouts, which do have a deadline.
+
+**Review.** At 466e039c another tester found no test weakened, and the four earlier cases passed on real processes, as did a stuck payout that was evicted before a restart (back in 4 s).
+Two holes showed that are older than this fix: that payout waited 170 s for 200 blocks if the signers were only paused or cut off from their nodes (4 of 4 runs), and a rejection from before a block that took 8 s to read bought a child for the payout in that block (6 of 11 runs).
