@@ -16,6 +16,8 @@ A rewound block is compared too, because what it classified stands. The progress
 A block that the node has pruned, or a rewound one that it never saw, is `not_compared`. So is every block before progress that the first release has left. The audit warns of those and passes, since an honest log must.
 So a threshold of custodians and members can still hide a lie in an invented block that they rewind, and the auditor then sees that warning and not a failure.
 A pass therefore ends with a line `Not checked: …` for each thing that it has left open (`the_last_words_of_an_audit_that_passes_say_what_it_has_not_checked`), and [recovery.md](../../docs/recovery.md#what-a-pass-means) says what each kind of pass shows.
+That limit is no bug, and nothing of this one is open. The audit gives no wrong answer there: it counts the blocks, says that deposits in them may be invented, and says so again in every later audit until it has compared them.
+No audit could say more, since a node cannot tell an invented block from a true one of a branch that it never saw.
 
 **Tests.** The three tests `an_audit_finds_…_that_liars_have_…` in `lab/custody/tests/gateway/reserves.rs` failed before. `an_audit_says_which_blocks_it_cannot_compare_and_reads_no_true_one_twice` has a pruned node, and the test of a deep reorganisation now covers rewound blocks.
 In a trial that we did not keep, the simulator made the same comparison after 462 runs with handovers (`priced` and `amendments`). All 9,812 blocks matched, 99 rewound ones among them.

@@ -1,6 +1,6 @@
 # 114. The proof of reserves counted one coin as often as the members had reported it
 
-**Status:** fixed
+**Status:** partly fixed, and the rest given up
 
 **Found by:** an independent tester of the audit, on real processes.
 
@@ -15,6 +15,13 @@ Since the fix of [bug 110](110-a-deposit-left-out-of-a-block.md) it took a block
 
 **Cost.** The audit keeps a set of the outpoints. No rule has changed.
 
-**What stays.** A threshold of liars can make the state machine panic in this way. When a copy has seasoned and its twin is still in the pool, the assertion "entered the pool twice" in `vault.rs` stops every node that applies that block.
-We ran the original case that far: every replica, signer and gateway ended with a panic, so the log stood, and no vote could mend it. By reading, so does each restart, and an audit of that block, which then gives no report. We leave it so. The assertion keeps P1, as it stops the federation from giving one coin to two transactions. The state does not remember spent outputs, so no rule could refuse every copy.
-And t members are beyond [the assumed adversary](../../SECURITY.md): they hold the key, and can take or freeze every coin without any report.
+**Still open.** When a copy has seasoned and its twin is still in the pool, the assertion "entered the pool twice" in `vault.rs` stops every node that applies that block.
+We ran the original case that far: every replica, signer and gateway ended with a panic, so the log stood, and no vote could mend it. By reading, so does each restart, and an audit of that block, which then gives no report.
+`known_bug_114_the_state_machine_outlives_a_threshold_that_reports_one_deposit_twice` shows the panic.
+
+**It takes t liars.** With fewer, an honest member has voted for each agreed block, and each names the one before it. So the settled blocks are one valid chain, which holds a transaction once (a coinbase names its height).
+A block leaves that chain only by a rewind, which makes an orphan of each transaction in it that paid us. Only settling again ends that, and abandoning does not. An orphan that returns is not classified, and gets back only the coins that were set aside for it.
+Our own transactions are in flight whenever they are not settled, so their change is never taken for a deposit. `a_coin_is_in_the_books_once_however_often_and_wherever_it_is_mined_again` plays such rewinds, and so do the random histories.
+
+**Given up.** The state does not remember spent outputs, so no rule could refuse every copy, and to drop the assertion would give one coin to two transactions, against P1. Nor is a copy the only way: we had members report an impossible amount, and its fee overflowed.
+A check for each such lie would protect nothing. These members are beyond [the assumed adversary](../../SECURITY.md): they hold the key, and can take or freeze every coin without any report.

@@ -26,3 +26,4 @@ before its opening coins settle, and its export must pass.
 **A hole, mended.** A later tester exported the log, and then had the last block replaced by one with a newer payout. `--as-of` took only a height, so that payout was called a theft, with no word of doubt. It now also takes the block's hash, which the documents advise, and spends in
 blocks that have replaced that one are `spent_since`. A height cannot tell the two cases apart, and to pass such spends would let thefts in the last blocks through again. So with a height the audit still fails, and says that the block may have been replaced, and to give its hash.
 `a_payout_in_a_block_that_has_replaced_the_one_noted_for_an_export_is_no_theft` fails without this, and also has a theft in the named block found.
+What remains is no bug. With a height the audit does not know which block was meant, so it proves nothing, names both explanations, and says how to decide between them. That test asserts the doubt, and that the hash then gives the answer.

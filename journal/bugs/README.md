@@ -115,7 +115,7 @@ The costs here are summaries, and most have not been measured.
 | 107 | [Raising `max_fee_rate` does nothing for what has made its last bid](107-a-last-bid-before-a-raise.md) | partly fixed, and the rest given up | The reserve pays for a grandchild. |
 | 108 | [`custody list withdrawals` and the dashboard passed a part of a list off as the whole](108-a-part-of-a-list-passed-for-the-whole.md) | fixed | A list that reaches back to a bookmark asks every gateway. |
 | 110 | [The audit passed books that lacked a deposit](110-a-deposit-left-out-of-a-block.md) | fixed | An audit with `--ledger` reads every settled block, or with `--progress` each one once. |
-| 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | fixed | Nothing. |
+| 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | partly fixed, and the rest given up | Nothing. |
 | 111 | [A retired key's signers called one another at endpoints that they had given up](111-old-endpoints-of-a-retired-key.md) | fixed | None. |
 | 112 | [A `start_height` above the ledger's tip lost deposits](112-a-start-height-in-the-future.md) | fixed | The first key waits until the block at `start_height` is confirmed. |
 | 113 | [A replica that was killed just as a volume ended never started again](113-killed-while-forgetting-a-volume.md) | fixed | None. |

@@ -1,6 +1,8 @@
 //! What should still hold when an assumption of SECURITY.md fails, and does not.
 
-use federation::{Amendment, Event, Height, Params, RULES, governance::Action};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use federation::{Amendment, Event, Height, Params, RULES, governance::Action, settlement::Memo};
 
 use crate::world::World;
 
@@ -62,4 +64,19 @@ fn accepts_a_request_after_a_jump(jump_ms: u64) -> bool {
 fn known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right() {
     assert!(accepts_a_request_after_a_jump(1_000));
     assert!(accepts_a_request_after_a_jump(86_400_000), "a request with the true time is not accepted");
+}
+
+/// No ledger has one transaction in two blocks of a chain, so every member that reports this one lies.
+#[test]
+#[should_panic(expected = "a repeated deposit stops the state machine")]
+fn known_bug_114_the_state_machine_outlives_a_threshold_that_reports_one_deposit_twice() {
+    let mut world = World::small();
+    world.pay(&world.address(0), &[50_000], Some(Memo::Account(world.account())));
+    let deposit = world.mempool[0].0.clone();
+    world.settle();
+    world.mine_these(vec![deposit]);
+    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.settle())) else { return };
+    let is_this_bug = panic.downcast_ref::<String>().is_some_and(|it| it.contains("entered the pool twice"));
+    assert!(!is_this_bug, "a repeated deposit stops the state machine");
+    std::panic::resume_unwind(panic);
 }
