@@ -120,6 +120,7 @@ The costs here are summaries, and most have not been measured.
 | 112 | [A `start_height` above the ledger's tip lost deposits](112-a-start-height-in-the-future.md) | fixed | The first key waits until the block at `start_height` is confirmed. |
 | 113 | [A replica that was killed just as a volume ended never started again](113-killed-while-forgetting-a-volume.md) | fixed | None. |
 | 116 | [A full disk could not be pruned](116-a-full-disk-cannot-be-pruned.md) | fixed | None. |
+| 117 | [A running signer never opened a mended key file again](117-a-mended-key-file.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

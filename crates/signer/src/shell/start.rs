@@ -11,7 +11,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Error, QUEUED_INPUTS, Shell, gauges, ledger, links::Links, public, workers::Workers};
+use super::{Error, KeyReader, QUEUED_INPUTS, Shell, gauges, ledger, links::Links, public, workers::Workers};
 use crate::{Config, Signer, checkup::Health};
 
 /// Runs a signer until SIGINT or SIGTERM. `file` is where `config` was read from.
@@ -92,8 +92,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
         endpoints: config.endpoints.clone(),
         health,
         workers: Workers::start(&inputs)?,
-        key_file: Arc::new((key_file, passphrase)),
-        keys_modified: None,
+        key_file: Arc::new(KeyReader::new(key_file, passphrase).into()),
         origin: Instant::now(),
         identity,
         writer,
