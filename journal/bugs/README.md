@@ -121,6 +121,7 @@ The costs here are summaries, and most have not been measured.
 | 113 | [A replica that was killed just as a volume ended never started again](113-killed-while-forgetting-a-volume.md) | fixed | None. |
 | 116 | [A full disk could not be pruned](116-a-full-disk-cannot-be-pruned.md) | fixed | None. |
 | 117 | [A running signer never opened a mended key file again](117-a-mended-key-file.md) | fixed | Nothing. |
+| 118 | [`account deposit` showed a liar's epoch, and the dashboard invited deposits during a halt](118-a-liars-epoch.md) | fixed | The `epoch` of `account deposit --json` can be `null`. |
 
 ## What the fixes cost together
 

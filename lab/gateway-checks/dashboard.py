@@ -119,6 +119,21 @@ def partial_lists(watcher, request):
             assert ("made no withdrawal" in page.inner_text("#found")) == (text == "made no withdrawal")
 
 
+def halt(watcher, devnet):
+    """Only the answer is changed, since the checks that follow need a federation that runs."""
+
+    def halted(route):
+        route.fulfill(json=devnet.get("status") | {"halted": True})
+
+    for page in watcher.pages.values():
+        page.route("**/v1/status*", halted)
+    watcher.sees("#address", "Do not pay")
+    for page in watcher.pages.values():
+        assert not ADDRESS.search(page.inner_text("#address"))
+        page.unroute_all(behavior="wait")
+    watcher.sees("#address", ADDRESS)
+
+
 def staleness(watcher, devnet):
     for nodes, reason in [(["b1", "b2", "b3", "b4"], "from the log"), (["g1"], "does not answer")]:
         with devnet.paused(*nodes):
@@ -141,4 +156,5 @@ def check(devnet, folder):
             rotation(watcher, devnet)
         look_up(watcher, first)
         partial_lists(watcher, first)
+        halt(watcher, devnet)
         staleness(watcher, devnet)

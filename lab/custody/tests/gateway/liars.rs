@@ -214,6 +214,17 @@ async fn no_liar_writes_to_the_terminal() {
 }
 
 #[tokio::test]
+async fn no_liar_chooses_the_epoch_of_a_deposit_address() {
+    let (depositor, honest) = (Depositor::new(), honest().await);
+    let liar = gateway("status", json!({"epoch": 77})).await;
+    for (first, epoch) in [(&liar, Value::Null), (&honest, json!(0))] {
+        let (_, said) = depositor.run("deposit --reserve --json", &[first, &honest]).await;
+        let shown: Value = serde_json::Deserializer::from_str(&said).into_iter().next().unwrap().unwrap();
+        assert_eq!((&shown["address"], &shown["epoch"]), (&json!(OURS), &epoch));
+    }
+}
+
+#[tokio::test]
 async fn no_liar_has_an_outsized_bound_signed() {
     let (depositor, honest) = (Depositor::new(), honest().await);
     let liar = gateway("quote", json!({"max_fee": 1_000_000_000})).await;
