@@ -163,16 +163,19 @@ pub(crate) fn motions(state: &State) -> Vec<Motion> {
     state.open_motions().map(show).collect()
 }
 
-fn summary(action: &Action, today: &Committee) -> String {
-    let rotation = |committee: &Committee| {
-        let only_in = |this: &Committee, other: &Committee| {
-            let only = names(this, |member| other.member(&this.card(member).identity).is_none());
-            if only.is_empty() { "nobody".into() } else { only.join(", ") }
-        };
-        let (threshold, size) = (committee.threshold, committee.members.len());
-        let (added, removed) = (only_in(committee, today), only_in(today, committee));
-        format!("Rotate to {threshold} of {size}, adding {added} and removing {removed}")
+/// A new key or endpoint under an old name is a removal and an addition, as in a custodian's review of the motion.
+fn change(committee: &Committee, today: &Committee) -> String {
+    let only_in = |this: &Committee, other: &Committee| {
+        let only = names(this, |member| !other.members.contains(this.card(member)));
+        if only.is_empty() { "nobody".into() } else { only.join(", ") }
     };
+    let (threshold, size) = (committee.threshold, committee.members.len());
+    let (added, removed) = (only_in(committee, today), only_in(today, committee));
+    format!("Rotate to {threshold} of {size}, adding {added} and removing {removed}")
+}
+
+fn summary(action: &Action, today: &Committee) -> String {
+    let rotation = |committee: &Committee| change(committee, today);
     match action {
         Action::Rotate { committee, .. } => rotation(committee),
         Action::Abort => "Abort the running ceremony".into(),
@@ -191,5 +194,24 @@ fn summary(action: &Action, today: &Committee) -> String {
             let (rules, rotation) = (amendment.rules, rotation.unwrap_or_default());
             format!("Amend to the replicas {}, rules {rules}{params}{rotation}", replicas.join(" "))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use federation::Card;
+    use threshold::Secret;
+
+    use super::*;
+
+    #[test]
+    fn a_rotation_that_swaps_only_a_custodian_key_names_its_member() {
+        let [identity, encryption, old, new] = [(); 4].map(|()| Secret::generate(&mut rand::rngs::OsRng));
+        let committee = |custodian| {
+            Committee::new(vec![Card::new("s1", "s:1", &identity, &encryption, custodian)], None, None)
+        };
+        let (today, next) = (committee(&old), committee(&new));
+        assert!(change(&next, &today).ends_with("adding s1 and removing s1"));
+        assert!(change(&today, &today).ends_with("adding nobody and removing nobody"));
     }
 }
