@@ -123,6 +123,7 @@ The costs here are summaries, and most have not been measured.
 | 117 | [A running signer never opened a mended key file again](117-a-mended-key-file.md) | fixed | Nothing. |
 | 118 | [`account deposit` showed a liar's epoch, and the dashboard invited deposits during a halt](118-a-liars-epoch.md) | fixed | The `epoch` of `account deposit --json` can be `null`. |
 | 119 | [`list motions` hid a swapped custodian key](119-a-swapped-custodian-key.md) | fixed | Nothing. |
+| 120 | [The guide could be read as running one replica's key in two processes](120-one-replica-key-in-two-processes.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 
