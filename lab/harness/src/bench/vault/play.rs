@@ -71,6 +71,8 @@ struct World<'a> {
     attackers: Option<Attackers>,
     /// When the next deposit comes, in milliseconds. Infinite while the doors are closed.
     next_deposit_ms: f64,
+    /// When the doors close, even if a handover goes on.
+    closing_time: Timestamp,
     /// The opening balance and every deposit that is owed to anyone, less its fee.
     paid_in: Amount,
     meter: Meter,
@@ -118,6 +120,7 @@ impl<'a> World<'a> {
             relayer: Relayer::default(),
             attackers: None,
             next_deposit_ms: f64::INFINITY,
+            closing_time: NEVER,
             paid_in: opening,
             meter: Meter::default(),
         })
@@ -132,6 +135,9 @@ impl<'a> World<'a> {
         let handover = start + handover_at * block_interval_ms;
         (self.meter, self.blocks) = (Meter::new(&self.miner, &self.state), 0);
         self.clients.start(start);
+        if self.scenario.stops_on_time {
+            self.closing_time = start + blocks * block_interval_ms;
+        }
         if self.scenario.deposit_rate > 0.0 {
             self.next_deposit_ms = start.0 as f64;
         }
@@ -159,12 +165,16 @@ impl<'a> World<'a> {
         self.run_to(start + blocks * block_interval_ms)?;
 
         self.meter.ended(&self.miner, &self.state);
-        self.clients.stop();
-        self.attackers = None;
-        self.next_deposit_ms = f64::INFINITY;
+        self.close_the_doors();
         self.run_until("every request to be paid or refused", |it| it.clients.is_done())?;
         self.come_to_rest()?;
         self.check_the_books()
+    }
+
+    fn close_the_doors(&mut self) {
+        self.clients.stop();
+        self.attackers = None;
+        self.next_deposit_ms = f64::INFINITY;
     }
 
     fn hand_over(&mut self, old: usize) -> Result<()> {
@@ -250,6 +260,9 @@ impl<'a> World<'a> {
     /// One block of the log, as soon as there is something for it.
     fn step(&mut self) -> Result<()> {
         let last = self.state.now();
+        if last >= self.closing_time {
+            self.close_the_doors();
+        }
         let at_once = (!self.posted.is_empty() || self.state.is_review_due()).then_some(last);
         let due = [at_once, self.clients.next_send(), self.state.batch_deadline(), Some(self.next_block)];
         let now = due

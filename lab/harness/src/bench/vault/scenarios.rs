@@ -44,6 +44,8 @@ pub struct Scenario {
     pub median_deposit: f64,
     /// For how many block intervals depositors come. They keep coming until the handover has ended.
     pub blocks: u64,
+    /// Whether they stop on time all the same, since they would have taken all their money by the end of the handover.
+    pub stops_on_time: bool,
     /// After how many block intervals the new key activates.
     pub handover_at: u64,
     /// How many handovers there are. Further ones follow `blocks / handovers` apart.
@@ -92,6 +94,7 @@ impl Scenario {
             deposit_rate: 0.0,
             median_deposit: 1_000_000.0,
             blocks: 40,
+            stops_on_time: false,
             handover_at: 12,
             handovers: 1,
             burst: 0,
@@ -113,10 +116,12 @@ impl Scenario {
 pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {
     let bitcoin = |name| Scenario { random_blocks: true, ..Scenario::ledgerline(name, TEN_MINUTES_MS) };
     let fourteen_hours = |name| Scenario { blocks: 84, handover_at: 24, ..bitcoin(name) };
+    let roomy =
+        |name| Scenario { block_vbytes: UNLIMITED_VBYTES, stops_on_time: true, ..fourteen_hours(name) };
     let mut all = vec![
         Scenario { deposit_rate: 2.0, ..Scenario::ledgerline("fast-blocks", SECOND_MS) },
-        Scenario { block_vbytes: UNLIMITED_VBYTES, ..fourteen_hours("slow-blocks") },
-        Scenario { block_vbytes: UNLIMITED_VBYTES, deposit_rate: 2.0, ..fourteen_hours("slow-deposits") },
+        roomy("slow-blocks"),
+        Scenario { deposit_rate: 2.0, ..roomy("slow-deposits") },
         Scenario {
             market: Market::Flat { share: 0.5 },
             withdrawal_rate: 10.0,
