@@ -19,6 +19,7 @@ A tester of the fix got a yes for a former member whose new replica, which no vo
 
 **Review.** On real processes, `may-leave` never said yes in 453 questions about a returning replica, across a gateway's restart and the carrying of the motion. At `d3fc73da` it still said "Yes, for good" to a former member whose new replica, which no volume had listed, an open amendment adds (2 of 2 runs).
 A tester of that mend reran both cases on real processes, and they pass. A former member still gets its yes while an open amendment adds somebody else's replica.
+Another reran the third case, below, on real processes, and it passes. A former member still gets its yes during a motion that does not concern it, and by identity once its name has passed on.
 
 **A third case.** Another tester got a yes for a former member that an open rotation brought back with new signer keys. It would then have destroyed the custodian's key that the new card names. Asked by name, the gateway now withholds the yes while a motion or a ceremony has a card of that name or custodian.
 Asked by identity, the old signer may still go. `a_former_member_keeps_its_custodians_key_while_a_motion_brings_it_back_with_new_keys` failed before.

@@ -17,3 +17,5 @@ With `--signer-only` the command never answers for a replica.
 **Cost.** If a name has passed to another signer, and its earlier holder still serves under a new one, its later holder must ask by identity. `--signer-only` with a replica's name is now an error.
 
 **What failed.** Nothing.
+
+**Review.** On real processes the original case passes, and the yes came in time after renewing keys, replacing a member and re-using a name. But at `581c44df` no question got a removed replica its yes while a member that had once had its name served, which after a renaming was new; and an aborted card that gave a former member's name to a sitting one left the former to ask by identity.
