@@ -18,3 +18,5 @@ In the original case the bookmarked gateway's list is marked, and the pair of ga
 **Cost.** Such a list waits for the slowest gateway, for at most 5 s. The JSON of every list has one more field.
 
 **What we did not do.** A list is still one gateway's word, so a liar can leave anything out of it. `custody account follow` proves a request's fate.
+
+**Review.** Another tester made 27 lists on real processes, from gateways with two different bookmarks and with none, beside dead and silent ones, at each boundary of `--limit`, and with the log paused. Each was whole or marked, and no test was weakened; the dashboard was only read.

@@ -28,3 +28,4 @@ A year of Bitcoin's blocks is some 80 GB, which we have not timed. The progress 
 **What we did not do.** Comparing the ledger's outputs with the log's events would name the very deposit. But it would repeat the rules of crediting and of rewinds, and the progress file would have to hold every output.
 
 **Review.** At 466e039c another tester found no test weakened, and ran 299 audits of honest logs on real processes, with and without `--progress`, beside odd deposits to every key, rotations, deep reorganisations, wrong votes to resume and an upgrade. No block was `misreported` or `not_compared`, and the 53 audits that did not pass met a deep reorganisation, its halt or a restart of the ledger.
+A further tester saw the lines `Not checked` without a ledger and for coins spent since, and corrected recovery.md: no such line says that the log goes on after an export, and the JSON has none.

@@ -25,3 +25,5 @@ Our own transactions are in flight whenever they are not settled, so their chang
 
 **Given up.** The state does not remember spent outputs, so no rule could refuse every copy, and to drop the assertion would give one coin to two transactions, against P1. Nor is a copy the only way: we had members report an impossible amount, and its fee overflowed.
 A check for each such lie would protect nothing. These members are beyond [the assumed adversary](../../SECURITY.md): they hold the key, and can take or freeze every coin without any report.
+
+**Review.** Another tester ran 161 audits of honest logs on real processes, through rotations and four deep reorganisations, and none took a coin for a copy; false deposits under the txid of a payout in flight were `missing`. By reading, a false deposit is not looked up while a transaction that is planned later with that txid is in flight, which takes t liars and a block that is `not_compared`.

@@ -27,3 +27,5 @@ before its opening coins settle, and its export must pass.
 blocks that have replaced that one are `spent_since`. A height cannot tell the two cases apart, and to pass such spends would let thefts in the last blocks through again. So with a height the audit still fails, and says that the block may have been replaced, and to give its hash.
 `a_payout_in_a_block_that_has_replaced_the_one_noted_for_an_export_is_no_theft` fails without this, and also has a theft in the named block found.
 What remains is no bug. With a height the audit does not know which block was meant, so it proves nothing, names both explanations, and says how to decide between them. That test asserts the doubt, and that the hash then gives the answer.
+
+**Review of that mend.** On real processes an honest export passed by its hash after two blocks were replaced, with the payout below the noted height, on a shorter chain, and after a restart of the ledger, and an unknown hash was refused. No test was weakened.

@@ -28,3 +28,6 @@ One price is shown only if every gateway names it, and otherwise the range. With
 
 That has its costs. While one of the gateways is down, the bound is the ceiling, which does not enter the price, but lets a dear payout through that would have waited. `--max-fee` sets a lower one. The JSON of `account quote` can have `fee: null`.
 Without `--genesis`, one gateway that lags delays a request by up to `--patience`, and if the only honest one gives no answer at all, a liar can still name the federation.
+
+**Review of that mend.** At bb8ab352, on real processes, no dead, silent, lagging or lying gateway had a bound signed that was too low or above the ceiling, and no test was weakened. But with one gateway merely down and a `max_fee_rate` of 80, the case of bug 21 paid 1,121,500 sat, where it had waited before and then paid about 2,260;
+and while the honest gateway lagged, a liar's price above the ceiling still ended `account withdraw` at once, and was shown by `account quote` as the bound.
