@@ -15,3 +15,5 @@ An old signer that comes back at yet another address needs a line in the others'
 **Test.** `a_retired_keys_signers_call_one_another_where_their_newest_cards_say` failed before.
 
 **Cost.** A signer reads every epoch's cards whenever its set of epochs changes. No rule has changed.
+
+**Review.** Another tester reran both cases on real processes, and in each the late deposit was moved.

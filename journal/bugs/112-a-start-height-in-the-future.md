@@ -19,3 +19,6 @@ A waiting signer is not ready, and its log and `/readyz` name the height. `confi
 **Cost.** With today's tip as `start_height`, the first key comes no sooner than `confirmation_depth` − 1 blocks later. No rule has changed.
 
 **What we did not do.** Holding back the share's proof would come too late, since the address is known and watched by then, and it would abort one attempt after another.
+
+**Review.** Another tester founded after a wait of ten phase deadlines with one member down, and a deposit that a shallow reorganisation moved to the first scanned block was credited.
+A reorganisation of `confirmation_depth` blocks or more, before any block had settled, moved it to `start_height` or below: nothing halted, and it was never credited.

@@ -17,3 +17,5 @@ The replica then starts as it did after a whole deletion, and [finds out when it
 **Cost.** Three syncs of a folder at each change of volume, which nothing waits for.
 
 **What we did not do.** Saving `volumes.json` first would close only one of the two ways, and every change of volume would wait for that write.
+
+**Review.** Another tester reran the first case, and then killed all four replicas in mid-deletion at five amendments under load, most of them before `volumes.json` was saved. Each time all came back and the log went on with no sign of a fork, and both gateways listed each of 184 confirmed withdrawals once.

@@ -16,3 +16,5 @@ It now begins by deleting what earlier runs have left, on the same conditions, a
 
 **Cost.** If the command is killed while it deletes on a full disk, the replica still expects that volume. Running the command again mends that.
 A running replica keeps the deleted files open, so on a full disk it must be stopped first, unless it has exited already.
+
+**Review.** Another tester killed the command at each deletion on a full disk, and also took away each file of the volume alone, both before and after the other replicas had pruned. All 14 times the replica became ready without a second prune, and a later prune finished the work.

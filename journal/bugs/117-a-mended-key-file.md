@@ -15,3 +15,5 @@
 **Cost.** Nothing.
 
 **What failed.** We considered forgetting every failure. But a file under another passphrase would then be decrypted every two seconds, for ever.
+
+**Review.** Another tester read the fix and reran the case on real processes: the signer was ready after the `chmod`.

@@ -16,3 +16,5 @@ And during a halt the dashboard still gave the address and its terms, while the 
 **Cost.** That field can be `null`.
 
 **What failed.** We wanted to take the epoch from the proof, but a sheet holds only the key. To give no answer at all would let a gateway withhold a proven address over a number that no payment depends on.
+
+**Review.** Another tester reran the case on real processes. No order of the gateways gave the false epoch, and during a real halt the dashboard showed no address.

@@ -15,3 +15,5 @@
 **Cost.** Nothing.
 
 **What failed.** Nothing.
+
+**Review.** Another tester opened three rotations on a running federation. Those with a new custodian key or endpoint named the member, and the one with the same cards named nobody.

@@ -15,3 +15,5 @@
 **Cost.** Nothing.
 
 **What failed.** Nothing.
+
+**Review.** Another tester read the new sentence, and found that it can no longer be taken to mean the same key.

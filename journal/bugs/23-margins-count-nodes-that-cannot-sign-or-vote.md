@@ -35,3 +35,5 @@ Two limits remain. The majority does not see cuts between single pairs of member
 **A replica's key.** Another tester found that `config check bulletin` still went by the founders' cards, or a bookmark's. On a new disk it called today's key a spare's, and passed the one that an amendment had removed. It now judges the key, and lists the replicas that it cannot reach,
 after it has found the log's present volume. Without the log it warns that it cannot tell, as at a founding. If more than f of the replicas that it knows of are down, but one answers or there is a mirror, it looks for their successors for 5 s.
 `the_check_of_a_lost_replica_goes_by_todays_replicas_and_not_the_founders` failed before.
+
+**Review.** Another tester reran that case, and checked keys on a new disk after three of the four founders had been replaced. The answers were right, and with the log at a standstill each was a warning that only the log can tell.

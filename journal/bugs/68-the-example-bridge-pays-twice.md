@@ -24,3 +24,5 @@ Given a database that the earlier example had written, it paid nothing twice, bu
 At c616a4d5 a third tester saw it refused and unchanged, and followed the advice: the next order was paid once, and the books were right.
 
 **A hole.** An order named its user, and its request was looked for under that user's present key. After a change of key and a lost database, it was paid again from the new account. Orders and books now name the account, which no edit of `users.json` changes. Looking under every account would let a stranger mark orders as paid. An earlier order that gives only a name now waits, and says why. The same tester found that bech32 in upper case was called malformed. It is now paid.
+
+**Review.** Another tester reran that case and the whole of `check.py`: each order was paid once, and the books were right. The changed check is as strict, since the late user must now also be paid, and the books are compared by account.
