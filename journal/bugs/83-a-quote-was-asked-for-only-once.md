@@ -22,7 +22,7 @@ That commit also eased the first test: its withdrawal that must succeed has a `-
 A third tester ran four and five copies of one command at once, with the log paused and running: each group made one withdrawal, and a run with another amount was refused. The mend for the liar was only read.
 
 **A hole, mended.** A liar that named our federation and quoted 0 still ended the wait, so a sound request was signed with that bound and refused for good. And `account quote` showed the lowest price, which was the liar's.
-A longer wait would only move the hole, since a liar can claim to lag for ever. So a gateway that gives no quote, for whatever reason, now counts as asking for the client's ceiling, which a liar could [have had signed anyway](21-a-lying-quote-lifts-the-bound.md).
+A longer wait would only move the hole, since a liar can claim to lag for ever. So a gateway that gives no quote, for whatever reason, was made to count as asking for the client's ceiling, which a liar could [have had signed anyway](21-a-lying-quote-lifts-the-bound.md).
 One price is shown only if every gateway names it, and otherwise the range. Without `--genesis` the client waits for every gateway that is catching up, since the others may name another federation.
 `no_liar_has_too_low_a_bound_signed_while_the_honest_gateway_gives_no_quote`, `no_price_is_shown_that_a_gateway_contradicts` and `without_the_genesis_file_no_liar_names_the_federation_while_the_honest_gateway_catches_up` fail without this.
 
@@ -31,3 +31,7 @@ Without `--genesis`, one gateway that lags delays a request by up to `--patience
 
 **Review of that mend.** At bb8ab352, on real processes, no dead, silent, lagging or lying gateway had a bound signed that was too low or above the ceiling, and no test was weakened. But with one gateway merely down and a `max_fee_rate` of 80, the case of bug 21 paid 1,121,500 sat, where it had waited before and then paid about 2,260;
 and while the honest gateway lagged, a liar's price above the ceiling still ended `account withdraw` at once, and was shown by `account quote` as the bound.
+
+**That mend caused a worse bug.** With one gateway merely down, the client signed its whole ceiling, and in bug 21's case a withdrawal of 1.3 BTC paid 1,121,500 sat and not 2,263. A silent gateway now counts as asking for only the least ceiling, 200,000 sat, which is then the most that silencing one can cost.
+A dear quote no longer ends the wait for a gateway that lags, nor is it shown as the bound. `a_gateway_that_gives_no_quote_lifts_no_bound_above_the_least_ceiling` and `a_dear_quote_does_not_end_the_wait_for_a_gateway_that_is_catching_up` failed before.
+If the true price is above 200,000 sat and no honest gateway quotes at all, a liar's low quote still has a request refused, which costs nothing.

@@ -377,3 +377,34 @@ async fn without_the_genesis_file_no_liar_names_the_federation_while_the_honest_
     let (_, said) = depositor.run_patiently(&line, "2min", &format!("{foreign},{recovers}")).await;
     assert!(said.contains("different federations") && depositor.signed_bound(10_000).is_none(), "{said}");
 }
+
+#[tokio::test]
+async fn a_gateway_that_gives_no_quote_lifts_no_bound_above_the_least_ceiling() {
+    let (depositor, busy) = (Depositor::new(), gateway("quote", problem(503, "busy", "")).await);
+    assert!(depositor.withdraw(130_000_000, &[&honest().await, &busy]).await.0);
+    assert_eq!(depositor.signed_bound(130_000_000), Some(200_000));
+}
+
+#[tokio::test]
+async fn a_dear_quote_does_not_end_the_wait_for_a_gateway_that_is_catching_up() {
+    let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
+    let liar = gateway("quote", json!({"fee": 100_000_000, "max_fee": 100_000_000})).await;
+    let recovers = changing_gateway("quote", [vec![lags; 8], vec![json!({})]].concat()).await;
+    let order = operator::depositor::Order {
+        to: Box::new(gateway::api::AccountName(depositor.account)),
+        amount: federation::Amount::from_sat(10_000),
+        max_fee: None,
+        federation: Some(federation::Digest([0x11; 32])),
+        patience: harness::PATIENCE,
+    };
+    let (key, file) =
+        (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
+    order.request(&gateway::Client::new([liar.clone(), recovers]), &key, &file, |_| {}).await.unwrap();
+
+    // If the honest one never answers, the liar's figure is not passed off as the price.
+    let busy = gateway("quote", problem(503, "busy", "")).await;
+    let (succeeded, said) = depositor.withdraw(20_000, &[&liar, &busy]).await;
+    assert!(!succeeded && said.contains("no quote from 1 of the gateways"), "{said}");
+    let (_, said) = depositor.run(&format!("quote --to {OURS} --amount 10000 --json"), &[&liar, &busy]).await;
+    assert_eq!(serde_json::from_str::<Value>(&said).unwrap()["max_fee"], 200_000);
+}
