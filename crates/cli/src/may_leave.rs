@@ -15,7 +15,7 @@ Examples:
   custody may-leave --briefly alice && systemctl restart custody@signer")]
 pub struct Args {
     /// A member's name or identity key, or a replica's name. For a replica whose name has passed to another, give
-    /// NAME@ADDRESS, with its client address.
+    /// NAME@ADDRESS, with its client address. NAME@ means the replica, if a member has that name too.
     member: String,
     // This lets a node that is still needed stop while the others have a margin. The gain was not measured. It is off
     // because its yes does not hold for leaving. Give it before a restart or an upgrade (docs/runbook.md;

@@ -29,7 +29,7 @@ impl Status {
         let (status, reserves, members, alarms) =
             tokio::try_join!(gateway.status(), gateway.reserves(), gateway.members(), gateway.alarms())?;
         // The others may wait seconds for the present, and this must not be older than the alarms.
-        let replicas = gateway.replicas().await?;
+        let replicas = gateway.replicas_since(status.position).await?;
         let serving =
             members.items.into_iter().filter(|member| member.in_ceremony || !member.epochs.is_empty());
         Ok(Self {
@@ -201,14 +201,22 @@ impl Leave {
     /// Asks about the member with this name or identity, with its replica unless `signer_only`, or else about the replica
     /// with this name or `name@address`. Neither a mistyped name nor old news gets a yes.
     pub async fn ask(gateway: &Client, name: &str, briefly: bool, signer_only: bool) -> Result<Self> {
-        ensure!(gateway.status().await?.caught_up, "the gateway is not caught up, so it cannot tell");
+        let status = gateway.status().await?;
+        ensure!(status.caught_up, "the gateway is not caught up, so it cannot tell");
         let (switch_off, reason) = match gateway.member(name).await? {
             Some(member) if signer_only => (member.signer_switch_off, member.signer_switch_off_reason),
             Some(member) => (member.switch_off, member.switch_off_reason),
             None if signer_only => anyhow::bail!(
                 "there has never been a member {name}. To ask about a replica, leave out --signer-only"
             ),
-            None => replica_switch_off(gateway.replicas().await?, name)?,
+            None => {
+                let replicas = gateway.replicas_since(status.position).await?;
+                ensure!(
+                    replicas.position >= status.position,
+                    "the gateway that answers is behind, so it cannot tell"
+                );
+                replica_switch_off(replicas, name)?
+            }
         };
         let may_leave = switch_off == SwitchOff::ForGood || (briefly && switch_off == SwitchOff::Briefly);
         Ok(Self { may_leave, switch_off, reason })
@@ -216,7 +224,9 @@ impl Leave {
 }
 
 /// A bare name means the last replica that had it. With `@` and a client address, it can mean one that was replaced.
+/// A bare `@` only keeps the name from meaning a member.
 fn replica_switch_off(replicas: Replicas, asked: &str) -> Result<(SwitchOff, String)> {
+    let asked = asked.strip_suffix('@').unwrap_or(asked);
     let Replicas { items, former, leaving, .. } = replicas;
     let name = asked.split_once('@').map_or(asked, |(name, _)| name);
     let is_meant = |other: &str, address: &str| asked == other || asked == format!("{other}@{address}");
@@ -254,6 +264,20 @@ impl fmt::Display for Leave {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replica_can_be_asked_about_apart_from_the_member_of_its_name() {
+        let replicas = Replicas {
+            position: Default::default(),
+            items: Vec::new(),
+            former: vec!["dave".into()],
+            leaving: Vec::new(),
+            voting: 4,
+            needed: 3,
+            margin: 1,
+        };
+        assert_eq!(replica_switch_off(replicas, "dave@").unwrap().0, SwitchOff::ForGood);
+    }
 
     #[test]
     fn a_former_replica_says_nothing_of_an_earlier_one_that_had_its_name() {

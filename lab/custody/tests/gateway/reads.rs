@@ -267,3 +267,43 @@ async fn a_restarted_gateway_knows_which_withdrawals_still_wait() -> Result<()> 
     eventually("its end", async || bank.gateways[1].waits().await.ok().filter(|it| it.waiting == 0)).await?;
     bank.close(1).await
 }
+
+/// A gateway that answers `/v1/replicas` with this after this long, and sends every other call on to `other`.
+async fn with_replicas(replicas: Value, delay_ms: u64, other: String) -> Result<String> {
+    let answer = async move || {
+        tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+        axum::Json(replicas)
+    };
+    let send_on = async move |uri: axum::http::Uri| {
+        let http = reqwest::Client::builder().no_proxy().build().expect("it needs nothing");
+        let answer = http.get(format!("{other}{uri}")).send().await.expect("the gateway runs");
+        (answer.status(), answer.headers().clone(), answer.bytes().await.expect("the gateway runs"))
+    };
+    let router = axum::Router::new().route("/v1/replicas", axum::routing::get(answer)).fallback(send_on);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(async { axum::serve(listener, router).await });
+    Ok(url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_replica_is_let_go_on_the_word_of_a_gateway_that_is_behind() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let real = bank.devnet.manifest().gateways[0].clone();
+    let mut present = json!(bank.gateways[0].replicas().await?);
+    let mut past = present.clone();
+    present["position"] = json!(1_000_000_000);
+    (past["position"], past["items"], past["former"]) = (json!(1), json!([]), json!(["b4"]));
+    let (far, behind) =
+        (with_replicas(present, 1_500, real.clone()).await?, with_replicas(past, 0, real).await?);
+    for (gateways, words) in [(format!("{far},{behind}"), "b4 is still needed"), (behind, "is behind")] {
+        eventually(words, async || {
+            let ask = bank.devnet.custody(&["may-leave", "b4", "--gateway", &gateways]);
+            let output = tokio::process::Command::from(ask).output().await.ok()?;
+            assert!(!output.status.success(), "a replica that votes is let go");
+            String::from_utf8_lossy(&output.stderr).contains(words).then_some(())
+        })
+        .await?;
+    }
+    Ok(())
+}
