@@ -490,7 +490,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `23b2f263` | `.ci/run` | The builds, lints, simulator and fuzzing passed. Then an expected failure of bug 1 **failed** at the wrong place, by [a race in its staging](bugs/49-tests-that-fail-by-their-own-fault.md), which ended the run. With the staging mended, the five tests of that file passed 30 times |
 | `254517a1` | The lints, and every step of `.ci/run` from the tests on. Only a test had changed since the steps before those passed | All passed. Since then only documents and one more test in `forks.rs` have changed |
 | `1dc3b061` | The original reproductions of bugs 1, 3 to 13, 15, 18 to 28, 30, 32 to 35, 37, 38, 40 and 42 on real processes, by a tester who had written none of the code: 61 scripts, on four vCPUs that other work shared. Not run: those that are patches, or that need the simulator or a test's executable (all of bugs 2, 14, 16, 17, 29, 31, 36, 39, 41, 43 to 45, 48 and 49) | 46 passed as they are. Bug 3's **failed**, as expected. Bug 30's **failed** (next row). Eleven were stale, and passed once adapted: one each of bugs 6, 10, 13, 18, 19, 25, 26, 28 and 42, and two of bug 9. One each of bugs 21 and 40 passed, and again when made stricter. Bug 6's now appends its approvals straight to the log. Bug 26's had passed only because its forgeries had an old format. In today's format they deceive a new client that has no honest gateway, as the known issues say, and neither one beside an honest gateway nor one that has seen the new committee. The script of three small rises is **void** if it waits for a fixed number of outputs, which varies with the merges before the handover. It passed seven times watching the sweep with the fewest |
-| `1dc3b061` | [Bug 30's](bugs/30-large-withdrawals.md) original reproduction, with its 64 signers on four vCPUs and not ten, which is outside [the conditions of the two minutes](../SECURITY.md#the-two-minutes) | It **failed** twice while other work shared them, with waits of 133 s and over 163 s. With all four to itself it passed, but the longest wait was 92 s. Each time 10,000 or more inputs of sweeps reached the ledger before the first large payout, and signers did the work 6 to 30 times over. The control swept all 40,000 coins in 34 s. With 24 signers the longest wait was 61 s. We did not find the cause, and did not run it on ten |
+| `1dc3b061` | [Bug 30's](bugs/30-large-withdrawals.md) original reproduction, with its 64 signers on four vCPUs and not ten, which is outside [the conditions of the two minutes](../SECURITY.md#the-two-minutes) | It **failed** twice while other work shared them, with waits of 133 s and over 163 s. With all four to itself it passed, but the longest wait was 92 s. Each time 10,000 or more inputs of sweeps reached the ledger before the first large payout, and signers did the work 6 to 30 times over. The control swept all 40,000 coins in 34 s. With 24 signers the longest wait was 61 s. On ten shared vCPUs it passed three times of three, with longest waits of 5.1, 10.3 and 13.5 s. The bug's entry has the causes, and a fix that failed |
 | `1dc3b061` | The check of promises on the release build, by a tester who had written none of the code: `storm`, seed 310, with `--tamper`. This and the next 29 ran up to four at a time on six vCPUs of a very busy host, with their data in memory. The recorder was at most 1.9 s late | Nothing was broken, and each of the 63 checks noticed its falsification |
 | `1dc3b061` | The same, `market`, seed 311 | Nothing was broken. The reserve's least was 3.16 BTC, of 3.5 |
 | `1dc3b061` | The same, `amnesia`, seed 312 | Nothing was broken. The log stood still for at most 20 s |

@@ -1,6 +1,6 @@
 # 30. Withdrawals waited over two minutes behind other payouts
 
-**Status:** fixed
+**Status:** partly fixed, and the rest given up
 
 **Found by:** an independent tester of large withdrawals, at `d894cfd`.
 
@@ -36,4 +36,13 @@ With the larger batches, `we_do_not_bid_against_our_own_backlog` lost 0.03 BTC, 
 the highest bid. Ten large payouts lost 0.33 BTC in blocks of 20,000 vB. The share now counts the parent that is next in line. The test is as it was, and has that case too.
 A third reader agreed, and saw 24 payouts of up to 7,346 vB settle on real processes after a rise in fees, in ten such blocks.
 
-**Still open.** Nothing within those conditions.
+**Still open.** Nothing within those conditions. Outside them, when members are short of processors, large payouts can still wait over two minutes. On ten shared cores the original case now waited 5.1, 10.3 and 13.5 s.
+On four it waited from 74 s to over 163 s, where the control's withdrawals waited 0.4 s. Traces show two causes.
+
+- A wave's 1 ms for each input is fixed. Once the lead needs more than a wave or two, each wave slows the coordinators before it, and so brings on the next. After 22 s, 26 members were coordinating the first two payouts.
+  `known_bug_30_…` in `signer/tests/duties/payouts.rs` shows this in virtual time: twelve times the work, and 35 s where 5 s would do.
+- The stand-in ledger shares those cores, and takes any transaction of over 64 inputs for a sweep, which it verifies at low priority. The two payouts were signed after 15 and 26 s, and taken after 35 and 70 s.
+
+**The attempt that failed.** We let a payout's waves stand still while the member's own urgent jobs took longer than a slow, free processor would need, at 80 µs for a unit of weight. That passed the test above, in 5.4 s.
+On four real cores it still waited 80 and 127 s, with over 20 coordinators, so we left it out. A stand-by sees only its own jobs, and we suspect that most of the time goes where it cannot see: in the coordinator's own jobs, and on the links.
+Waves that are always longer, or that last while a coordinator looks busy, would give idle liars that time too, and the two minutes have little to spare. So the rest is given up. Give each member a processor of its own.

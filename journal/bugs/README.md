@@ -35,7 +35,7 @@ The costs here are summaries, and most have not been measured.
 | 27 | [`motion check` passes what cannot work, and the cold machine signs what it does not show](27-motion-check-passes-what-cannot-work.md) | fixed | A new question on the peer port, and nodes run the next release's `--version`. |
 | 28 | [Small wrong answers](28-small-wrong-answers.md) | fixed | A new rule for payees. Checking an `abandon` takes a ledger node. |
 | 29 | [A carried amendment was reported as refused, and an eviction was not shown](29-a-carried-amendment-was-reported-as-refused.md) | fixed | A refusal at a change of volume can come 5 s later. An eviction stays shown while most members cannot look. |
-| 30 | [Withdrawals waited over two minutes behind other payouts](30-large-withdrawals.md) | fixed | A burst of large withdrawals, or of more than about 9,000 small ones, is deferred as `awaiting_signatures`. |
+| 30 | [Withdrawals waited over two minutes behind other payouts](30-large-withdrawals.md) | partly fixed, and the rest given up | A burst of large withdrawals, or of more than about 9,000 small ones, is deferred as `awaiting_signatures`. |
 | 31 | [Liars held a payout for over two minutes](31-poisoned-sessions.md) | fixed | A member that was late once is asked last for two minutes. |
 | 32 | [One replica's dead name server stopped all entries](32-a-dead-name-server.md) | fixed | One thread for each lookup. |
 | 33 | [A clock that was put right muted its replica](33-a-clock-that-was-put-right.md) | fixed | Replicas cannot link to those of an older build. |

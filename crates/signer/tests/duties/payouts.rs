@@ -31,6 +31,28 @@ fn payouts_that_wait_behind_large_ones_bring_in_no_stand_bys() {
     );
 }
 
+/// The members share one slow processor, on which the lead alone would sign these payouts in about five seconds.
+/// That is longer than a wave, and each wave slows those before it.
+#[test]
+#[should_panic(expected = "stand-bys piled in on a lead that was at work")]
+fn known_bug_30_stand_bys_do_not_pile_in_on_members_that_are_short_of_processors() {
+    let mut world = World::funded(16, 16, 6_000);
+    world.run_for(ms(2_000));
+    world.net.urgent_cost = std::time::Duration::from_micros(150);
+    let (first, asked) = (world.planned.len(), world.net.total(|status| status.asked));
+    (0..2).for_each(|_| world.withdraw(50_000_000));
+    world.run_for(ms(200));
+    let wait = worst(&world.waits_from(first));
+    let payouts = world.planned[first..].iter().filter(|(_, planned)| planned.is_payout());
+    let inputs: u64 = payouts.map(|(_, planned)| planned.inputs.len() as u64).sum();
+    assert!(inputs > 1_000);
+    let asked = world.net.total(|status| status.asked) - asked;
+    assert!(
+        asked <= 2 * inputs,
+        "stand-bys piled in on a lead that was at work: {asked} signatures for {inputs} inputs, in {wait} ms"
+    );
+}
+
 #[test]
 fn a_payout_takes_one_round_trip_and_one_session() {
     let mut world = warmed_up(10);
