@@ -117,7 +117,7 @@ The costs here are summaries, and most have not been measured.
 | 110 | [The audit passed books that lacked a deposit](110-a-deposit-left-out-of-a-block.md) | fixed | An audit with `--ledger` reads every settled block, or with `--progress` each one once. |
 | 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | partly fixed, and the rest given up | Nothing. |
 | 111 | [A retired key's signers called one another at endpoints that they had given up](111-old-endpoints-of-a-retired-key.md) | fixed | None. |
-| 112 | [A `start_height` above the ledger's tip lost deposits](112-a-start-height-in-the-future.md) | fixed | The first key waits until the block at `start_height` is confirmed. |
+| 112 | [A `start_height` above the ledger's tip lost deposits](112-a-start-height-in-the-future.md) | fixed | The first key waits until `start_height` lies `reorg_memory_blocks` below the confirmed blocks. |
 | 113 | [A replica that was killed just as a volume ended never started again](113-killed-while-forgetting-a-volume.md) | fixed | None. |
 | 116 | [A full disk could not be pruned](116-a-full-disk-cannot-be-pruned.md) | fixed | None. |
 | 117 | [A running signer never opened a mended key file again](117-a-mended-key-file.md) | fixed | Nothing. |

@@ -53,10 +53,16 @@ fn escrows_are_made_and_checked_although_the_background_never_runs() {
 /// Settlement reads no block up to `start_height`, so whatever was paid to the key in one would be lost.
 #[test]
 fn no_key_exists_until_the_start_block_is_confirmed_however_long_that_takes() {
-    let params = Params { start_height: Height(5), phase_deadline_ms: 2_000, ..Params::default() };
+    let params = Params {
+        start_height: Height(5),
+        phase_deadline_ms: 2_000,
+        reorg_memory_blocks: 4,
+        ..Params::default()
+    };
     let mut world = World::unfounded_with(params, 4, 4, 10);
     world.mining = false;
-    for _ in 0..=5 {
+    // Up to here, a reorganisation that the custodians could follow can still replace block 5.
+    for _ in 0..5 + world.state.params().confirmation_depth + 3 {
         world.run_for(ms(3_000));
         assert_eq!(world.state.watched_keys().len(), 0, "there is a key whose deposits may never be read");
         world.ledger.mine(world.now_us());
