@@ -97,7 +97,7 @@ The costs here are summaries, and most have not been measured.
 | 89 | [An undone payment to the next key froze a sweep for good](89-a-payment-to-the-next-key.md) | fixed | Nothing. |
 | 90 | [`motion check` priced a sweep with the parameters that its amendment replaced](90-a-sweep-priced-with-old-parameters.md) | fixed | Nothing. |
 | 91 | [After a renewal of keys, the old signer hid the new one from the alerts](91-an-old-signer-hid-the-new-one.md) | fixed | Nothing. |
-| 92 | [After an outage, an accepted payout waited until every old block was read](92-a-payout-waited-for-old-blocks.md) | partly fixed, and the rest given up | After a restart, mined payouts that were stuck or not yet reported can be signed and submitted once more. |
+| 92 | [After an outage, an accepted payout waited until every old block was read](92-a-payout-waited-for-old-blocks.md) | partly fixed, and the rest given up | After an outage, mined payouts that were stuck or not yet reported can be signed and submitted once more. |
 | 93 | [A block that took over 10 s to come from the ledger node was never read](93-a-slow-block-was-never-read.md) | fixed | A node that takes a request and never answers is given up on later, by a second for each 4 kB of the request. |
 | 94 | [After a shallow reorganisation, recipients' spends keep a payout's child out](94-spends-that-a-reorganisation-returns.md) | given up | Nothing. |
 | 95 | [If members missed the snapshot after an upgrade, nobody could make a motion for hours](95-no-bookmark-after-an-upgrade.md) | fixed | While too few members sign after an amendment, nodes write a snapshot every few minutes. |

@@ -122,3 +122,19 @@ These notes belong to [its entry](84-a-slow-log-is-never-live.md).
 But one replica whose syncs took 0.5 to 0.9 s longer raised its own limit beside a quick log, so it counted toward the margin without a gap (before the fix, for 2 s in every 5 to 8) and for 11 s after its disk hung, and once `may-leave` had let another stop, nothing was accepted in 120 s.
 Its engine was working through views that the others had long left. A view now counts only if the replica's log is not yet 32 views beyond it (`a_replica_on_a_slow_disk_beside_quick_ones_is_not_live`, which failed before). In the tester's case the replica then stopped counting after 2 s, and never counted again.
 Another tester reran the slow and then hanging disk with 0.5 and 0.9 s, and the replica stopped counting within 3 s; four healthy replicas never stopped counting under load, also with the preset `regions`. Under load, syncs that are only 10 to 20 ms slower than its peers' now take a replica out of the count, and rightly: when another was stopped all the same, a withdrawal took 6 to 26 s.
+
+## Bug 92
+
+These notes belong to [its entry](92-a-payout-waited-for-old-blocks.md).
+
+**Runs.** On real processes (one run each), the first case had its payout out within 5 s of the start, the payout in the mempool had its child after 8 s, and no mined payout got one. A line of 28 rejected payouts was out in 83 s, and one of 22 in 56 s with a new block every 1.2 s.
+
+**Why the rest is given up.** A dropped payout that was not stuck is absent from the mempool just as every mined payout is that has yet to settle, and there can be thousands of those. The node's verdict needs signatures, which a signer keeps nowhere. To sign them all again after each restart would hold up the new payouts, which do have a deadline.
+A stuck one that is dropped later could be submitted at each absence. But a mined one is absent at every look, so that would repeat until its block is read, also without any outage. That was not tried.
+
+**Review.** At 466e039c another tester found no test weakened, and the four earlier cases passed on real processes, as did a stuck payout that was evicted before a restart (back in 4 s).
+Two holes showed that are older than this fix: that payout waited 170 s for 200 blocks if the signers were only paused or cut off from their nodes (4 of 4 runs), and a rejection from before a block that took 8 s to read bought a child for the payout in that block (6 of 11 runs).
+
+**The two holes.** A signer that kept running still took the payout to be in the mempool. It now calls its stuck payouts `Absent` once, on finding more than six blocks unread.
+The old rejection bought a child because the payout had waited only for one block, and that block held it. A rejection now lapses with the block that ends the wait. That happens once for each child, so quick blocks cannot keep members from agreeing, as they did when every block ended the proof.
+Each has a test that failed before. On real processes, the payout had its child 5 s after a cut or a pause (170 s before, one run of each), the mined payout got none in 12 runs (before, one in 3), and the four earlier cases passed, with 28 rejected payouts out in 84 s.

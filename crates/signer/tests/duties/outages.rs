@@ -158,6 +158,17 @@ impl World {
         (0..4).for_each(|node| self.net.restart(node));
     }
 
+    /// The same, but the signers keep running, and only their ledger nodes are out of reach.
+    fn while_cut_off(&mut self, happens: impl FnOnce(&mut Self)) {
+        (0..4).for_each(|node| self.net.nodes[node].fails = |_| true);
+        self.run_for(ms(500));
+        happens(self);
+        self.pass_over(400, 0);
+        self.run_for(ms(20_000));
+        self.block_delay = ms(800);
+        (0..4).for_each(|node| self.net.nodes[node].fails = |_| false);
+    }
+
     fn children(&self, parent: &Planned) -> Vec<Txid> {
         let children = self.planned.iter().filter(|(_, it)| it.parent() == Some(parent.txid));
         children.map(|(_, it)| it.txid).collect()
@@ -206,6 +217,57 @@ fn a_stuck_payout_that_was_evicted_is_sent_again_while_blocks_are_unread() {
     assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
 }
 
+#[test]
+fn so_is_it_if_the_signers_were_only_cut_off_from_their_nodes() {
+    for evicts in [true, false] {
+        let mut world = quiet_world();
+        let payout = world.broadcast_a_payout();
+        world.pass_over(6, 1_000);
+        world.while_cut_off(|world| world.set_fees(20, evicts));
+        world.run_for(ms(30_000));
+        assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
+        assert_eq!(world.children(&payout).len(), 1);
+    }
+}
+
+#[test]
+fn a_stuck_payout_that_was_mined_while_the_signers_were_cut_off_gets_no_child() {
+    let mut world = quiet_world();
+    let payout = world.broadcast_a_payout();
+    let signed = world.pooled(payout.txid);
+    world.pass_over(6, 1_000);
+    world.while_cut_off(|world| {
+        world.mine_anyway(&[signed]);
+        world.set_fees(20, true);
+    });
+    world.run_for(ms(30_000));
+    assert!(world.children(&payout).is_empty(), "it was mined already");
+    assert!(nothing_is_shown_as_evicted(&world));
+}
+
+/// The payout waits only for a block to pass it over. The pauses move that block between resubmissions and reports.
+#[test]
+fn a_rejection_buys_a_child_only_if_the_next_block_does_not_hold_the_payout() {
+    for (is_mined, pause_ms) in [(true, 8_000), (true, 21_000), (true, 34_000), (false, 21_000)] {
+        let mut world = quiet_world();
+        let payout = world.broadcast_a_payout();
+        let signed = world.pooled(payout.txid);
+        world.set_fees(20, true);
+        world.run_for(ms(pause_ms));
+        assert!(world.children(&payout).is_empty() && !nothing_is_shown_as_evicted(&world));
+        world.block_delay = ms(8_000);
+        if is_mined {
+            world.set_fees(1, false);
+            world.ledger.send("miner", &signed, Guards::default(), world.now_us()).unwrap();
+        }
+        world.ledger.mine(world.now_us());
+        world.set_fees(20, true);
+        assert_eq!(world.ledger.chain().height_of(payout.txid).is_some(), is_mined);
+        world.run_for(ms(20_000));
+        assert_eq!(world.children(&payout).len(), usize::from(!is_mined), "after {pause_ms} ms");
+    }
+}
+
 /// Nothing but the blocks tells it from the thousands of payouts that may have been mined, and have yet to settle.
 #[test]
 #[should_panic(expected = "it waits for the blocks")]
@@ -213,6 +275,20 @@ fn known_bug_92_a_payout_that_was_not_stuck_is_sent_again_while_blocks_are_unrea
     let mut world = quiet_world();
     let payout = world.broadcast_a_payout();
     world.in_an_outage(|world| world.set_fees(20, true));
+    world.run_for(ms(120_000));
+    assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
+}
+
+/// The outage has a stuck payout submitted once. If the node takes it then, only the blocks explain a later absence.
+#[test]
+#[should_panic(expected = "it waits for the blocks")]
+fn known_bug_92_a_stuck_payout_that_is_dropped_after_the_outage_is_sent_again_while_blocks_are_unread() {
+    let mut world = quiet_world();
+    let payout = world.broadcast_a_payout();
+    world.pass_over(6, 1_000);
+    world.while_cut_off(|_| {});
+    world.run_for(ms(20_000));
+    world.set_fees(20, true);
     world.run_for(ms(120_000));
     assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
 }
