@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Some have [longer notes](notes.md). Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 107, 84 are fixed, 17 are partly fixed, none is open, and 6 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 122, 97 are fixed, 19 are partly fixed, none is open, and 6 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -114,16 +114,20 @@ The costs here are summaries, and most have not been measured.
 | 106 | [After a power cut, `status` said nothing of the replicas that wait](106-no-status-after-a-power-cut.md) | fixed | One more parameter in the API. |
 | 107 | [Raising `max_fee_rate` does nothing for what has made its last bid](107-a-last-bid-before-a-raise.md) | partly fixed, and the rest given up | The reserve pays for a grandchild. |
 | 108 | [`custody list withdrawals` and the dashboard passed a part of a list off as the whole](108-a-part-of-a-list-passed-for-the-whole.md) | fixed | A list that reaches back to a bookmark asks every gateway. |
+| 109 | [After a restart, a gateway said that no withdrawal waits](109-waits-after-a-restart.md) | fixed | One look in the index for each waiting withdrawal, at a start. |
 | 110 | [The audit passed books that lacked a deposit](110-a-deposit-left-out-of-a-block.md) | fixed | An audit with `--ledger` reads every settled block, or with `--progress` each one once. |
-| 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | partly fixed, and the rest given up | Nothing. |
 | 111 | [A retired key's signers called one another at endpoints that they had given up](111-old-endpoints-of-a-retired-key.md) | fixed | None. |
 | 112 | [A `start_height` above the ledger's tip lost deposits](112-a-start-height-in-the-future.md) | fixed | The first key waits until `start_height` lies `reorg_memory_blocks` below the confirmed blocks. |
 | 113 | [A replica that was killed just as a volume ended never started again](113-killed-while-forgetting-a-volume.md) | fixed | None. |
+| 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | partly fixed, and the rest given up | Nothing. |
+| 115 | [`may-leave` lost a member's name, and answered for its replica](115-a-name-from-an-aborted-ceremony.md) | fixed | A member whose name another has had may have to ask by identity. |
 | 116 | [A full disk could not be pruned](116-a-full-disk-cannot-be-pruned.md) | fixed | None. |
 | 117 | [A running signer never opened a mended key file again](117-a-mended-key-file.md) | fixed | Nothing. |
 | 118 | [`account deposit` showed a liar's epoch, and the dashboard invited deposits during a halt](118-a-liars-epoch.md) | fixed | The `epoch` of `account deposit --json` can be `null`. |
 | 119 | [`list motions` hid a swapped custodian key](119-a-swapped-custodian-key.md) | fixed | Nothing. |
 | 120 | [The guide could be read as running one replica's key in two processes](120-one-replica-key-in-two-processes.md) | fixed | Nothing. |
+| 121 | [Two scenarios of `bench vault` emptied their vault](121-the-benchmark-emptied-its-vault.md) | fixed | None to the system. |
+| 122 | [`may-leave` took an old list of replicas](122-may-leave-took-an-old-list-of-replicas.md) | fixed | The commands wait for the slower gateway. |
 
 ## What the fixes cost together
 
