@@ -29,12 +29,7 @@ between two reports, and batches then stay open for some tenths of a second. Ste
 **What failed.** With only the bound on inputs, signers still did the work six or seven times over. Holding the batch for a flat 30 s failed `passed_payouts_of_a_frozen_committee_hold_up_no_others`,
 and a flat second let two tests of the brake fill the queue.
 
-**Review.** A first review found the slow ledger node. A second, by reading, found no way to hold up acceptance for longer than `max_backlog_ms` already does, or a handover by more than the 30 s. A depositor who pays for
-many payouts can have others deferred between two reports. M14 now accepts a full queue as a cause of the deferral, and `lab/outside` knows the longer gap. Both follow the rule.
-
-With the larger batches, `we_do_not_bid_against_our_own_backlog` lost 0.03 BTC, and had been changed to avoid them. That was an older bug: the last child could overshoot our 60% of a block, be passed over, and draw
-the highest bid. Ten large payouts lost 0.33 BTC in blocks of 20,000 vB. The share now counts the parent that is next in line. The test is as it was, and has that case too.
-A third reader agreed, and saw 24 payouts of up to 7,346 vB settle on real processes after a rise in fees, in ten such blocks.
+**Review.** Reviews found the slow ledger node, and an older bug in which a last child overshot our share of a block. Both are mended. [The longer notes](notes.md#bug-30) have the runs.
 
 **Still open.** Nothing within those conditions. Outside them, when members are short of processors, large payouts can still wait over two minutes. On ten shared cores the original case now waited 5.1, 10.3 and 13.5 s.
 On four it waited from 74 s to over 163 s, where the control's withdrawals waited 0.4 s. Traces show two causes.

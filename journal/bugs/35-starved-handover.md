@@ -22,4 +22,4 @@ It fails without the fix. In the original case the epoch now retires 17 s after 
 **What failed.** A trial kept the idle class, and moved sweeps to the urgent threads once a job had taken 5 s. It left the ledger starving, put sweeps in the
 payouts' queue, and could not help a job that was already running.
 
-**Review.** This was read, and not run again. The unit test now expects five levels in the place of nice 19, still exactly, and also that lowering twice does not add up. So it is as strict.
+**Review.** The original case passed when another tester ran it again at `1dc3b061`. The change was also read: the unit test now expects five levels in the place of nice 19, still exactly, and also that lowering twice does not add up. So it is as strict.

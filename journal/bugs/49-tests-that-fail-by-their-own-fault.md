@@ -35,10 +35,7 @@
 
 **What failed.** Letting the histories' operators top up for larger coins hid a retirement that really waits, and was undone. Seed 116 was not judged again.
 
-**Review.** A second reader agreed that the fuzzer, the dashboard's search and the count of an eviction were wrong.
-Another found that the checks of stale reports and of a window's start were wrong and now follow the rules, and that thin-links seed 7000125 passes. The longer calm in `lab/outside` does change that test's timing, but is needed and drops no clause; the default thin-links scripts keep their short deadline, so that fault is avoided by a variant and not removed.
-A third found the pinner's wait as strict and the old run wrong: `hostile` 12002 failed on an older build with 26 requests not accepted, and it and 12003 now pass with all accepted.
-By reading only, the new staging of the forks, the relay and the expected failures of bugs 48 and 49 drop no check, but at `ee871b2f` one check of `three_wait_for_the_fourth` was weaker: after the 10 s, the replica had 120 s more to name whom it waits for.
+**Review.** Other readers agreed that these tests were wrong. They found one check that a new staging had weakened, and it is restored. [The longer notes](notes.md#bug-49) have their findings.
 
 **Given up.** The old thin-links scripts keep their short deadline: `known_bug_49_no_seed_on_thin_links_fails_by_its_own_deadline`. Its seed was the one that failed of some 300 with ten members, 2 s and 250 kbit/s, so a change of the signers' timing may call for a new one.
 The following have not come back and cannot be made to fail at will, so they have no expected failure.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Some have [longer notes](notes.md). Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 122, 97 are fixed, 19 are partly fixed, none is open, and 6 are given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 122, 97 are fixed, 19 are partly fixed, and 6 are not fixed. What is left of those 25 is given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |

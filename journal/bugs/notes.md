@@ -106,6 +106,35 @@ That is given up (`known_bug_17_an_undone_sweeps_child_pays_for_the_undone_payou
 **The stranded payout.** Waiting until a conflicting spend of the depositor's has seasoned does not make it safe to pay again. There may be none, as in the test, and this bug begins with a reorganisation that undid a seasoned block.
 A second reader looked for a way round, and found none. A lock time gives no expiry. An input that anyone can spend, shared by both payouts, is still a coin in two signed transactions. A payout that leaves its inputs open conflicts with nothing once the lost one is changed.
 
+## Bug 30
+
+These notes belong to [its entry](30-large-withdrawals.md).
+
+**Review.** A first review found the slow ledger node. A second, by reading, found no way to hold up acceptance for longer than `max_backlog_ms` already does, or a handover by more than the 30 s. A depositor who pays for
+many payouts can have others deferred between two reports. M14 now accepts a full queue as a cause of the deferral, and `lab/outside` knows the longer gap. Both follow the rule.
+
+With the larger batches, `we_do_not_bid_against_our_own_backlog` lost 0.03 BTC, and had been changed to avoid them. That was an older bug: the last child could overshoot our 60% of a block, be passed over, and draw
+the highest bid. Ten large payouts lost 0.33 BTC in blocks of 20,000 vB. The share now counts the parent that is next in line. The test is as it was, and has that case too.
+A third reader agreed, and saw 24 payouts of up to 7,346 vB settle on real processes after a rise in fees, in ten such blocks.
+
+## Bug 48
+
+These notes belong to [its entry](48-checkers-that-excuse-bugs.md).
+
+**Review.** Second readers found the changes for halts, U2 and B12 at least as strict. So are the two restored expected failures.
+Another reader found the new checks of a backing and of doubtful entries stricter, and the leavers' wait for `may-leave` an easing of a new variant that the runbook justifies; 110 fresh seeds of the variants passed, and seed 7002174 still fails (bug 17). That reader holds "fixed" to be too strong: X13, the lowered fees for an orphan and bug 83's easing remain, and the former expected failures of bugs 48 and 49 now assert only what the variants did before, so the new lines of `.ci/run` alone are their fix.
+Since then both bugs count as partly fixed, and each has an expected failure of its own again.
+
+## Bug 49
+
+These notes belong to [its entry](49-tests-that-fail-by-their-own-fault.md).
+
+**Review.** A second reader agreed that the fuzzer, the dashboard's search and the count of an eviction were wrong.
+Another found that the checks of stale reports and of a window's start were wrong and now follow the rules, and that thin-links seed 7000125 passes. The longer calm in `lab/outside` does change that test's timing, but is needed and drops no clause; the default thin-links scripts keep their short deadline, so that fault is avoided by a variant and not removed.
+A third found the pinner's wait as strict and the old run wrong: `hostile` 12002 failed on an older build with 26 requests not accepted, and it and 12003 now pass with all accepted.
+By reading only, the new staging of the forks, the relay and the expected failures of bugs 48 and 49 drop no check, but at `ee871b2f` one check of `three_wait_for_the_fourth` was weaker: after the 10 s, the replica had 120 s more to name whom it waits for.
+That check is an assertion again since `9f638972`.
+
 ## Bug 57
 
 These notes belong to [its entry](57-a-prepaid-price-outruns-its-quote.md).
