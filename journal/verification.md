@@ -385,7 +385,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `3c1e8c4` | The same, `market`, seed 115 | **Broke** R1: a wiped replica voted but never became ready. That is new, and is [bug 53](bugs/53-a-rebuilt-replica-is-never-ready.md). It also **broke** M12 and so R8: over six handovers, with fees rising to 253 and then to 500 sat/vB, the reserve fell to −0.18 BTC (bug 10) |
 | `5c12100` | Every step of `.ci/run`, going on after failures, on a busy host | **Two failed:** the recording of the rules, which had not been made anew yet, and the short decade, which found [bug 54](bugs/54-founders-wait-at-an-early-amendment.md). The four chaos runs at full size accepted every request |
 | `41728f2` | `.ci/run`, whole, with dependencies already built | All passed, in 31 minutes |
-| `41728f2` | The check of promises after the last fixes, `storm` with `--leave`, seed 116, on the release build, by a reader who had written none of the code. This and the next five ran three at a time on 16 vCPUs, with their data in memory, and the recorder was at most 0.2 s late | **Failed** A14 (11 of 1,090), by a fault of the check that is new and [not mended](bugs/49-tests-that-fail-by-their-own-fault.md). A gateway ran from the bookmark at 2286 for 3 s, and gave no status before its disk was rolled back. So the check held its `archived` answers against the earlier bookmark, at 1460. All 11 requests were decided between 2015 and 2285, so those answers were right, and in those 3 s it said neither `expired` nor 404. Nothing else was broken. One signer and three replicas left. M9 had no evidence |
+| `41728f2` | The check of promises after the last fixes, `storm` with `--leave`, seed 116, on the release build, by a reader who had written none of the code. This and the next five ran three at a time on 16 vCPUs, with their data in memory, and the recorder was at most 0.2 s late | **Failed** A14 (11 of 1,090), by a fault of the check that was new, and [has since been mended](bugs/49-tests-that-fail-by-their-own-fault.md). A gateway ran from the bookmark at 2286 for 3 s, and gave no status before its disk was rolled back. So the check held its `archived` answers against the earlier bookmark, at 1460. All 11 requests were decided between 2015 and 2285, so those answers were right, and in those 3 s it said neither `expired` nor 404. Nothing else was broken. One signer and three replicas left. M9 had no evidence |
 | `41728f2` | The same, `market`, seed 117 | Nothing was broken. With fees ending at 500 sat/vB, the reserve fell as low as 0.02 BTC, so M12 only just held. Bug 10 is still open |
 | `41728f2` | The same, `amnesia`, seed 118 | Nothing was broken. The log stood still for at most 20 s |
 | `41728f2` | The same, `storm`, seed 119 | Nothing was broken. The log stood still for at most 18 s |

@@ -17,7 +17,7 @@ A withdrawal or deposit that does not fit prepays the maximum, after an alarm. A
 **Tests.** `a_handover_after_a_rise_leaves_the_coins_to_pay_every_balance` was the expected failure. The tests in `cover.rs` are new. Every test of the state machine, with the random histories, now checks after each event that no cost overdraws the reserve,
 and after each block that no payout has lost its cover. With the new recommended reserve, M12 and R8 held in `market` seed 200, at up to 500 sat/vB, and every checked promise in seed 201.
 
-**Cost.** The recommended reserve on Bitcoin is 35 BTC, and not 10. With less than about 37,000 sat a coin, a deposit costs 36,250 sat. With less than 30,000, a withdrawal costs about 150,000, and is not batched. A thin reserve also stops splits.
+**Cost.** The recommended reserve on Bitcoin is 35 BTC, and not 10. With less than about 37,000 sat a coin, a deposit costs 36,250 sat. With less than 30,000, a withdrawal costs about 150,000, and is not batched. A thin reserve also stops splits. The reserve bounds the payouts in flight, so with 35 BTC a burst of 100,000 requests is deferred for up to 3.6 hours.
 `sweep_cost` is now for the highest rate. The first fix made a lone withdrawal's first child two and a half times as dear. [The benchmark](../../docs/performance.md#the-reserve) has the rest.
 
 **What failed.** Charging whenever the reserve was below 29,000 sat a coin took nine tenths of a small deposit at the recommended reserve. Counting a sweep's outputs beside its inputs doubled the sum in every handover. A batch that a request closed could spend that request's price on pieces, which history 633 with lasting fees found.

@@ -115,7 +115,7 @@ struct Signing {
     // 1.3 BTC cost 0.45 BTC. Give it when you accept a higher price, or want a lower bound
     // (journal/bugs/21-a-lying-quote-lifts-the-bound.md).
     /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes, but no more than
-    /// a hundredth of the amount, taken as at least 200,000 and at most 4,000,000. It is that much if a gateway gives no quote.
+    /// a hundredth of the amount, taken as at least 200,000 and at most 4,000,000. It is at least 200,000 if a gateway gives no quote.
     #[arg(long, value_name = "SAT")]
     max_fee: Option<u64>,
     /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
