@@ -21,3 +21,5 @@ With `--signer-only` the command never answers for a replica.
 **Review.** On real processes the original case passes, and the yes came in time after renewing keys, replacing a member and re-using a name. But at `581c44df` no question got a removed replica its yes while a member that had once had its name served, which after a renaming was new; and an aborted card that gave a former member's name to a sitting one left the former to ask by identity.
 
 **A hole in the fix.** That tester got no yes for a removed replica while a member that had ever had its name served. `NAME@` now asks about the replica alone: `a_replica_can_be_asked_about_apart_from_the_member_of_its_name` failed before.
+
+**Review of that mend.** At 658f45ea, on real processes, `NAME@` got a removed replica its yes while its member served, renamed or not, and the member got none. No card can have such a name, and `--signer-only` refuses it.

@@ -15,3 +15,5 @@
 **Cost.** The commands wait for the slower gateway.
 
 **What failed.** Nothing.
+
+**Review.** At 658f45ea, on real processes, the original case gets a no, and 300 questions to two healthy gateways all got the right answer. A replica that was removed, proposed again and voted back in got its yes for good only while it was out and no motion proposed it.

@@ -26,3 +26,5 @@ At c616a4d5 a third tester saw it refused and unchanged, and followed the advice
 **A hole.** An order named its user, and its request was looked for under that user's present key. After a change of key and a lost database, it was paid again from the new account. Orders and books now name the account, which no edit of `users.json` changes. Looking under every account would let a stranger mark orders as paid. An earlier order that gives only a name now waits, and says why. The same tester found that bech32 in upper case was called malformed. It is now paid.
 
 **Review.** Another tester reran that case and the whole of `check.py`: each order was paid once, and the books were right. The changed check is as strict, since the late user must now also be paid, and the books are compared by account.
+
+**A second review of that check.** At e76bbdd9 it is stricter but for one point: it loses the database before it compares the books, so a bridge that was patched to drop a late user's earlier deposit failed the old check and passed the new one. With one more comparison before that loss, the patched bridge failed and the real one passed.

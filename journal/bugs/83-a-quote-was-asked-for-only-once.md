@@ -35,3 +35,6 @@ and while the honest gateway lagged, a liar's price above the ceiling still ende
 **That mend caused a worse bug.** With one gateway merely down, the client signed its whole ceiling, and in bug 21's case a withdrawal of 1.3 BTC paid 1,121,500 sat and not 2,263. A silent gateway now counts as asking for only the least ceiling, 200,000 sat, which is then the most that silencing one can cost.
 A dear quote no longer ends the wait for a gateway that lags, nor is it shown as the bound. `a_gateway_that_gives_no_quote_lifts_no_bound_above_the_least_ceiling` and `a_dear_quote_does_not_end_the_wait_for_a_gateway_that_is_catching_up` failed before.
 If the true price is above 200,000 sat and no honest gateway quotes at all, a liar's low quote still has a request refused, which costs nothing.
+
+**Review of the second mend.** At 658f45ea, on real processes, the three earlier cases pass, but while the honest gateway lagged for 3 s, a liar still ended the wait with a quote between `--max-fee` and 200,000 sat, and with a quote of 0 had a request refused whose true price was 3,902,250 sat.
+At that price a gateway that lagged for ever delayed a request by all of `--patience`, also with `--genesis`, and the help of `--max-fee` still described the first mend.
