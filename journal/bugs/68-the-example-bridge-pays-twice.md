@@ -28,3 +28,4 @@ At c616a4d5 a third tester saw it refused and unchanged, and followed the advice
 **Review.** Another tester reran that case and the whole of `check.py`: each order was paid once, and the books were right. The changed check is as strict, since the late user must now also be paid, and the books are compared by account.
 
 **A second review of that check.** At e76bbdd9 it is stricter but for one point: it loses the database before it compares the books, so a bridge that was patched to drop a late user's earlier deposit failed the old check and passed the new one. With one more comparison before that loss, the patched bridge failed and the real one passed.
+We added the comparison of the books that this reader had tried, so the check is as strict again.

@@ -228,6 +228,7 @@ class Story:
         self.write_users()
         self.order("dave", 70_000, devnets.RECIPIENT.upper())
         self.await_orders()
+        self.check()
 
         # Nothing then ties this user's name to the account that has paid the order.
         accounts["dave, before"] = accounts["dave"]
