@@ -88,7 +88,7 @@ The costs here are summaries, and most have not been measured.
 | 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Reports have a new field. |
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
 | 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | A liar that names another address can delay or withhold the answer of `account deposit`. The rule needs the depositor's clock to be neither behind nor ahead. |
-| 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. While a gateway gives no quote, the client signs at least 200,000 sat. |
+| 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. While a gateway gives no quote, the client signs at least 200,000 sat. One that is catching up delays a request by 10 s or more. |
 | 84 | [On very slow disks the log grows, but no node can use it](84-a-slow-log-is-never-live.md) | partly fixed, and the rest given up | On a slow log, a replica that is cut off stays live for up to 16 s, where it was 2. |
 | 85 | [`log bookmark` saved a snapshot of a volume that had ended](85-a-bookmark-in-an-ended-volume.md) | fixed | No bookmark can be made from an amendment until a later snapshot is signed. |
 | 86 | [`may-leave` could not be asked about a replica that was replaced under the same name](86-a-replica-replaced-under-its-name.md) | fixed | An item of `former` can be `name@address`. |

@@ -244,7 +244,7 @@ fn replica_switch_off(replicas: Replicas, asked: &str) -> Result<(SwitchOff, Str
     ensure!(
         former.iter().any(|it| it == asked),
         "there has never been a member or a replica {asked}, unless that replica has been renamed: then ask by its new name. \
-         About the last replica that had a name, ask without an address"
+         About the last replica that had a name, ask as NAME@"
     );
     Ok((SwitchOff::ForGood, "An amendment has removed this replica.".into()))
 }

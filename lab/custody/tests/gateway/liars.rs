@@ -408,3 +408,22 @@ async fn a_dear_quote_does_not_end_the_wait_for_a_gateway_that_is_catching_up() 
     let (_, said) = depositor.run(&format!("quote --to {OURS} --amount 10000 --json"), &[&liar, &busy]).await;
     assert_eq!(serde_json::from_str::<Value>(&said).unwrap()["max_fee"], 200_000);
 }
+
+#[tokio::test]
+async fn no_quote_at_all_ends_a_short_wait_for_a_gateway_that_is_catching_up() {
+    let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
+    let liar = gateway("quote", json!({"fee": 0, "max_fee": 0})).await;
+    let dear = json!({"fee": 3_000_000, "max_fee": 3_500_000});
+    let recovers = changing_gateway("quote", vec![lags.clone(), lags.clone(), lags, dear]).await;
+    let order = operator::depositor::Order {
+        to: Box::new(gateway::api::AccountName(depositor.account)),
+        amount: federation::Amount::from_int_btc(10),
+        max_fee: None,
+        federation: Some(federation::Digest([0x11; 32])),
+        patience: harness::PATIENCE,
+    };
+    let (key, file) =
+        (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
+    let request = order.request(&gateway::Client::new([liar, recovers]), &key, &file, |_| {}).await.unwrap();
+    assert_eq!(request.max_fee, Some(federation::Amount::from_sat(3_500_000)));
+}
