@@ -23,3 +23,5 @@ A waiting signer is not ready, and its log and `/readyz` name the height. `confi
 **Review.** Another tester founded after a wait of ten phase deadlines with one member down, and a deposit that a shallow reorganisation moved to the first scanned block was credited.
 A reorganisation of `confirmation_depth` blocks or more, before any block had settled, moved it to `start_height` or below: nothing halted, and it was never credited.
 The wait was then only `confirmation_depth`. We added `reorg_memory_blocks`, and the first test now demands that. A reorganisation deeper still is [bug 52](52-when-an-assumption-fails.md), and in the one block before the first settles it would not even halt the federation.
+At aa93544d another tester found the restaged test stricter than before, and on real processes no key came a block early.
+A deposit that a reorganisation of 66 blocks moved to the first scanned block was credited, both before any block had settled and after a halt and Resume; with 67 it was lost in both cases.

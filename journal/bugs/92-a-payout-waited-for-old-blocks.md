@@ -21,3 +21,6 @@
 **Cost.** After an outage, mined payouts that were stuck or not yet reported as relayed can be signed and submitted once more. A rejected payout is submitted once more for each rise, and each child, while blocks are unread, and `evicted` can lapse until most members have their verdict. A line of rejected payouts goes at about 3 s each, so the most that can wait, forty, would use up the two minutes.
 
 **Still open, and given up.** A dropped payout is sent again only once the blocks are read if it was not stuck before the outage, or is dropped only afterwards (two tests, `known_bug_92_…`). It looks like any of thousands of mined payouts, and signing those again would hold up new ones. No later payout waits for it, and nothing is lost.
+
+**Review.** At aa93544d another tester found no rule changed and no regression: of 24 stuck payouts, the 12 that were dropped during a cut were back in 8 s, the 12 that were mined got no child, and new payouts were no slower.
+A second outage that begins while the first one's blocks are unread goes unnoticed, so a stuck payout that is dropped in it still waits for the blocks.
