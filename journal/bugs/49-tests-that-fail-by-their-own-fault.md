@@ -23,6 +23,7 @@
 | `three_old_disks_wait_for_the_fourth` and `three_empty_disks_are_no_founding` | By reading, the same race: the one replica that keeps its disk was paused at any moment. We never saw them fail so. But in 1 of 136 runs under heavy load, a replica took over 10 s to start, and did not yet say whom it waited for | The same staging, and the 10 s begin once it says so |
 | `known_bug_03_two_replicas_that_run_twice…` | It hung in 3 of 27 runs, with eight copies on two cores. The second runs voted to skip a view that the first runs had voted to finalize, so replica 3 banned them for 10 s, again and again | The same staging, and replica 3 restarts before it meets the second runs, so that it holds no such vote. The liar in bug 1's tests hears the others before its override, for the same reason |
 | chaos `hostile` 12002, 12003, 12006 and 12007 | The recipient who pins asked for its money before its deposit had seasoned, and was rightly refused. Since any refusal fails a run, so did these | The run begins once that deposit has seasoned, so early pins really take place. A failure names the refusals |
+| the tests of `lost_votes.rs` that stop a view halfway | Their replicas call the test's leader only once, and it turned one away if it was dialling that one just then. That failed a run of CI, and 6 of 400 runs under stress | The leader no longer dials. None of 1,000 such runs failed |
 | the history checker | It judged a rewound deposit by a grace window fixed after its credit | That deposit is judged as the key then stood |
 | thin-links seeds 1000744 and 710120 | A ceremony's phase gets 2 or 4 s at 250 kbit/s, where founders give at least 10 s | `--real-deadline` gives 10 s. Without it a new seed can still fail, as 84413 does |
 | thin-links seed 7000125, with `--real-settings` | The log's clock ran ahead at an activation. The checker held a ledger block's stamp against the true time, where the rule has the log's | It reads the log's timestamp, as it does with real processes |
