@@ -521,3 +521,9 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `1dc3b061` | `storm`, seed 337, with `--leave`, odd requests, `custody account`, rotations back to back, and deep reorganisations that always reach a settled block, also during a halt | **Broke** B11. One went 74 blocks below the highest settled one, beyond `reorg_memory_blocks`, so no vote could end the halt, which is the rest of [bug 52](bugs/52-when-an-assumption-fails.md). B4 to B6, A10, M6, M8, M11, R8 and the further check **failed** with it, and were not traced one by one |
 | `1dc3b061` | `market`, seed 338, with `--small`, such reorganisations, odd disks and amended parameters | The further check held after eight halts, and the lines of seed 329 **failed** as there. So did B11, since our script had not abandoned all 75 lost transactions in time; M9, since the judge does not know an amended `min_fee_rate`; and M14, on `overloaded` just after a resume, a cause that the judge leaves out |
 | `1dc3b061` | `amnesia`, seed 339, with such reorganisations, long absences and odd requests | The further check held after four halts, and the lines of seed 329 **failed** as there. So did B11, since our script had not abandoned all 339 lost transactions in time |
+| `1dc3b061` | `lab/chaos` on a build that can lie, on new seeds from 12001, on a very busy host: 16 `small`, 8 `hostile`, 6 `amend`, 6 `braked`, 5 `thin`, 3 `medium` and 3 `greedy` | 43 passed. `hostile` 12002, 12003, 12006 and 12007 **failed**, by [the test's own fault](bugs/49-tests-that-fail-by-their-own-fault.md): its pinner asked for money that had not seasoned. With that mended, those four seeds passed |
+| `658f45ea` | `lab/chaos full`, seeds 12001 to 12003 | All passed |
+| `581c44df` | All 15 fuzz targets, with the new one for proofs, for 15 minutes of processor time each | All passed. The state machine's got through only 14,287 inputs, and the others from 0.4 to 23 million |
+| `1dc3b061` | Every scenario of `bench vault`, one seed, with the recommended reserve | All but two were correct, with nothing refused or late. Those two were stopped, and showed [bug 121](bugs/121-the-benchmark-emptied-its-vault.md) and [a cost of bug 10's fix](../docs/performance.md#the-reserve) |
+| `aa93544d` | 11,008 runs of the simulator on new seeds from 12000000, after the last change to the signer's duties. Since the 49,338 runs at `d3fc73da`, only `c844bbc1` has changed a rule | All passed |
+| `aa93544d` | Every step of `.ci/run`, going on after failures, on a busy host | **Two tests failed,** by [their staging](bugs/49-tests-that-fail-by-their-own-fault.md). We reproduced both. The race in `lost_votes.rs` is closed. The test of 21 liars and 15 slow members needs a host that is not starved, and is unchanged. All else passed |

@@ -44,3 +44,6 @@ The following have not come back and cannot be made to fail at will, so they hav
 - In thin-links seed 700154, at one commit, a restarted member needed 224 s to catch up, most likely because repeated reports filled its link, which is [bug 104](104-reports-kept-a-member-behind.md). It passes on later code.
 - Chaos `braked` 9101 and `hostile` 9201 failed on a saturated disk, and [a control](../30-greedy-parties.md#with-the-smaller-budget) that left no logs had a wait of 12 s. The causes are not known.
 - Two races "in the tests' own timing" were noted in `a5b84ee`, but nobody named the tests.
+
+One more has a known cause, and is unchanged. `liars_that_leave_too_few_dealers_are_named…` keeps 15 members paused until the dealing phase has ended, and then needs all of them to deal within the ceremony's 10 s. On a starved host that phase took 9 s, so the ceremony rightly aborted.
+That happened once beside other work, and in 1 of 12 runs under stress. Only a longer deadline would cure it, and that would ease the test.

@@ -131,7 +131,20 @@ The costs here are summaries, and most have not been measured.
 
 ## What the fixes cost together
 
-We timed `custody bench handover --seed 1` at `d894cfd` and at `69b302b4` in turn, on an otherwise idle machine with 32 vCPUs and without AVX-512 IFMA. No run refused a request or broke a promise.
+We timed `custody bench handover --seed 1` at `d894cfd` and on the final code, `d53ddbd3`, in turn, on an otherwise idle machine with 32 vCPUs. These are all the runs, and each ended with its checks passed.
+
+| | `d894cfd` | `d53ddbd3` |
+|---|---|---|
+| wait p99 in the worst 5 s (ms) | 152, 136, 128 | 252, 260, 231 |
+| key generation (s) | 0.31, 0.31, 0.36 | 0.34, 0.37, 0.38 |
+| sweep (s) | 3.4, 3.1, 3.5 | 7.4, 8.0, 8.2 |
+| signers' processor time in the handover (s) | 121, 120, 125 | 242, 256, 253 |
+| the handover's overhead (thousands of vB) | 33.2, 33.1, 32.7 | 41.1, 41.0, 40.6 |
+| whole handover (s) | 18.9, 18.7, 18.6 | 19.8, 19.6, 17.3 |
+
+[The vault's benchmark](../../docs/performance.md#the-reserve) has the prices, the reserve and the length of a handover on Bitcoin.
+
+Earlier we had timed `d894cfd` and `69b302b4` in the same way, on an otherwise idle machine with 32 vCPUs and without AVX-512 IFMA. No run refused a request or broke a promise.
 The machine shared its physical host, and the second run of `d894cfd` lost much time to that.
 
 | | `d894cfd` | `69b302b4` |
