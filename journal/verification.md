@@ -527,3 +527,10 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `1dc3b061` | Every scenario of `bench vault`, one seed, with the recommended reserve | All but two were correct, with nothing refused or late. Those two were stopped, and showed [bug 121](bugs/121-the-benchmark-emptied-its-vault.md) and [a cost of bug 10's fix](../docs/performance.md#the-reserve) |
 | `aa93544d` | 11,008 runs of the simulator on new seeds from 12000000, after the last change to the signer's duties. Since the 49,338 runs at `d3fc73da`, only `c844bbc1` has changed a rule | All passed |
 | `aa93544d` | Every step of `.ci/run`, going on after failures, on a busy host | **Two tests failed,** by [their staging](bugs/49-tests-that-fail-by-their-own-fault.md). We reproduced both. The race in `lost_votes.rs` is closed. The test of 21 liars and 15 slow members needs a host that is not starved, and is unchanged. All else passed |
+| `d53ddbd3` | The check of promises on the release build, by a tester who had written none of the code: `storm`, seed 340, with `--tamper`. This and the next five ran two at a time on eight vCPUs beside CI, with their data in memory. The recorder was at most 0.5 s late | Nothing was broken, and each of the 63 checks noticed its falsification. H2 had no evidence |
+| `d53ddbd3` | The same, `market`, seed 341 | Nothing was broken. The reserve's least was 2.91 BTC, of 3.5 |
+| `d53ddbd3` | The same, `amnesia`, seed 342 | Nothing was broken. The log stood still for at most 21 s |
+| `d53ddbd3` | The same, `storm`, seed 343, with `--leave` | Nothing was broken. The log stood still for at most 18 s |
+| `d53ddbd3` | The same, `market`, seed 344, with `--small` | Nothing was broken. The reserve's least was 2.01 BTC |
+| `d53ddbd3` | The same, `amnesia`, seed 345, with `--replicas 7` | Nothing was broken. The log stood still for at most 20 s |
+| `d53ddbd3` | `account withdraw` on real processes at a price above 200,000 sat, beside a liar that first claims to lag, and quotes 0 once the log is paused. The check above leaves A17 out | **Broke** A17 with a pause of 7 s, which is the rest of [bug 83](bugs/83-a-quote-was-asked-for-only-once.md). It held with no pause. On a slightly earlier build it broke in all three runs with a pause of 7 s or more, and held with one of under 3 s |

@@ -15,3 +15,6 @@
 **Cost.** None to the system. The last blocks of those two handovers have no load.
 
 **What failed.** That did not make them end with the recommended reserve. They are five times what Bitcoin could carry, and [need a larger one](../../docs/performance.md#the-reserve), which is a cost of bug 10's fix.
+
+**Review.** Another reader agreed that the benchmark was wrong, and got the same 2,522,149 requests, with none refused or late, at the default reserve of 800 BTC. The load now misses the last 17 of 77 blocks of the handover in `slow-blocks`, but 79 of 139 in `slow-deposits`.
+With 35 BTC, `slow-blocks` had not ended after 15 minutes. Each of five samples of its stack was in the rules' examination of a request, four in `find_funding`, so nodes would probably be slowed too. That was not tried on real processes.

@@ -37,6 +37,7 @@
 **What failed.** Letting the histories' operators top up for larger coins hid a retirement that really waits, and was undone. Seed 116 was not judged again.
 
 **Review.** Other readers agreed that these tests were wrong. They found one check that a new staging had weakened, and it is restored. [The longer notes](notes.md#bug-49) have their findings.
+By reading, the leader of `lost_votes.rs` was wrong too, and its tests are as strict: it knew no true address, so its dialling could only turn a caller away, and no assertion or limit has changed.
 
 **Given up.** The old thin-links scripts keep their short deadline: `known_bug_49_no_seed_on_thin_links_fails_by_its_own_deadline`. Its seed was the one that failed of some 300 with ten members, 2 s and 250 kbit/s, so a change of the signers' timing may call for a new one.
 The following have not come back and cannot be made to fail at will, so they have no expected failure.

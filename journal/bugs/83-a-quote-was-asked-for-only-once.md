@@ -21,3 +21,5 @@ Whoever silences one gateway can lift the bound to 200,000 sat. The JSON of `acc
 **Limit.** A17 needs one honest gateway that works. If none gives a quote for 10 s, a liar can have a request refused whose true price is above 200,000 sat, or end the command before it signs. Neither costs money.
 
 **Review.** Five rounds of testers found the holes that the fix now closes: [the longer notes](notes.md#bug-83). The last mend, the wait of 10 s, was made for the two cases of the last round.
+Another tester reran the five earlier cases on real processes, and all pass. But the limit above is wider than it says: the 10 s count from the command's start, and earlier quotes are forgotten.
+At d53ddbd3, with a true price of 3,902,250 sat, a liar claimed to lag through 12 s of honest quotes, and quoted 0 once the log was paused for 7 s, and the request was refused for good. That breaks A17, and costs no money.
