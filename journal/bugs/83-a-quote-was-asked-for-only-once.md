@@ -23,3 +23,4 @@ Whoever silences one gateway can lift the bound to 200,000 sat. The JSON of `acc
 **Review.** Five rounds of testers found the holes that the fix now closes: [the longer notes](notes.md#bug-83). The last mend, the wait of 10 s, was made for the two cases of the last round.
 Another tester reran the five earlier cases on real processes, and all pass. But the limit above is wider than it says: the 10 s count from the command's start, and earlier quotes are forgotten.
 At d53ddbd3, with a true price of 3,902,250 sat, a liar claimed to lag through 12 s of honest quotes, and quoted 0 once the log was paused for 7 s, and the request was refused for good. That breaks A17, and costs no money.
+The client now keeps the highest bound of all the quotes that it gets while it waits: `an_honest_quote_still_counts_after_a_liar_has_dragged_out_the_wait` failed before. A liar can still end the command unsigned with a dear quote, at a moment when no honest gateway gives one.

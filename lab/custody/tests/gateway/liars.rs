@@ -427,3 +427,15 @@ async fn no_quote_at_all_ends_a_short_wait_for_a_gateway_that_is_catching_up() {
     let request = order.request(&gateway::Client::new([liar, recovers]), &key, &file, |_| {}).await.unwrap();
     assert_eq!(request.max_fee, Some(federation::Amount::from_sat(3_500_000)));
 }
+
+#[tokio::test]
+async fn an_honest_quote_still_counts_after_a_liar_has_dragged_out_the_wait() {
+    let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
+    let liar =
+        changing_gateway("quote", [vec![lags; 4], vec![json!({"fee": 0, "max_fee": 0})]].concat()).await;
+    let dear = json!({"fee": 3_000_000, "max_fee": 3_500_000});
+    let honest = changing_gateway("quote", vec![dear, problem(503, "busy", "")]).await;
+    let line = format!("withdraw --to {OURS} --amount 1000000000 --request 1000000000");
+    let (_, said) = depositor.run_patiently(&line, "2min", &format!("{liar},{honest}")).await;
+    assert_eq!(depositor.signed_bound(1_000_000_000), Some(3_500_000), "{said}");
+}
