@@ -170,6 +170,14 @@ If the true price is above 200,000 sat and no honest gateway quotes at all, a li
 **Review of the second mend.** At 658f45ea, on real processes, the three earlier cases pass, but while the honest gateway lagged for 3 s, a liar still ended the wait with a quote between `--max-fee` and 200,000 sat, and with a quote of 0 had a request refused whose true price was 3,902,250 sat.
 At that price a gateway that lagged for ever delayed a request by all of `--patience`, also with `--genesis`, and the help of `--max-fee` still described the first mend.
 
+**The wait of 10 s, and the forgotten quote.** The wait was made for those two cases.
+Another tester reran the five earlier cases on real processes, and all pass. But the 10 s counted from the command's start, and earlier quotes were forgotten.
+At d53ddbd3, with a true price of 3,902,250 sat, a liar claimed to lag through 12 s of honest quotes, and quoted 0 once the log was paused for 7 s, and the request was refused for good. That broke A17, and cost no money.
+The client now keeps the highest bound of all the quotes that it gets while it waits: `an_honest_quote_still_counts_after_a_liar_has_dragged_out_the_wait` failed before. A liar can still end the command unsigned with a dear quote, at a moment when no honest gateway gives one.
+
+**Review of that mend.** At ed9df8a1, on real processes (one run each), that request was accepted. A liar that quoted a huge bound only in the first round had the ceiling signed, as it could have in the last, and `--max-fee` still held. With `--genesis`, an early quote for another federation did not count.
+If every gateway fails in the last round, the command ends unsigned, although one quoted earlier. From the code, and not run: an honest bound is kept after prices have fallen, but it is one that the client would have signed had it not waited.
+
 ## Bug 84
 
 These notes belong to [its entry](84-a-slow-log-is-never-live.md).
