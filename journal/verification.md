@@ -534,3 +534,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `d53ddbd3` | The same, `market`, seed 344, with `--small` | Nothing was broken. The reserve's least was 2.01 BTC |
 | `d53ddbd3` | The same, `amnesia`, seed 345, with `--replicas 7` | Nothing was broken. The log stood still for at most 20 s |
 | `d53ddbd3` | `account withdraw` on real processes at a price above 200,000 sat, beside a liar that first claims to lag, and quotes 0 once the log is paused. The check above leaves A17 out | **Broke** A17 with a pause of 7 s, which is the rest of [bug 83](bugs/83-a-quote-was-asked-for-only-once.md). It held with no pause. On a slightly earlier build it broke in all three runs with a pause of 7 s or more, and held with one of under 3 s |
+| `d53ddbd3` | Ten power cuts of ext4 images under load, seed 1201: of three nodes and of all ten, also in a rotation and at amendments | All came back within 8 s, and 518 withdrawals were paid once and in order |
+| `d53ddbd3` | The README's two commands in a fresh clone, on two cores, with nothing built beforehand | Both passed. The demo took 15 minutes with its build, and the 1,278 tests took 59 with theirs |
+| `d53ddbd3` | `.ci/run` | Stopped for a later fix, during the workspace's tests. Nothing had failed |
+| `ed9df8a1` | `.ci/run`, whole, on 30 vCPUs, with dependencies already built. Since `d53ddbd3` only the client's choice of a bound had changed ([bug 83](bugs/83-a-quote-was-asked-for-only-once.md)) | All passed, in 36 minutes. Only documents have changed since |
