@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 /// The rules of this build. Raise it with any change to what a block does, or to how the state is encoded.
 /// CONTRIBUTING.md says how to record the log that pins it.
-pub const RULES: Rules = Rules(2);
+pub const RULES: Rules = Rules(3);
 
 /// A version of the rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -31,6 +31,7 @@ fn a_genesis_file_or_a_snapshot_of_other_rules_is_refused() {
 
 /// Plays all the other tests again, and compares every history with the recording. `RECORD_RULES=1` replaces that.
 #[test]
+#[ignore = "it plays every other test again, so only CI runs it"]
 fn the_recorded_logs_give_the_recorded_states() {
     let path = format!("{}/tests/rules-{RULES}.recording", env!("CARGO_MANIFEST_DIR"));
     let played = play_every_history();
@@ -48,7 +49,7 @@ fn the_recorded_logs_give_the_recorded_states() {
         tests.is_empty(),
         "{} tests have not played what version {RULES} recorded, so they or the rules have changed: {:#?}\n\
          See \"Changing the rules\" in CONTRIBUTING.md before you run \
-         `RECORD_RULES=1 cargo test -p federation the_recorded_log`.",
+         `RECORD_RULES=1 cargo test -p federation -- --ignored the_recorded_log`.",
         tests.len(),
         tests.iter().take(10).collect::<Vec<_>>()
     );
