@@ -23,10 +23,7 @@ pub struct Config {
     /// The mean time between blocks. With 0, blocks are only mined on request.
     #[serde(default = "default_block_interval_ms")]
     pub block_interval_ms: u64,
-    // `exponential` gives gaps as in real mining, so turn it on to test what very short and very long ones do. The
-    // gain was not measured. It is off, and no reason for that is recorded. No journal entry covers it; see
-    // docs/ledger.md.
-    /// How the time between blocks varies.
+    /// How the time between blocks varies. Choose `exponential` to test what very short and very long gaps do.
     #[serde(default)]
     pub block_timing: BlockTiming,
     /// The miner's limit on a block's size.
@@ -35,6 +32,9 @@ pub struct Config {
     /// The memory that the mempool may use before it drops what pays least.
     #[serde(default = "default_mempool_bytes")]
     pub mempool_bytes: u64,
+    /// How long a transaction may wait in the mempool.
+    #[serde(default = "default_mempool_expiry_s")]
+    pub mempool_expiry_s: u64,
 }
 
 fn default_block_interval_ms() -> u64 {
@@ -49,6 +49,10 @@ fn default_mempool_bytes() -> u64 {
     Limits::default().mempool_bytes
 }
 
+fn default_mempool_expiry_s() -> u64 {
+    Limits::default().mempool_expiry.as_secs()
+}
+
 impl Config {
     /// The defaults: a block of up to 1,000,000 vbytes every second.
     pub fn new(listen: SocketAddr, password: impl Into<String>, data_dir: impl Into<PathBuf>) -> Self {
@@ -60,6 +64,7 @@ impl Config {
             block_timing: BlockTiming::default(),
             block_vbytes: default_block_vbytes(),
             mempool_bytes: default_mempool_bytes(),
+            mempool_expiry_s: default_mempool_expiry_s(),
         }
     }
 
@@ -79,6 +84,7 @@ impl Config {
             "`block_vbytes` must be from 1000 to 1000000"
         );
         ensure!(self.mempool_bytes >= 1_000_000, "`mempool_bytes` must be at least 1000000");
+        ensure!(self.mempool_expiry_s > 0, "`mempool_expiry_s` must be at least 1");
         Ok(())
     }
 
@@ -88,7 +94,11 @@ impl Config {
     }
 
     pub(crate) fn limits(&self) -> Limits {
-        Limits { block_vbytes: self.block_vbytes, mempool_bytes: self.mempool_bytes }
+        Limits {
+            block_vbytes: self.block_vbytes,
+            mempool_bytes: self.mempool_bytes,
+            mempool_expiry: Duration::from_secs(self.mempool_expiry_s),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::absolute::LockTime;
 use bitcoin::sighash::{Annex, Prevouts, SighashCache};
 use bitcoin::transaction::Version;
-use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, TapSighashType, Transaction, Witness};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Sequence, TapSighashType, Transaction, TxIn, TxOut, Witness};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -58,6 +58,28 @@ fn core_and_we_agree_on_thousands_of_mutated_spends() {
     }
     println!("{tally:#?}");
     assert!(tally["accepted"] > CASES / 5 && tally["accepted"] < CASES * 4 / 5 && tally.len() >= 15);
+}
+
+#[test]
+fn core_and_we_agree_on_spends_of_an_anchor() {
+    let mut pair = Pair::new();
+    let reward = pair.rewards(1)[0];
+    let anchor = TxOut { value: Amount::from_sat(240), script_pubkey: ScriptBuf::new_p2a() };
+    let parent = pair.wallet.spend(&[reward], vec![anchor; 2]);
+    pair.judge(&parent, "two anchors").unwrap();
+    let spend = |vout, script_sig: &[u8], witness: &[&[u8]]| Transaction {
+        input: vec![TxIn {
+            previous_output: OutPoint::new(parent.compute_txid(), vout),
+            script_sig: script_sig.to_vec().into(),
+            witness: Witness::from_slice(witness),
+            ..TxIn::default()
+        }],
+        output: vec![TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return([0; 8]) }],
+        ..parent.clone()
+    };
+    assert!(pair.judge(&spend(0, &[0x51], &[]), "an anchor with a script").is_err());
+    pair.judge(&spend(0, &[], &[]), "an anchor").unwrap();
+    pair.judge(&spend(1, &[], &[&[1]]), "an anchor with a witness, which only policy forbids").unwrap();
 }
 
 /// Now and then, an input that is spent, repeated, absent, or a reward close to maturity.

@@ -8,7 +8,7 @@ use bitcoin::{Amount, Txid};
 
 use super::coins;
 use super::mempool::Update;
-use super::policy::{MAX_REPLACED_CLUSTERS, is_unspendable};
+use super::policy::{MAX_REPLACED_CLUSTERS, check_witnesses, is_unspendable};
 use super::rejection::{require, require_fee};
 use super::view::View;
 use super::{Block, Entry, Ledger, Rate, Rejection, Tx, cluster, consensus, script, truc};
@@ -70,6 +70,7 @@ impl Ledger {
             let coins = view.spent_by(tx)?;
             require(consensus::is_old_enough(tx, &coins, &self.chain), "non-BIP68-final")?;
             let fee = consensus::fee(tx, &coins, &self.chain)?;
+            check_witnesses(tx, &coins)?;
             entries.push(Arc::new(Entry {
                 tx: tx.clone(),
                 fee,

@@ -183,6 +183,12 @@ impl Mempool {
         }
     }
 
+    /// Drops what came before `unix_us`, with its descendants however young.
+    pub(super) fn expire(&mut self, unix_us: u64) {
+        let old = self.entries().filter(|entry| entry.unix_us < unix_us).map(|entry| entry.tx.txid);
+        self.remove(self.with_descendants(old));
+    }
+
     /// Drops what a new block holds, and what it conflicts with.
     pub(super) fn confirm(&mut self, mined: &[Arc<Tx>]) {
         let (known, strangers): (Vec<_>, Vec<_>) = mined.iter().partition(|tx| self.get(tx.txid).is_some());

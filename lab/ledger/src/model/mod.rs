@@ -40,6 +40,7 @@ mod view;
 mod wallet;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{BlockHash, Script, ScriptBuf};
 
@@ -57,18 +58,24 @@ pub use submit::{Submission, Unverified};
 pub use tx::Tx;
 pub use wallet::Wallet;
 
-/// The sizes that an operator chooses.
+/// The limits that an operator chooses.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The miner's limit on a block.
     pub block_vbytes: u64,
     /// The limit on the mempool's memory.
     pub mempool_bytes: u64,
+    /// How long a transaction may wait. The first block after that drops it, by the times that the caller gives.
+    pub mempool_expiry: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { block_vbytes: 1_000_000, mempool_bytes: 300_000_000 }
+        Self {
+            block_vbytes: 1_000_000,
+            mempool_bytes: 300_000_000,
+            mempool_expiry: Duration::from_secs(336 * 3_600),
+        }
     }
 }
 
@@ -79,6 +86,7 @@ pub struct Ledger {
     mempool: Mempool,
     market: FeeMarket,
     block_vbytes: u64,
+    mempool_expiry: Duration,
     submissions: Vec<Submission>,
 }
 
@@ -90,6 +98,7 @@ impl Ledger {
             mempool: Mempool::new(limits.mempool_bytes),
             market: FeeMarket::default(),
             block_vbytes: limits.block_vbytes,
+            mempool_expiry: limits.mempool_expiry,
             submissions: Vec::new(),
         }
     }
@@ -114,9 +123,16 @@ impl Ledger {
         self.mempool.crowd(floor);
     }
 
-    /// A rate that gets ahead of other people's traffic.
+    /// A rate that gets ahead of other people's traffic, which may be a fraction of a satoshi for a vbyte.
     pub fn fee_estimate(&self) -> Rate {
-        Rate::QUIET.max(self.market.rate).max(self.mempool.min_rate())
+        let others = if self.market.rate == Rate(0) { Rate::QUIET } else { self.market.rate };
+        others.max(self.mempool.min_rate())
+    }
+
+    /// The vbytes that wait for a block. Other people's count as one block's worth while they bid.
+    pub fn waiting_vbytes(&self) -> u64 {
+        let others = if self.market.rate > Rate(0) { self.block_vbytes } else { 0 };
+        others + self.mempool.entries().map(|entry| entry.tx.vbytes).sum::<u64>()
     }
 
     /// Mines a block from the mempool, with a reward that no one can spend.
@@ -146,7 +162,11 @@ impl Ledger {
         let old_tip = self.chain.tip().hash();
         let disconnected = self.chain.apply(change);
         match change {
-            Change::Extend(block) => self.mempool.confirm(&block.transactions),
+            Change::Extend(block) => {
+                self.mempool.confirm(&block.transactions);
+                let expiry_us = u64::try_from(self.mempool_expiry.as_micros()).unwrap_or(u64::MAX);
+                self.mempool.expire(now_us.saturating_sub(expiry_us));
+            }
             _ if self.chain.tip().hash() == old_tip => {}
             _ => self.readmit(&disconnected, now_us),
         }

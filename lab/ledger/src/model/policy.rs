@@ -2,10 +2,10 @@
 //! ledger takes, Core would take too.
 
 use bitcoin::script::Instruction;
-use bitcoin::{Script, Transaction, Weight};
+use bitcoin::{Script, Transaction, TxIn, Weight};
 
-use super::Rejection;
 use super::rejection::require;
+use super::{Coin, Rejection};
 
 const MAX_WEIGHT: Weight = Weight::from_wu(400_000);
 const MIN_BASE_BYTES: usize = 65;
@@ -42,6 +42,17 @@ pub(super) fn check_standard(tx: &Transaction) -> Result<(), Rejection> {
     require(tx.output.iter().all(|output| output.value >= output.script_pubkey.minimal_non_dust()), "dust")?;
     require(tx.base_size() >= MIN_BASE_BYTES, "tx-size-small")?;
     require(tx.input.iter().all(|input| input.witness.taproot_annex().is_none()), "bad-witness-nonstandard")
+}
+
+/// An anchor's witness must be empty, or anyone who relays the transaction could lower its fee rate.
+pub(super) fn check_witnesses(tx: &Transaction, spent: &[Coin]) -> Result<(), Rejection> {
+    let is_stuffed = |(input, coin): (&TxIn, &Coin)| is_anchor(coin.script) && !input.witness.is_empty();
+    require(!tx.input.iter().zip(spent).any(is_stuffed), "bad-witness-nonstandard")
+}
+
+/// Whether this is pay-to-anchor (BIP 433).
+pub(super) fn is_anchor(script: &Script) -> bool {
+    script.as_bytes() == [0x51, 0x02, 0x4e, 0x73]
 }
 
 /// Core also takes bare public keys and bare multisig.

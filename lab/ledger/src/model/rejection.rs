@@ -60,7 +60,7 @@ impl Rejection {
 /// Why an input is not properly signed, in Core's words where it has them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ScriptError {
-    #[error("The stand-in ledger verifies only taproot key-path spends")]
+    #[error("The stand-in ledger verifies only taproot key-path spends and anchors")]
     Unsupported,
     #[error("Witness requires empty scriptSig")]
     ScriptSig,

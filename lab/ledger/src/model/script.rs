@@ -1,4 +1,5 @@
-//! Taproot key-path spends (BIP 341), the only kind that the federation makes. Every other kind is refused.
+//! Taproot key-path spends (BIP 341) and spends of pay-to-anchor (BIP 433), the only kinds that the federation and its
+//! sponsors make. Every other kind is refused.
 
 use bitcoin::sighash::{Annex, Prevouts, SighashCache};
 use bitcoin::{TapSighashType, Transaction, TxIn, TxOut};
@@ -6,6 +7,7 @@ use rayon::prelude::*;
 use secp256k1::{Message, SECP256K1, XOnlyPublicKey, schnorr};
 
 use super::Tx;
+use super::policy::is_anchor;
 use super::rejection::ScriptError;
 
 /// About a millisecond's work.
@@ -25,7 +27,9 @@ pub(super) fn verify(tx: &Tx, spent: impl FnOnce() -> Vec<TxOut>) -> Result<(), 
 fn verify_inputs(tx: &Transaction, spent: &[TxOut]) -> Result<(), ScriptError> {
     assert_eq!(tx.input.len(), spent.len());
     let mut cache = SighashCache::new(tx);
+    // Anyone may spend an anchor. With a `script_sig` it is refused below.
     let claims = (tx.input.iter().enumerate())
+        .filter(|(index, input)| !is_anchor(&spent[*index].script_pubkey) || !input.script_sig.is_empty())
         .map(|(index, input)| Claim::of(input, index, spent, &mut cache))
         .collect::<Result<Vec<_>, _>>()?;
     let all_hold = match rayon::current_thread_index() {
@@ -50,7 +54,7 @@ impl<'a> Claim<'a> {
         cache: &mut SighashCache<&Transaction>,
     ) -> Result<Self, ScriptError> {
         let script = &spent[index].script_pubkey;
-        if !script.is_p2tr() {
+        if !script.is_p2tr() && !is_anchor(script) {
             return Err(ScriptError::Unsupported);
         }
         if !input.script_sig.is_empty() {

@@ -30,8 +30,13 @@ pub(super) fn check(tx: &Tx, earlier: &[Arc<Tx>], mempool: &Mempool) -> Result<O
     let has_sibling_in_package = earlier.iter().any(|other| other.parents.contains(&parent.txid));
     require(tx.vbytes <= MAX_CHILD_VBYTES && !is_grandchild && !has_sibling_in_package, RULE)?;
 
-    // Only a reorganisation can leave a parent with more than one descendant.
-    let mut descendants = mempool.with_descendants(mempool.children(parent));
+    // Only a reorganisation can leave a parent with more than one descendant. Core does not count them if a child is
+    // about to be replaced.
+    let children = mempool.children(parent);
+    if mempool.conflicts(tx).any(|conflict| children.contains(&conflict)) {
+        return Ok(None);
+    }
+    let mut descendants = mempool.with_descendants(children);
     require(descendants.len() <= 1 && (descendants.is_empty() || earlier.is_empty()), RULE)?;
     Ok(descendants.pop_first())
 }

@@ -15,13 +15,14 @@ use std::time::Duration;
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hashes::Hash;
 use bitcoin::transaction::Version;
-use bitcoin::{Amount, BlockHash, OutPoint, Transaction, Txid, Witness};
+use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
 use chain::{Client, Error, code};
 use ledger::Wallet;
+use ledger::model::{FeeMarket, Guards, Rate};
 use serde_json::{Value, json};
 
 use crate::served::Served;
-use crate::world::Coin;
+use crate::world::{Coin, NOW_US, World, coin};
 
 struct Node {
     rpc: Client,
@@ -44,8 +45,30 @@ async fn the_node_answers_as_the_federation_expects() {
     node.a_child_pays_for_its_parent().await;
     node.a_version_3_child_evicts_its_sibling().await;
     node.a_reorganisation_returns_a_transaction_to_the_mempool().await;
+    node.anyone_spends_an_anchor_with_an_empty_witness().await;
+    node.a_conflicting_child_passes_the_limit_on_descendants().await;
+    node.a_fraction_of_a_satoshi_for_a_vbyte_is_relayed_and_reported().await;
     node.bad_calls_have_cores_codes().await;
     both_dialects_of_json_rpc_are_spoken(&url).await;
+}
+
+/// Not in the test above, since Core's shortest `-mempoolexpiry` is an hour. Its `mempool_expiry.py` shows the same.
+#[test]
+fn a_transaction_expires_after_336_hours_with_its_descendants_and_may_come_again() {
+    const HOUR_US: u64 = 3_600_000_000;
+    let mut world = World::new();
+    let funds = world.coin();
+    world.ledger.set_fee_market(FeeMarket { rate: Rate(50_000), share: 1.0 });
+    let parent = world.accept(world.spend(funds, 500));
+    let child = world.spend(coin(&parent, 0), 500);
+    for tx in [&parent, &child] {
+        world.ledger.send("test", tx, Guards::default(), NOW_US + 300 * HOUR_US).unwrap();
+    }
+    world.ledger.mine(NOW_US + 336 * HOUR_US);
+    assert!(world.waits(&parent) && world.waits(&child));
+    world.ledger.mine(NOW_US + 337 * HOUR_US);
+    assert_eq!((world.ledger.mempool().count(), world.ledger.chain().height_of(parent.txid)), (0, None));
+    world.accept(parent);
 }
 
 #[track_caller]
@@ -64,7 +87,7 @@ impl Node {
     async fn funded(rpc: Client) -> Self {
         let wallet = Wallet::new(rand::random());
         let mut coins = Vec::new();
-        for &hash in &rpc.generate_to_address(105, &wallet.address()).await.unwrap()[..5] {
+        for &hash in &rpc.generate_to_address(108, &wallet.address()).await.unwrap()[..8] {
             coins.push(first_output(&rpc.get_block(hash).await.unwrap().txdata[0]));
         }
         Self { rpc, wallet, coins }
@@ -236,6 +259,67 @@ impl Node {
         self.rpc.reconsider_block(holder).await.unwrap();
         assert_eq!(self.rpc.get_blockchain_info().await.unwrap().best_block_hash, tip);
         assert_eq!(self.rpc.get_raw_mempool().await, Ok(vec![]));
+    }
+
+    /// A version 3 transaction whose outputs are 100,000 sat, its change and an anchor.
+    fn anchored(&self, coin: Coin) -> Transaction {
+        let anchor = TxOut { value: Amount::from_sat(240), script_pubkey: ScriptBuf::new_p2a() };
+        let outputs = vec![self.wallet.output(100_000), self.wallet.output(coin.1 - 101_000), anchor];
+        self.wallet.spend_in(Version(3), &[coin], outputs)
+    }
+
+    /// Spends the first output of `parent` and its anchor.
+    fn child_of_anchored(&self, parent: &Transaction, fee: u64) -> Transaction {
+        let coins = [first_output(parent), (OutPoint::new(parent.compute_txid(), 2), 240)];
+        let mut child = self.wallet.spend_in(Version(3), &coins, vec![self.wallet.output(100_240 - fee)]);
+        self.wallet.sign(&mut child, &[parent.output[0].clone(), parent.output[2].clone()]);
+        child.input[1].witness.clear();
+        child
+    }
+
+    async fn anyone_spends_an_anchor_with_an_empty_witness(&mut self) {
+        let coin = self.coins.pop().unwrap();
+        let parent = self.anchored(coin);
+        let child = self.child_of_anchored(&parent, 1_000);
+        let mut stuffed = child.clone();
+        stuffed.input[1].witness.push([1]);
+        self.rpc.send_raw_transaction(&parent).await.unwrap();
+        assert_refused(
+            self.rpc.send_raw_transaction(&stuffed).await,
+            code::REJECTED,
+            "bad-witness-nonstandard",
+        );
+        self.rpc.send_raw_transaction(&child).await.unwrap();
+        assert_eq!(self.rpc.get_block(self.mine().await).await.unwrap().txdata[1..], [parent, child]);
+    }
+
+    async fn a_conflicting_child_passes_the_limit_on_descendants(&mut self) {
+        let coin = self.coins.pop().unwrap();
+        let parent = self.anchored(coin);
+        let change = self.spend((OutPoint::new(parent.compute_txid(), 1), coin.1 - 101_000), 500);
+        let recipients = self.spend(first_output(&parent), 500);
+        let mined = [parent.clone(), change, recipients];
+        self.rpc
+            .invalidate_block(self.rpc.generate_block(&self.wallet.address(), &mined).await.unwrap())
+            .await
+            .unwrap();
+
+        let anchor = TxIn { previous_output: OutPoint::new(parent.compute_txid(), 2), ..TxIn::default() };
+        let burnt = TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return([0; 8]) };
+        let third = Transaction { input: vec![anchor], output: vec![burnt], ..parent.clone() };
+        assert_refused(self.rpc.send_raw_transaction(&third).await, code::REJECTED, "TRUC-violation");
+        self.rpc.send_raw_transaction(&self.child_of_anchored(&parent, 5_000)).await.unwrap();
+        let entry = self.rpc.get_mempool_entry(parent.compute_txid()).await.unwrap().unwrap();
+        assert_eq!(entry.descendant_count, 3);
+        self.mine().await;
+    }
+
+    async fn a_fraction_of_a_satoshi_for_a_vbyte_is_relayed_and_reported(&mut self) {
+        let coin = self.coins.pop().unwrap();
+        let txid = self.rpc.send_raw_transaction(&self.spend(coin, 23)).await.unwrap();
+        let entry = self.rpc.get_mempool_entry(txid).await.unwrap().unwrap();
+        assert_eq!((entry.vsize, entry.fees.base.to_sat()), (111, 23));
+        self.mine().await;
     }
 
     async fn bad_calls_have_cores_codes(&self) {

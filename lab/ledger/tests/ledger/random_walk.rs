@@ -18,7 +18,7 @@ fn no_coin_is_ever_spent_twice_and_the_same_seed_gives_the_same_chain() {
 
 fn walk(seed: u64) -> BlockHash {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut world = World::with(Limits { block_vbytes: 1_500, mempool_bytes: 30_000 });
+    let mut world = World::with(Limits { block_vbytes: 1_500, mempool_bytes: 30_000, ..Limits::default() });
     let mut known = world.coins(20);
     let (mut blocks, mut barred) = (Vec::new(), Vec::new());
     for _ in 0..600 {

@@ -90,6 +90,19 @@ async fn the_miner_starts_and_stops_and_every_watcher_gets_its_full_blocks() {
 }
 
 #[tokio::test]
+async fn the_estimate_follows_a_market_of_fractions() {
+    let served = Served::start();
+    let sim = served.sim();
+    for (sat_per_vbyte, sat_per_kwu) in [(0.2, 50), (1.1, 275), (0.01, 25), (0.0, 250)] {
+        sim.fee_market(sat_per_vbyte, 0.5).await.unwrap();
+        let estimate = sim.client().estimate_smart_fee(6).await.unwrap();
+        assert_eq!(estimate, Some(FeeRate::from_sat_per_kwu(sat_per_kwu)));
+        let waiting = sim.client().get_mempool_info().await.unwrap().bytes;
+        assert_eq!(waiting, if sat_per_vbyte > 0.0 { 1_000_000 } else { 0 });
+    }
+}
+
+#[tokio::test]
 async fn a_wrong_password_is_not_let_in() {
     let served = Served::start();
     let stranger = Client::new(&format!("http://test:guess@{}", served.config.listen)).unwrap();

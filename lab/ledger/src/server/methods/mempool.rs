@@ -68,7 +68,7 @@ pub fn info(node: &Node) -> Value {
         let (usage, max) = mempool.usage_and_max_bytes();
         json!({
             "loaded": true, "size": mempool.count(), "usage": usage, "maxmempool": max,
-            "bytes": mempool.entries().map(|entry| entry.tx.vbytes).sum::<u64>(),
+            "bytes": ledger.waiting_vbytes(),
             "total_fee": btc(mempool.entries().map(|entry| entry.fee).fold(0, u64::saturating_add)),
             "mempoolminfee": btc(mempool.min_rate().0), "minrelaytxfee": btc(Rate::MIN_RELAY.0),
             "incrementalrelayfee": btc(Rate::MIN_RELAY.0), "unbroadcastcount": 0, "fullrbf": true,
