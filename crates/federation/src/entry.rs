@@ -85,7 +85,7 @@ pub enum Statement {
     Checkpoint(Checkpoint),
     /// A dealer's escrow, for the members that have not found its shares good.
     Escrow { ceremony: CeremonyId, escrow: Vec<u8> },
-    /// The signatures of the child with this number, from a member that lacks its parent's.
+    /// The signatures of the payout with this number, or of a stuck transaction.
     Signed { number: PlanNumber, signatures: Vec<Signature> },
     /// A member that has seen the log up to `position` votes to pause, or withdraws that vote.
     Pause { position: Position, pause: bool },

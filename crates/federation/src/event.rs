@@ -10,7 +10,7 @@ use crate::{
     CeremonyId, Checkpoint, Digest, Epoch, Height, Key, PlanNumber, Planned, Purpose, Request, Sequence,
     coin::{Coin, Deposit},
     reasons::{AbortReason, Deferral, Exclusion, HoldReason, Refusal},
-    transaction::Payment,
+    transaction::{Part, Payment},
 };
 
 /// One thing that happened. Members are given by name. Entries that are junk or repeats cause none.
@@ -99,10 +99,12 @@ pub enum Event {
     /// Too few members vote to pause now.
     Unpaused { votes: usize },
 
-    /// A withdrawal is accepted, for good, and its account has paid `fee` on top of the amount.
+    /// A withdrawal is accepted, for good, and its account has paid `fee` on top of the amount. It is paid by `parts`
+    /// payouts. If those are several, they are planned next.
     Accepted {
         request: Request,
         sequence: Sequence,
+        parts: u64,
         #[schema(value_type = u64)]
         fee: Amount,
     },
@@ -178,7 +180,11 @@ struct Outline {
     destination: Epoch,
     inputs: usize,
     payments: Vec<Payment>,
+    part: Option<Part>,
     change_outputs: usize,
+    /// What its hook holds, which the reserve pays beside the fee.
+    #[schema(value_type = u64)]
+    hook: Amount,
     #[schema(value_type = u64)]
     fee: Amount,
     vbytes: u64,
@@ -193,7 +199,9 @@ fn outline<S: Serializer>(planned: &Planned, to: S) -> Result<S::Ok, S::Error> {
         destination: planned.destination,
         inputs: planned.inputs.len(),
         payments: planned.payments.clone(),
+        part: planned.part,
         change_outputs: planned.change.len(),
+        hook: planned.cost() - planned.fee,
         fee: planned.fee,
         vbytes: planned.vbytes,
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, Network};
 use serde::{Deserialize, Serialize};
 
 use crate::{FeeRate, Height, Timestamp};
@@ -20,6 +20,8 @@ const PIECES_PER_PAYOUT: u64 = 5;
 const MAX_PACED_POOL_COINS: u64 = 12_000;
 /// What `genesis assemble` chooses. The margin pays for handovers, and for rises after a charge is final.
 const FEE_COVER_PERCENT: u64 = 125;
+/// A week on Bitcoin, which is long enough to include a weekend's low fees.
+const SWEEP_PATIENCE_BLOCKS: u64 = 1_008;
 /// With more, the reserve would live off its users.
 pub(crate) const MAX_FEE_COVER_PERCENT: u64 = 150;
 
@@ -47,8 +49,8 @@ pub struct Params {
     pub grace_blocks: u64,
     /// Settled blocks that custodians can rewind after a deep reorganisation.
     pub reorg_memory_blocks: u64,
-    /// Blocks that must settle after a deposit's before its coin is spent, moved or released. A rewind of up to this
-    /// many loses no other coin, and strands no withdrawal.
+    /// Blocks that must settle after a deposit's before its coin is spent, moved or released. Off regtest it is at least
+    /// `reorg_memory_blocks`, so that no rewind undoes a deposit that we have spent.
     pub seasoning_blocks: u64,
     /// The ledger's usual time between blocks: a first guess, until settlements have been timed.
     pub block_interval_ms: u64,
@@ -60,18 +62,23 @@ pub struct Params {
     pub withdrawal_fee: Amount,
     /// Withdrawals and deposits also pay this share of the ledger fees that they cause. With 0 the reserve pays them all.
     pub fee_cover_percent: u64,
-    /// Withdrawals are prepaid, or with flat fees refused, rather than take the reserve below this.
+    /// Only a payout whose fee has risen since its acceptance takes the reserve below this.
     pub reserve_floor: Amount,
     /// The most that withdrawals may take at once, and in each `outflow_window_s`. With 0 there is no limit.
     pub outflow_limit: Amount,
     /// The time in which the outflow limit is renewed.
     pub outflow_window_s: u64,
     /// The lowest fee rate that we pay.
+    #[serde(with = "crate::fee_rate::whole")]
     pub min_fee_rate: FeeRate,
     /// The highest fee rate that we pay.
+    #[serde(with = "crate::fee_rate::whole")]
     pub max_fee_rate: FeeRate,
     /// A payout is mined within this many blocks of its planning, or of the last rise in fees. Fewer cost more.
     pub fee_patience_blocks: u64,
+    /// The longest that a sweep or a merge waits for cheap fees. With 0 it goes at once, as an emergency demands.
+    #[serde(default = "usual_sweep_patience")]
+    pub sweep_patience_blocks: u64,
     /// How long a batch gathers requests, from its first on. It gathers for longer when few coins are free.
     pub batch_interval_ms: u64,
     /// The time allowed for each phase of a ceremony.
@@ -80,7 +87,7 @@ pub struct Params {
     pub max_key_age_days: u64,
     /// How long a request can be decided, from the time in its id.
     pub request_lifetime_s: u64,
-    /// How long a request that offers too little may wait for a merge to make it cheaper, before it is refused.
+    /// How long a request that needs too many coins may wait for merges, before it is refused.
     pub liquidity_patience_ms: u64,
     /// A member counts as present for this long after each report.
     pub presence_ms: u64,
@@ -98,6 +105,11 @@ pub struct Params {
     pub log_bytes_per_s: u64,
 }
 
+fn usual_sweep_patience() -> u64 {
+    SWEEP_PATIENCE_BLOCKS
+}
+
+/// A plain devnet's parameters. [`Params::recommended`] gives those for real coins.
 impl Default for Params {
     fn default() -> Self {
         Self {
@@ -117,9 +129,7 @@ impl Default for Params {
             // only regtest may have less than 100. In a simulated year the reserve lost 178 BTC with 0 and gained 20
             // BTC with 100, while the mean price rose from 1,000 to 10,847 sat (journal/31-prices.md).
             fee_cover_percent: 0,
-            // A floor keeps part of the reserve from new withdrawals and deposits. The gain was not measured. It is
-            // off, and no reason for that is recorded. Set it to hold a sum back, if users may prepay, or with flat
-            // fees be refused, that much sooner. No journal entry weighs it; see docs/operating.md, "Parameters".
+            // A floor keeps part of the reserve from sweeps, for payouts whose fees rise. It has no use with play money.
             reserve_floor: Amount::ZERO,
             // A limit buys operators time to pause in an emergency. The gain was not measured. It is off because the
             // sum is the founders' choice, which `genesis assemble` demands off regtest. Its price is that one owner
@@ -127,9 +137,10 @@ impl Default for Params {
             // and to at least twice your busiest day (journal/41-the-brake.md, docs/operating.md).
             outflow_limit: Amount::ZERO,
             outflow_window_s: DAY_MS / 1_000,
-            min_fee_rate: FeeRate(1),
-            max_fee_rate: FeeRate(500),
+            min_fee_rate: FeeRate::per_vb(1),
+            max_fee_rate: FeeRate::per_vb(500),
             fee_patience_blocks: 12,
+            sweep_patience_blocks: 4,
             batch_interval_ms: 85,
             phase_deadline_ms: 10_000,
             max_key_age_days: 400,
@@ -171,7 +182,8 @@ pub enum BadSetting {
 impl Params {
     /// What `genesis assemble` chooses: these settings, and for the rest what suits the ledger that they describe.
     pub fn recommended(settings: &[(String, String)]) -> Result<Self, BadSetting> {
-        let chosen = Self { fee_cover_percent: FEE_COVER_PERCENT, ..Self::default() }.with(settings)?;
+        let (fee_cover_percent, sweep_patience_blocks) = (FEE_COVER_PERCENT, SWEEP_PATIENCE_BLOCKS);
+        let chosen = Self { fee_cover_percent, sweep_patience_blocks, ..Self::default() }.with(settings)?;
         let min_deposit = chosen.min_deposit.max(chosen.least_min_deposit());
         // Every rewind that custodians can vote for then loses its deposits and no more.
         Self { seasoning_blocks: chosen.reorg_memory_blocks, min_deposit, ..chosen.paced() }.with(settings)
@@ -236,10 +248,11 @@ impl Params {
             ("reserve_floor", self.reserve_floor.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
             ("outflow_limit", self.outflow_limit.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
             ("outflow_window_s", self.outflow_window_s, 1, 30 * DAY_MS / 1_000),
-            ("min_fee_rate", self.min_fee_rate.0, 1, 100_000),
-            ("max_fee_rate", self.max_fee_rate.0, self.min_fee_rate.0, 100_000),
+            ("min_fee_rate", self.min_fee_rate.whole(), 1, 100_000),
+            ("max_fee_rate", self.max_fee_rate.whole(), self.min_fee_rate.whole(), 100_000),
             ("min_deposit", self.min_deposit.to_sat(), self.least_min_deposit().to_sat(), coin),
             ("fee_patience_blocks", self.fee_patience_blocks, 3, 1_000),
+            ("sweep_patience_blocks", self.sweep_patience_blocks, 0, 100_000),
             ("batch_interval_ms", self.batch_interval_ms, 0, MAX_BATCH_INTERVAL_MS),
             ("phase_deadline_ms", self.phase_deadline_ms, 100, DAY_MS),
             ("max_key_age_days", self.max_key_age_days, 0, 3_650),
@@ -253,10 +266,17 @@ impl Params {
             ("pool_coins", self.pool_coins, 20, 100_000),
             ("max_coins", self.max_coins, 20, 100_000_000),
         ];
-        match ranges.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
-            Some((name, value, min, max)) => Err(OutOfRange { name, value, min, max }),
-            None => Ok(()),
-        }
+        check_ranges(ranges)
+    }
+
+    /// Checks every range. Only on regtest may the reserve pay users' fees, or a rewind reach a deposit that we have spent.
+    pub fn check_for(&self, network: Network) -> Result<(), OutOfRange> {
+        self.check()?;
+        let for_real_coins = [
+            ("fee_cover_percent", self.fee_cover_percent, 100, MAX_FEE_COVER_PERCENT),
+            ("seasoning_blocks", self.seasoning_blocks, self.reorg_memory_blocks, 10_000),
+        ];
+        check_ranges(for_real_coins.into_iter().filter(|_| network != Network::Regtest))
     }
 
     /// Whether a request made at `time` can no longer be decided.
@@ -271,5 +291,17 @@ impl Params {
     /// Brings a fee rate inside the bounds.
     pub fn clamp(&self, rate: FeeRate) -> FeeRate {
         rate.clamp(self.min_fee_rate, self.max_fee_rate)
+    }
+
+    /// What a payout bids at this market rate, and a sponsor for whatever is stuck: enough for miners to take it first.
+    pub fn bid(&self, market: FeeRate) -> FeeRate {
+        self.clamp(market + market / 4 + FeeRate::per_vb(2))
+    }
+}
+
+fn check_ranges(ranges: impl IntoIterator<Item = (&'static str, u64, u64, u64)>) -> Result<(), OutOfRange> {
+    match ranges.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
+        Some((name, value, min, max)) => Err(OutOfRange { name, value, min, max }),
+        None => Ok(()),
     }
 }

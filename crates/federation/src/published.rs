@@ -1,22 +1,24 @@
-//! A child's signatures, published on the log.
+//! A transaction's signatures, published on the log, and the turns in which payouts get theirs.
 //!
-//! A ledger whose floor is too high for a parent takes it only together with its child. In a handover the old committee
-//! signs the one and the new committee the other. If those two cannot reach each other, the log is what they share.
+//! With them any node can submit the transaction, and a sponsor can send it together with a child.
+//! P4: a member signs a payout only once its ledger node has taken the one before, so no liar
+//! ever holds a later payout that could overtake it. The parts of one withdrawal share a turn.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::secp256k1::schnorr::Signature;
 use serde::{Deserialize, Serialize};
+use threshold::{Claim, Hints};
 
-use crate::{Key, PlanNumber, Planned, State};
+use crate::{Key, PlanNumber, Planned, State, vault::Flight};
 
-/// What the log has of one child's signatures.
+/// What the log has of one transaction's signatures.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Published {
     /// One for each input, verified.
-    pub signatures: Option<Vec<Signature>>,
+    pub signatures: Option<Arc<Vec<Signature>>>,
     /// Those who have posted false ones. Each gets one try, which bounds the work that liars can cause.
-    liars: BTreeSet<Key>,
+    pub(crate) liars: BTreeSet<Key>,
 }
 
 impl State {
@@ -24,26 +26,41 @@ impl State {
         if !self.is_serving(author) || !self.takes_signatures(author, number) {
             return;
         }
-        let (planned, published) = self.vault.published_mut(number);
-        if are_valid(planned, signatures) {
-            published.signatures = Some(signatures.to_vec());
-        } else {
-            published.liars.insert(*author);
-        }
+        self.vault.update(number, |Flight { planned, published, .. }| {
+            if are_valid(planned, signatures) {
+                published.signatures = Some(Arc::new(signatures.to_vec()));
+            } else {
+                published.liars.insert(*author);
+            }
+        });
     }
 
-    /// Whether this is a child in flight, whose signatures the log lacks and would look at from this author.
+    /// Whether the log lacks this flight's signatures and needs them: it is a payout, or is stuck.
+    pub fn wants_signatures(&self, flight: &Flight) -> bool {
+        flight.signatures().is_none() && (flight.planned.is_payout() || self.is_stuck(flight))
+    }
+
+    /// The flights whose signatures something waits for: unpassed payouts, oldest first, and then whatever else is stuck.
+    pub fn unpublished(&self) -> impl Iterator<Item = &Flight> {
+        let others =
+            self.stuck().map(|(flight, _)| flight).filter(|it| it.orphaned || !it.holds_back_payouts());
+        self.vault.unsigned_payouts().chain(others.filter(|flight| flight.signatures().is_none()))
+    }
+
+    /// Whether the log wants the signatures of the flight with this number, and would look at this author's.
     pub fn takes_signatures(&self, author: &Key, number: PlanNumber) -> bool {
-        self.vault.flight(number).is_some_and(|flight| {
-            let Published { signatures, liars } = &flight.published;
-            flight.planned.parent().is_some() && signatures.is_none() && !liars.contains(author)
-        })
+        let flight = self.vault.flight(number);
+        flight.is_some_and(|it| self.wants_signatures(it) && !it.published.liars.contains(author))
     }
 }
 
 fn are_valid(planned: &Planned, signatures: &[Signature]) -> bool {
-    let key = bitcoin::XOnlyPublicKey::from_slice(&planned.signer_key.0).expect("an epoch's key is a point");
-    let is_signed = |(message, signature): (_, _)| threshold::verify(&key, &message, signature);
-    signatures.len() == planned.inputs.len()
-        && planned.sighashes(0..signatures.len()).into_iter().zip(signatures).all(is_signed)
+    if signatures.len() != planned.inputs.len() {
+        return false;
+    }
+    let claim =
+        |(message, &signature)| Claim { key: planned.signer_key.0, message, signature, hints: Hints::NONE };
+    let claims: Vec<Claim> =
+        planned.sighashes(0..signatures.len()).into_iter().zip(signatures).map(claim).collect();
+    !threshold::verify_each(&claims).contains(&false)
 }

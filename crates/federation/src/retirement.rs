@@ -37,9 +37,7 @@ pub enum Need {
 impl State {
     /// The flights that an epoch cannot retire without, oldest first.
     pub fn flights_awaited_by(&self, epoch: Epoch) -> impl Iterator<Item = &Flight> {
-        self.vault
-            .awaited_flights()
-            .filter(move |flight| flight.needs(epoch) && !self.awaits_a_retired_key(flight))
+        self.vault.flights().filter(move |flight| flight.needs(epoch) && !self.awaits_a_retired_key(flight))
     }
 
     /// The credited deposits to an epoch that a rewind has taken away, and that nobody has abandoned.
@@ -80,7 +78,7 @@ impl State {
         let held = held.filter(|coin| !vault.is_abandoned(&coin.outpoint.txid)).filter_map(|coin| {
             Some((self.epoch_of(self.held.get(&coin.outpoint)?.key)?.epoch, Need::Held(coin.outpoint)))
         });
-        let flights = vault.unabandoned_flights().flat_map(|Flight { planned, .. }| {
+        let flights = vault.flights().flat_map(|Flight { planned, .. }| {
             [planned.signer, planned.destination].map(|epoch| (epoch, Need::Flight(planned.txid)))
         });
         let pools = vault.pools().filter(|(_, pool)| pool.value() >= least).map(|(epoch, _)| epoch);
@@ -109,7 +107,7 @@ impl State {
         // Nearly always there is none, which saves a pass over the young coins.
         let has_young = self.young_tallies().keys().any(|epoch| self.is_retired(*epoch));
         let young = has_young.then(|| self.young_coins()).into_iter().flatten();
-        let flights = self.vault.unstranded_flights().filter(|flight| self.is_retired(flight.planned.signer));
+        let flights = self.vault.flights().filter(|flight| self.is_retired(flight.planned.signer));
         let inputs = flights.flat_map(|flight| flight.planned.inputs.iter().copied());
         pools
             .flat_map(|(_, pool)| pool.largest_first())

@@ -250,7 +250,7 @@ impl State {
     pub(crate) fn write_sheet(&mut self, block: &[u8; 32], events: &[Event]) {
         for event in events {
             let (request, fate) = match event {
-                Event::Accepted { request, sequence, fee }
+                Event::Accepted { request, sequence, fee, .. }
                 | Event::Transferred { request, sequence, fee, .. } => {
                     (request, Fate::Accepted(*sequence, *fee))
                 }

@@ -1,4 +1,7 @@
 //! A planned transaction: fixed byte for byte by the state machine, and never replaced.
+//!
+//! Its last output is the **hook**, a pay-to-anchor output (BIP 433) that anyone can spend. A sponsor raises its fee with
+//! a child that spends the hook, and no coin of ours, so P1 stands.
 
 use std::ops::Range;
 
@@ -17,10 +20,21 @@ use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, coin::Coin};
 
 /// The least that a taproot output may hold.
 pub const DUST: Amount = Amount::from_sat(330);
-/// The limit on a transaction of version 3 (BIP 431), which payouts have so that no recipient can pin them.
-pub const MAX_PAYOUT_VBYTES: u64 = 10_000;
-/// The limit on its one unconfirmed child, be that ours or a recipient's.
+/// What the hook holds: the least that is no dust.
+pub const HOOK: Amount = Amount::from_sat(240);
+/// Our transactions have version 3 (BIP 431), so that nobody can pin them.
+pub const VERSION: u8 = 3;
+/// The limit on a transaction of that version.
+pub const MAX_VBYTES: u64 = 10_000;
+/// The limit on its one unconfirmed child, be that a sponsor's or a stranger's.
 pub const MAX_CHILD_VBYTES: u64 = 1_000;
+/// This many inputs leave room for a few outputs.
+pub const MAX_INPUTS: usize = 165;
+
+/// The hook's script, which an empty witness spends.
+pub fn hook_script() -> ScriptBuf {
+    ScriptBuf::from_bytes(vec![0x51, 0x02, 0x4e, 0x73])
+}
 
 /// What a transaction is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -33,7 +47,8 @@ pub enum Purpose {
     Sweep,
     /// Cuts a giant coin up for the pool.
     Split,
-    /// Pays the fee that a stuck `parent` lacks. Its first input is change of the parent. It is `urgent` if that is a payout.
+    /// Only version 2 of the rules planned these. Pays the fee that a stuck `parent` lacks.
+    /// Its first input is change of the parent. It is `urgent` if that is a payout.
     Child {
         #[schema(value_type = String)]
         parent: Txid,
@@ -56,9 +71,7 @@ impl Purpose {
     pub fn is_reshaping(&self) -> bool {
         matches!(self, Self::Sweep | Self::Split | Self::Merge)
     }
-}
 
-impl Purpose {
     pub(crate) fn parent(&self) -> Option<Txid> {
         match self {
             Self::Child { parent, .. } => Some(*parent),
@@ -81,6 +94,15 @@ pub struct Payment {
     pub script: ScriptBuf,
 }
 
+/// A payout's place among those that pay one withdrawal. They have consecutive numbers, and one payment each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Part {
+    /// Counts from 0.
+    pub index: u64,
+    /// How many parts there are, which is at least 2.
+    pub count: u64,
+}
+
 /// A transaction that the federation has decided to sign.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Planned {
@@ -88,7 +110,7 @@ pub struct Planned {
     pub number: PlanNumber,
     /// Its id, which no witness changes.
     pub txid: Txid,
-    /// 3 for a payout that is small enough, and otherwise 2. A child has its parent's.
+    /// [`VERSION`], or perhaps 2 if version 2 of the rules planned it.
     pub version: u8,
     /// What it is for.
     pub purpose: Purpose,
@@ -100,12 +122,16 @@ pub struct Planned {
     pub inputs: Vec<Coin>,
     /// Its first outputs, in sequence order.
     pub payments: Vec<Payment>,
-    /// The epoch that was active when it was planned, unless it backs an old key's last bid.
+    /// Its place, if it pays only part of a withdrawal.
+    pub part: Option<Part>,
+    /// The epoch that was active when it was planned.
     pub destination: Epoch,
     /// That epoch's key.
     pub destination_key: Key,
-    /// Its other outputs, all to that key. There is at least one.
+    /// Its next outputs, all to that key. There is at least one.
     pub change: Vec<Amount>,
+    /// Whether the hook follows those. It does unless version 2 of the rules planned it.
+    pub has_hook: bool,
     /// What it pays the miner.
     pub fee: Amount,
     /// Its size once signed.
@@ -124,11 +150,12 @@ impl Planned {
             self.payments.iter().map(|p| TxOut { value: p.amount, script_pubkey: p.script.clone() });
         let script = self.destination_key.script();
         let change = self.change.iter().map(|&value| TxOut { value, script_pubkey: script.clone() });
+        let hook = self.has_hook.then(|| TxOut { value: HOOK, script_pubkey: hook_script() });
         Transaction {
             version: Version(self.version.into()),
             lock_time: LockTime::ZERO,
             input: self.inputs.iter().map(input).collect(),
-            output: payments.chain(change).collect(),
+            output: payments.chain(change).chain(hook).collect(),
         }
     }
 
@@ -182,6 +209,21 @@ impl Planned {
         self.purpose.parent()
     }
 
+    /// Where its hook is.
+    pub fn hook(&self) -> Option<OutPoint> {
+        self.has_hook.then(|| OutPoint::new(self.txid, (self.payments.len() + self.change.len()) as u32))
+    }
+
+    /// What it costs the reserve: its fee and its hook.
+    pub fn cost(&self) -> Amount {
+        self.fee + HOOK * u64::from(self.has_hook)
+    }
+
+    /// The turn in which it is signed: the number of its withdrawal's first part, or else its own.
+    pub fn turn(&self) -> PlanNumber {
+        PlanNumber(self.number.0 - self.part.map_or(0, |part| part.index))
+    }
+
     /// What its recipients get in all.
     pub fn paid(&self) -> Amount {
         self.payments.iter().map(|payment| payment.amount).sum()
@@ -199,7 +241,7 @@ impl Planned {
     }
 }
 
-/// The exact size of a transaction that is still being put together.
+/// The exact size of a transaction that is still being put together. It always counts the hook.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Size {
     inputs: u64,
@@ -212,6 +254,14 @@ impl Size {
     pub(crate) const INPUT_VBYTES: u64 = 58;
     /// What one more change output adds.
     pub(crate) const CHANGE_VBYTES: u64 = 43;
+
+    /// What the hook adds.
+    const HOOK_VBYTES: u64 = 13;
+
+    /// What one more payment adds.
+    pub(crate) fn of_payment(script: &Script) -> u64 {
+        9 + script.len() as u64
+    }
 
     pub(crate) fn of(inputs: usize, change: u64) -> Self {
         Self::default().with_inputs(inputs).with_change(change)
@@ -230,17 +280,12 @@ impl Size {
     }
 
     pub(crate) fn with_payment(self, script: &Script) -> Self {
-        Self { outputs: self.outputs + 1, output_bytes: self.output_bytes + 9 + script.len() as u64, ..self }
-    }
-
-    /// Its inputs, unless it has payments.
-    pub(crate) fn renewed_coins(self) -> u64 {
-        if self.outputs == 0 { self.inputs } else { 0 }
+        Self { outputs: self.outputs + 1, output_bytes: self.output_bytes + Self::of_payment(script), ..self }
     }
 
     pub(crate) fn vbytes(self) -> u64 {
-        let counts = (VarInt(self.inputs).size() + VarInt(self.outputs).size()) as u64;
-        let base = 8 + counts + 41 * self.inputs + self.output_bytes;
+        let counts = (VarInt(self.inputs).size() + VarInt(self.outputs + 1).size()) as u64;
+        let base = 8 + counts + 41 * self.inputs + self.output_bytes + Self::HOOK_VBYTES;
         let witness = 2 + 66 * self.inputs;
         base + witness.div_ceil(4)
     }

@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, fmt, ops::Add, str::FromStr};
 
 use bitcoin::{
-    Amount, ScriptBuf, WitnessProgram, WitnessVersion,
+    ScriptBuf, WitnessProgram, WitnessVersion,
     secp256k1::{XOnlyPublicKey, schnorr::Signature},
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -59,15 +59,6 @@ number! {
     Timestamp;
     /// The log's running time in milliseconds, which stands still while the log does. Deadlines use it.
     Uptime;
-    /// Satoshis per virtual byte.
-    FeeRate;
-}
-
-impl FeeRate {
-    /// The fee for a transaction of this size.
-    pub fn of(self, vbytes: u64) -> Amount {
-        Amount::from_sat(self.0 * vbytes)
-    }
 }
 
 macro_rules! bytes32 {

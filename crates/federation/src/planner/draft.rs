@@ -8,13 +8,10 @@ use crate::{
     Epoch, Event, Planned, Purpose, State,
     books::signed,
     coin::{Coin, value_of},
-    transaction::{DUST, MAX_PAYOUT_VBYTES, Payment, Size},
+    transaction::{DUST, HOOK, MAX_INPUTS, MAX_VBYTES, Part, Payment, Size, VERSION},
 };
 
-/// Standard transactions end at 100,000 vB and clusters at 101,000. This leaves room for children.
-pub(super) const MAX_VBYTES: u64 = 95_000;
-
-/// A transaction whose coins have been taken, and whose outputs are chosen.
+/// A transaction whose coins have been taken, and whose outputs are chosen, apart from the hook.
 pub(super) struct Draft {
     pub(super) purpose: Purpose,
     pub(super) signer: Epoch,
@@ -26,7 +23,7 @@ pub(super) struct Draft {
 impl Draft {
     pub(super) fn fee(&self) -> Amount {
         let outputs = self.payments.iter().map(|payment| payment.amount).chain(self.change.iter().copied());
-        value_of(&self.inputs) - outputs.sum()
+        value_of(&self.inputs) - outputs.sum() - HOOK
     }
 
     pub(super) fn vbytes(&self) -> u64 {
@@ -38,30 +35,30 @@ impl Draft {
 impl State {
     /// Fixes a transaction for good, with its change under the active key.
     pub(super) fn launch(&mut self, draft: Draft) {
-        self.launch_to(self.active_epoch(), draft);
+        self.launch_as(None, draft);
     }
 
     /// It is never replaced, so it must be valid and standard now.
-    pub(super) fn launch_to(&mut self, destination: Epoch, draft: Draft) {
-        let (fee, vbytes) = (draft.fee(), draft.vbytes());
+    pub(super) fn launch_as(&mut self, part: Option<Part>, draft: Draft) {
+        let (fee, vbytes, destination) = (draft.fee(), draft.vbytes(), self.active_epoch());
         let Draft { purpose, signer, inputs, payments, change } = draft;
         assert!(vbytes <= MAX_VBYTES && fee >= self.params.min_fee_rate.of(vbytes), "{vbytes} vB for {fee}");
         assert!(!change.is_empty() && change.iter().all(|amount| *amount >= DUST), "change of {change:?}");
-        self.forget_crumbs(&inputs);
-        let parent = purpose.parent().and_then(|txid| self.vault.flight_of(&txid));
-        let own_version = if purpose == Purpose::Payout && vbytes <= MAX_PAYOUT_VBYTES { 3 } else { 2 };
+        assert!(inputs.len() <= MAX_INPUTS, "{} inputs", inputs.len());
         let mut planned = Planned {
             number: self.vault.next_number(),
             txid: Txid::all_zeros(),
-            version: parent.map_or(own_version, |parent| parent.planned.version),
+            version: VERSION,
             purpose,
             signer,
             signer_key: self.activated(signer).group_key,
             inputs,
             payments,
+            part,
             destination,
             destination_key: self.activated(destination).group_key,
             change,
+            has_hook: true,
             fee,
             vbytes,
             planned_at: self.uptime,
@@ -69,9 +66,8 @@ impl State {
         };
         planned.txid = planned.unsigned().compute_txid();
         let transaction = Arc::new(planned);
-        self.reserve -= signed(fee);
+        self.reserve -= signed(transaction.cost());
         self.vault.launch(Arc::clone(&transaction));
-        self.assess_risks();
         self.emit(Event::Planned { transaction });
     }
 }

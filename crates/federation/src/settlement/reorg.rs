@@ -3,10 +3,10 @@
 //! Their vote rewinds settlement to the fork, but takes nothing back: credits stand and nothing is refunded. The
 //! transactions of the lost blocks become **orphans**. Their coins are set aside until they settle again, they
 //! are not classified a second time, and our own are broadcast anew. A deposit that will never return can be
-//! **abandoned** by another vote, so that nothing waits for the transactions that it strands.
+//! **abandoned** by another vote, so that no retirement waits for it.
 //! The halt ends only when the members agree on a block that builds on the fork, which shows that it is one.
 //! Nothing is written off either: the books report what is **missing** beside what they count.
-//! Only a rewind of more than `seasoning_blocks` can strand anything: see `seasoning`.
+//! No rewind reaches a deposit that we have spent, unless a test network has too little `seasoning`.
 
 use std::sync::Arc;
 
@@ -31,6 +31,8 @@ impl State {
 
     /// The caller has checked `can_rewind_to`.
     pub(crate) fn resume(&mut self, height: Height) {
+        // Its coins may be about to be set aside.
+        self.close_batch();
         let settlement = &mut self.settlement;
         let kept = settlement.recent.iter().take_while(|block| block.height <= height).count();
         let lost = settlement.recent.split_off(kept);
@@ -50,26 +52,13 @@ impl State {
         self.pool_lost_young_coins();
         self.vault.orphan(lost.iter().flat_map(|block| &block.transactions));
         self.count_losses();
-        self.assess_risks();
         self.emit(Event::Resumed { height });
     }
 
     /// Changes no coin and no debt, only what is waited for. So there is nothing to undo if the deposit returns.
     pub(crate) fn abandon(&mut self, deposit: Txid) {
-        let payouts = self.vault.stranded_by(&deposit).filter(|flight| flight.holds_back_payouts());
-        for txid in payouts.map(|flight| flight.planned.txid).collect::<Vec<_>>() {
-            self.pass(txid);
-        }
         self.vault.abandon(deposit);
-        self.assess_risks();
         self.planner.request_review();
-    }
-
-    /// An abandoned deposit has returned. Meanwhile operators were told to leave, and took their signatures with them.
-    pub(super) fn forsake_what_retired_keys_signed(&mut self, deposit: &Txid) {
-        let stranded = self.vault.stranded_by(deposit).map(|flight| &flight.planned);
-        let retired: Vec<Txid> = stranded.filter(|it| self.is_retired(it.signer)).map(|it| it.txid).collect();
-        retired.into_iter().for_each(|txid| self.vault.forsake(txid));
     }
 
     pub(super) fn count_losses(&mut self) {
@@ -104,11 +93,8 @@ impl State {
             set_aside.chain(held).chain(arriving).filter(is_lost).map(|coin| coin.amount).sum();
         // The books count a payment as a coin while it is in flight, and as no longer owed once it has settled.
         let unpaid: Amount = stranded().map(|flight| flight.planned.paid()).sum();
-        // The open batch will be one transaction, so one lost coin strands it all.
-        let batch = || self.planner.reserved_coins().map(|(_, coin)| coin);
-        let batched = if batch().any(is_lost) { batch().map(|coin| coin.amount).sum() } else { Amount::ZERO };
         let unowed =
             self.held_deposits().map(|held| &held.deposit).filter(|it| lost.contains(&it.outpoint.txid));
-        (coins + unpaid + batched).checked_sub(unowed.map(|it| it.amount - it.fee).sum()).unwrap_or_default()
+        (coins + unpaid).checked_sub(unowed.map(|it| it.amount - it.fee).sum()).unwrap_or_default()
     }
 }

@@ -21,8 +21,9 @@ pub const MAX_STUCK: usize = 1_000;
 pub struct Observation {
     /// The height of its best block.
     pub tip: Height,
-    /// Its fee estimate, rounded up.
-    pub fee_rate: FeeRate,
+    /// Its fee estimate, if it has one.
+    #[serde(with = "crate::fee_rate::or_zero")]
+    pub fee_rate: Option<FeeRate>,
 }
 
 impl Observation {
@@ -153,13 +154,11 @@ impl State {
             return;
         }
         let tip = median(reports.iter().map(|report| report.observation.tip));
-        let fee_rate = median(reports.iter().map(|report| report.observation.fee_rate));
+        let estimates = reports.iter().filter_map(|report| report.observation.fee_rate).collect();
         let relayed = median(reports.iter().map(|report| report.relayed));
-        self.settlement.stuck = tally_stuck(&reports, |number| {
-            self.vault.flight(number).is_some_and(|flight| self.is_unawaited(flight) && !flight.orphaned)
-        });
-        if let (Some(tip), Some(fee_rate), Some(relayed)) = (tip, fee_rate, relayed) {
-            self.settlement.observe(tip, fee_rate);
+        self.settlement.stuck = tally_stuck(&reports);
+        if let (Some(tip), Some(relayed)) = (tip, relayed) {
+            self.settlement.observe(tip, estimates, committee);
             self.mark_relayed(relayed);
         }
     }
@@ -193,12 +192,8 @@ fn is_well_formed(list: &[Stuck]) -> bool {
     list.len() <= MAX_STUCK && list.is_sorted_by(|a, b| a.number < b.number)
 }
 
-/// The flights that more than half of these reports list, each with whether more than half miss it. One that
-/// `may_never_be_signed` is missing until more than half say otherwise, or a liar could buy it a child that never settles.
-fn tally_stuck(
-    reports: &[&Report],
-    may_never_be_signed: impl Fn(PlanNumber) -> bool,
-) -> BTreeMap<PlanNumber, bool> {
+/// The flights that more than half of these reports list, each with whether more than half miss it.
+fn tally_stuck(reports: &[&Report]) -> BTreeMap<PlanNumber, bool> {
     let is_most = |count: usize| count > reports.len() / 2;
     let mut votes: BTreeMap<PlanNumber, (usize, usize)> = BTreeMap::new();
     // Liars alone must not make us count their lists after every report.
@@ -210,9 +205,5 @@ fn tally_stuck(
         }
     }
     let carried = votes.into_iter().filter(|(_, (listed, _))| is_most(*listed));
-    let is_missing = |number, (listed, missing): (usize, usize)| match may_never_be_signed(number) {
-        true => !is_most(listed - missing),
-        false => is_most(missing),
-    };
-    carried.map(|(number, counts)| (number, is_missing(number, counts))).collect()
+    carried.map(|(number, (_, missing))| (number, is_most(missing))).collect()
 }

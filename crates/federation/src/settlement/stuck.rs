@@ -4,6 +4,8 @@
 //! the flights that its member sees in trouble, and a flight is **stuck** while most members list it. The lists are
 //! empty while all is well.
 
+use std::collections::BTreeSet;
+
 use super::reports::{MAX_STUCK, Observation, Stuck};
 use crate::{State, vault::Flight};
 
@@ -21,55 +23,55 @@ pub enum Sighting {
     Unknown,
     /// In neither.
     Missing,
-    /// It is a child that the node has never had, and whose signatures the member lacks.
-    Unsigned,
 }
 
 impl State {
-    /// What a member reports as stuck, in order of number, given what its ledger node shows.
+    /// What a member reports as stuck, in order of number, given what its ledger node shows. It passes over all flights.
     pub fn stuck_flights(&self, seen: &Observation, sight: impl Fn(&Flight) -> Sighting) -> Vec<Stuck> {
-        let (mut listed, stranded) = (Vec::new(), self.vault.lost_with_deposits());
+        let market = seen.fee_rate.unwrap_or(self.market_fee_rate()).min(self.params.max_fee_rate);
+        let mut listed = Vec::new();
         for flight in self.vault.flights() {
             let planned = &flight.planned;
-            let (is_payout, is_underpaid) =
-                (planned.is_payout(), self.pays_less_than(flight, seen.fee_rate, true));
-            if !is_payout && !is_underpaid {
+            let (is_payout, is_underpaid) = (planned.is_payout(), planned.fee < market.of(planned.vbytes));
+            // A handover's reshapes take up to this many blocks more, since they queue behind one another.
+            let queue = if is_payout { 0 } else { self.params.confirmation_depth + 2 };
+            let blocks = seen.tip.since(planned.planned_tip);
+            let is_late = blocks > MAX_BLOCKS_TO_MINE + queue;
+            if !is_payout && !is_underpaid && !is_late {
                 continue;
             }
-            let (sighting, blocks) = (sight(flight), seen.tip.since(planned.planned_tip));
-            let missing = match sighting {
-                Sighting::Missing | Sighting::Unsigned => true,
-                Sighting::Mined | Sighting::Pooled => false,
+            let missing = match sight(flight) {
+                Sighting::Mined => continue,
+                Sighting::Pooled => false,
+                Sighting::Missing => true,
                 Sighting::Unknown => self.is_missing(flight),
             };
-            let is_in_trouble = (is_underpaid && (missing || blocks > 0))
-                || (is_payout && (blocks > MAX_BLOCKS_TO_MINE || missing && planned.number < self.relayed()));
-            // A child shares its parent's fate until that is mined.
-            let parent = planned.parent().and_then(|txid| self.vault.flight_of(&txid));
-            if is_in_trouble
-                && sighting != Sighting::Mined
-                && parent.is_none_or(|it| sight(it) == Sighting::Mined)
-            {
-                let may_stay = self.is_unawaited(flight) || stranded.contains(&planned.txid);
-                let priority = (may_stay, !is_underpaid, !is_payout, !self.blocks_payouts(flight, missing));
-                listed.push((priority, Stuck { number: planned.number, missing }));
-                // A block that passes over a child that nobody has signed shows no pin. Only its signers can tell.
-                let child = flight.children.last().and_then(|txid| self.vault.flight_of(txid));
-                if let Some(child) = child.filter(|it| is_payout && seen.tip > it.planned.planned_tip)
-                    && child.planned.signer == self.active_epoch()
-                    && sight(child) == Sighting::Unsigned
-                {
-                    listed.push((priority, Stuck { number: child.planned.number, missing: true }));
-                }
+            let is_dropped = is_payout && missing && planned.number < self.relayed();
+            if is_late || is_dropped || is_underpaid && (missing || blocks > 0) {
+                // If there are too many, those that a sponsor can help come first: what a rewind has undone, then a payout
+                // that holds others back, and then the other payouts. Anyone can cause moves, so those come last.
+                let holds_back = missing && flight.holds_back_payouts() && planned.number >= self.relayed();
+                let rank =
+                    (self.is_unawaited(flight), !is_underpaid, !flight.orphaned, !holds_back, !is_payout);
+                listed.push((rank, Stuck { number: planned.number, missing }));
             }
         }
-        // If there are too many, those that a child would help come first: the payouts that hold others back, the other
-        // payouts, and then the rest.
-        // Those that may stay for ever come last, since anyone can make more by paying a retired key.
-        listed.sort_by_key(|(priority, _)| *priority);
+        listed.sort_by_key(|(rank, _)| *rank);
         let mut stuck: Vec<Stuck> = listed.into_iter().take(MAX_STUCK).map(|(_, stuck)| stuck).collect();
         stuck.sort_by_key(|stuck| stuck.number);
         stuck
+    }
+
+    /// The stuck flights that a sponsor should raise now: payouts and their undone ancestors, oldest first, and then the
+    /// others that have waited long enough for cheap fees.
+    pub fn bumpable(&self) -> Vec<&Flight> {
+        let has_orphans = self.vault.orphans().next().is_some();
+        let ancestors = if has_orphans { self.vault.ancestors_of_payouts() } else { BTreeSet::new() };
+        let (urgent, others): (Vec<_>, Vec<_>) = self
+            .stuck()
+            .map(|(flight, _)| flight)
+            .partition(|flight| flight.planned.is_payout() || ancestors.contains(&flight.planned.txid));
+        urgent.into_iter().chain(others.into_iter().filter(|flight| self.may_bump_reshape(flight))).collect()
     }
 
     /// What a member reports as stuck while it cannot tell what is mined: what most members have said.
