@@ -17,6 +17,8 @@ use crate::tweak::TweakedKey;
 /// What the messages of one session have in common: the key and the signers.
 pub(super) struct Binder {
     key: [u8; 32],
+    /// Whether shares are negated. A key and its negation have the same x, and must not have the same coefficient.
+    is_negated: bool,
     coefficient: Hasher,
     challenge: Hasher,
 }
@@ -37,6 +39,7 @@ impl Binder {
         let count = Hasher::new("BIP0445/noncecoef").with((signers.members().len() as u32).to_be_bytes());
         Self {
             key: key.point.x(),
+            is_negated: key.share_sign() != Scalar::ONE,
             coefficient: signers.members().iter().map(|signer| signer.to_bytes()).fold(count, Hasher::with),
             challenge: Hasher::new("BIP0340/challenge"),
         }
@@ -61,7 +64,8 @@ impl Binder {
     }
 
     fn coefficient(&self, nonce: &AggregateNonce, message: &[u8]) -> Scalar {
-        self.coefficient.clone().with(nonce.compressed().as_flattened()).with(self.key).with(message).scalar()
+        let hasher = self.coefficient.clone().with(nonce.compressed().as_flattened()).with(self.key);
+        hasher.with([u8::from(self.is_negated)]).with(message).scalar()
     }
 }
 

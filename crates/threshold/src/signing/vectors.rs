@@ -1,4 +1,4 @@
-//! The official vectors of BIP 445, draft 0.12.1.
+//! The official vectors of BIP 445, draft 0.14.1.
 //!
 //! An error case must fail for the reason that it gives. The vectors' points are compressed and ours are not, so
 //! libsecp256k1 reads them here; `tests/threshold/signing_attacks.rs` tests our own decoding.
@@ -97,9 +97,9 @@ impl<'a> Case<'a> {
             };
             output = output.tweaked(&tweak, self.case["is_xonly"][index] == true).ok_or(refusal(reason))?;
         }
-        let committee = &list(&self.group["pubshares"])[..number(&self.group["n"])];
-        let mut verification_shares: Vec<_> =
-            committee.iter().map(|key| point(text(key)).unwrap().0).collect();
+        // The largest committees list only the shares that sign, and those stand in for the rest.
+        let committee = list(&self.group["pubshares"]).iter().cycle().take(number(&self.group["n"]));
+        let mut verification_shares: Vec<_> = committee.map(|key| point(text(key)).unwrap().0).collect();
         for (index, (signer, key)) in self.signers().into_iter().zip(self.many("pubshare")).enumerate() {
             let key =
                 point(key).ok_or(refusal(&format!("The pubshare at index {index} is not a valid point.")))?;
@@ -119,7 +119,8 @@ impl<'a> Case<'a> {
 
     fn aggregate_nonce(self) -> Outcome<AggregateNonce> {
         let Some(text) = self.case["aggnonce"].as_str() else {
-            return Ok(AggregateNonce::sums(&self.public_nonces()?.chunks(1).collect::<Vec<_>>())[0]);
+            let sums = AggregateNonce::sums(&self.public_nonces()?.chunks(1).collect::<Vec<_>>());
+            return sums.first().copied().ok_or(refusal("The pubnonces list must not be empty."));
         };
         let half = |text: &str| match point(text) {
             None if array(text) != [0; 33] => Err(blame(None, "aggnonce")),
