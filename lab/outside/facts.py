@@ -8,20 +8,10 @@ from types import SimpleNamespace
 
 import bitcoin
 import bulletin
+import memos
 
 # The position of what did not happen.
 NEVER = 2**62
-
-
-def memo_for(transaction, vout):
-    """An account's key, "reserve", or None: the transaction's only memo, or else the first after this output."""
-    memos = []
-    for place, (_, script) in enumerate(transaction.outputs):
-        if script == b"\x6a\x03LL\x00":
-            memos.append((place, "reserve"))
-        if len(script) == 37 and script.startswith(b"\x6a\x23LL\x01"):
-            memos.append((place, script[5:].hex()))
-    return next((memo for place, memo in memos if place > vout or len(memos) == 1), None)
 
 
 class Facts:
@@ -186,7 +176,7 @@ class Facts:
         """The held coins that are kept apart. One that lacks only a memo is an ordinary coin, as a move's outputs are."""
         held = (each for each in self.deposits if each["status"] == "held")
         least = self.params.min_deposit
-        return {(each["txid"], each["vout"]) for each in held if each["reason"] != "no_memo" or each["amount"] < least}
+        return {(each["txid"], each["vout"]) for each in held if each["reason"] not in memos.UNOWNED or each["amount"] < least}
 
     @cached_property
     def spent_at(self):
@@ -229,14 +219,15 @@ class Facts:
         for height, transaction in self.mined:
             if height not in self.settled_at or self.is_ours(transaction):
                 continue
+            owners = memos.owners([script for _, script in transaction.outputs], self.epoch_of)
             for vout, (amount, script) in enumerate(transaction.outputs):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
-                memo, last = memo_for(transaction, vout), epoch["last_grace_height"]
+                (memo, unowned), last = owners[vout], epoch["last_grace_height"]
                 reasons = {
                     "coinbase": transaction.is_coinbase(),
                     "late": last is not None and height > last,
-                    "no_memo": memo is None,
+                    unowned: memo is None,
                     "dust": memo != "reserve" and amount < self.params.min_deposit,
                 }
                 reason = next((reason for reason, applies in reasons.items() if applies), None)

@@ -92,6 +92,8 @@ pub enum Objection {
     NotHeld(OutPoint),
     #[error("the coin of held deposit {0} is not yet settled and spendable under the active key")]
     NotMoved(OutPoint),
+    #[error("the account {0} is no public key, so nobody could withdraw from it")]
+    NoKey(Key),
     #[error("no such payout is in flight")]
     NoPayout,
     #[error("no such deposit is lost and still waited for")]
@@ -191,9 +193,10 @@ impl State {
                     count == releases.len() && (1..=MAX_RELEASES).contains(&count),
                     Objection::ReleaseCount,
                 )?;
-                deposits.into_iter().try_for_each(|deposit| {
+                releases.iter().try_for_each(|&(deposit, to)| {
                     let held = self.held.get(&deposit).ok_or(Objection::NotHeld(deposit))?;
-                    require(self.is_releasable(held), Objection::NotMoved(deposit))
+                    require(self.is_releasable(held), Objection::NotMoved(deposit))?;
+                    require(to.point().is_some(), Objection::NoKey(to))
                 })
             }
             Action::Pass { txid } => {

@@ -61,12 +61,23 @@ pub enum HoldReason {
     Late,
     /// It paid a key that had not been activated when its block settled.
     Early,
-    /// Its transaction has no memo, or several that all come before it.
+    /// Its transaction has no memo.
     NoMemo,
     /// It is below `min_deposit`.
     Dust,
     /// A miner paid it in a coinbase.
     Coinbase,
+    /// Its transaction has different memos, and their order leaves open which output is whose.
+    Ambiguous,
+    /// Its memo names an account that is no public key.
+    BadMemo,
+}
+
+impl HoldReason {
+    /// Whether the deposit would have been credited, had its transaction named an owner.
+    pub fn lacks_only_an_owner(self) -> bool {
+        matches!(self, Self::NoMemo | Self::Ambiguous | Self::BadMemo)
+    }
 }
 
 /// Why a dealer is not counted.

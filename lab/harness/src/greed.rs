@@ -66,7 +66,13 @@ impl Abuse {
         Some(match self {
             Self::Junk(bytes) => {
                 let (outpoint, amount) = (OutPoint::default(), Amount::ZERO);
-                let output = Output { outpoint, amount, key: KeyId(0), memo: None, coinbase: false };
+                let output = Output {
+                    outpoint,
+                    amount,
+                    key: KeyId(0),
+                    memo: None,
+                    flaw: federation::settlement::Flaw::None,
+                };
                 Statement::Chunk(Chunk { height: Height(far), outputs: vec![output; bytes / OUTPUT_BYTES] })
             }
             Self::Heartbeat => Statement::Report(Report {

@@ -3,6 +3,8 @@
 from functools import cache
 from statistics import median_low
 
+import memos
+
 from .transactions import uptimes
 
 CLAUSES = {
@@ -103,7 +105,7 @@ def check(facts):
         yield "quoted", is_bound and is_due, (quote, doubled)
     for deposit in facts.deposits:
         position, fee = facts.settled_at[deposit["height"]], deposit["fee"]
-        pays = deposit["reason"] is None or deposit["reason"] == "no_memo" and deposit["amount"] >= params.min_deposit
+        pays = deposit["reason"] is None or deposit["reason"] in memos.UNOWNED and deposit["amount"] >= params.min_deposit
         yield "deposit_fee", is_deposit_fee(fee, deposit, position, payout_rate[position]) if pays else fee == 0, deposit
         if (coin := (deposit["txid"], deposit["vout"])) in facts.releases:
             position, fee = facts.releases[coin][0], facts.release_fees[coin]

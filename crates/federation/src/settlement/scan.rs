@@ -2,54 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, ScriptBuf, Transaction, script::Instruction};
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, Transaction};
 use serde::{Deserialize, Serialize};
 
+use super::memo::{self, Flaw, Memo, Owner};
 use crate::{Digest, Height, Key, KeyId};
 
 /// A chunk is then at most 19 kB, which hardly delays the payouts in the log block that carries it.
 pub const OUTPUTS_PER_CHUNK: usize = 250;
-
-/// Whom a deposit is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Memo {
-    /// The federation's reserve.
-    Reserve,
-    /// A depositor.
-    Account(Key),
-}
-
-impl Memo {
-    /// The account that it names.
-    pub fn account(self) -> Option<Key> {
-        match self {
-            Memo::Reserve => None,
-            Memo::Account(account) => Some(account),
-        }
-    }
-
-    /// The `OP_RETURN` script that carries the memo.
-    pub fn script(&self) -> ScriptBuf {
-        let push = match self {
-            Memo::Reserve => b"LL\x00".to_vec(),
-            Memo::Account(account) => [&b"LL\x01"[..], &account.0].concat(),
-        };
-        ScriptBuf::new_op_return(
-            bitcoin::script::PushBytesBuf::try_from(push).expect("it is 35 bytes at most"),
-        )
-    }
-
-    /// The memo in a script that is exactly `OP_RETURN <push>`.
-    pub fn parse(script: &Script) -> Option<Self> {
-        let mut rest = script.is_op_return().then(|| script.instructions().skip(1))?;
-        let (Some(Ok(Instruction::PushBytes(push))), None) = (rest.next(), rest.next()) else { return None };
-        match push.as_bytes() {
-            b"LL\x00" => Some(Memo::Reserve),
-            [b'L', b'L', 1, account @ ..] => Some(Memo::Account(Key(account.try_into().ok()?))),
-            _ => None,
-        }
-    }
-}
 
 /// An output to a watched key. Our own transactions each have one, which is how they are seen to settle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,10 +20,10 @@ pub struct Output {
     pub amount: Amount,
     /// The key that it pays.
     pub key: KeyId,
-    /// Its transaction's only memo, or else the first one after it.
+    /// Whom it is for, if its transaction tells.
     pub memo: Option<Memo>,
-    /// Whether its transaction is a coinbase.
-    pub coinbase: bool,
+    /// What keeps its transaction from crediting anyone.
+    pub flaw: Flaw,
 }
 
 /// A run of a block's outputs, in block order. It needs no author's word: a [`Summary`] names its digest.
@@ -99,8 +59,26 @@ pub struct Summary {
 
 /// Finds every output to one of `watched`, which are the watched keys in the order of their ids.
 pub fn scan(block: &Block, height: Height, watched: impl Iterator<Item = Key>) -> (Summary, Vec<Chunk>) {
+    scan_with(block, height, watched, memo::owners)
+}
+
+/// The same, by the rule for memos that version 2 had. An audit needs it for the blocks that settled then.
+pub fn scan_as_version_2(block: &Block, height: Height, watched: impl Iterator<Item = Key>) -> Summary {
+    scan_with(block, height, watched, memo::owners_in_version_2).0
+}
+
+/// Gives the owners of these outputs of a transaction, which are in order.
+type Reading = fn(&Transaction, &[usize]) -> Vec<Owner>;
+
+fn scan_with(
+    block: &Block,
+    height: Height,
+    watched: impl Iterator<Item = Key>,
+    reading: Reading,
+) -> (Summary, Vec<Chunk>) {
     let keys: BTreeMap<Key, KeyId> = watched.zip((0..).map(KeyId)).collect();
-    let outputs: Vec<Output> = block.txdata.iter().flat_map(|tx| scan_transaction(tx, &keys)).collect();
+    let outputs: Vec<Output> =
+        block.txdata.iter().flat_map(|tx| scan_transaction(tx, &keys, reading)).collect();
     let chunks: Vec<Chunk> = outputs
         .chunks(OUTPUTS_PER_CHUNK)
         .map(|outputs| Chunk { height, outputs: outputs.to_vec() })
@@ -110,21 +88,22 @@ pub fn scan(block: &Block, height: Height, watched: impl Iterator<Item = Key>) -
     (Summary { height, hash, parent, time_s, chunks: digests }, chunks)
 }
 
-fn scan_transaction(tx: &Transaction, keys: &BTreeMap<Key, KeyId>) -> Vec<Output> {
-    let (mut outputs, mut txid) = (Vec::new(), None);
-    // Wallets sort outputs, so an only memo counts wherever it stands.
-    let mut memos = tx.output.iter().filter_map(|output| Memo::parse(&output.script_pubkey));
-    let mut memo = memos.next().filter(|_| memos.next().is_none());
-    // Backwards, so that of several memos `memo` is always the first one after the output at hand.
-    for (vout, output) in tx.output.iter().enumerate().rev() {
-        memo = Memo::parse(&output.script_pubkey).or(memo);
-        if let Some(&key) = output_key(&output.script_pubkey).and_then(|key| keys.get(&key)) {
-            let outpoint = OutPoint::new(*txid.get_or_insert_with(|| tx.compute_txid()), vout as u32);
-            outputs.push(Output { outpoint, amount: output.value, key, memo, coinbase: tx.is_coinbase() });
-        }
+fn scan_transaction(tx: &Transaction, keys: &BTreeMap<Key, KeyId>, reading: Reading) -> Vec<Output> {
+    let key_at = |vout: usize| keys.get(&output_key(&tx.output[vout].script_pubkey)?).copied();
+    let (ours, keys): (Vec<_>, Vec<_>) =
+        (0..tx.output.len()).filter_map(|vout| Some((vout, key_at(vout)?))).unzip();
+    if ours.is_empty() {
+        return Vec::new();
     }
-    outputs.reverse();
-    outputs
+    let txid = tx.compute_txid();
+    let output = |((&vout, key), (memo, flaw)): ((&usize, KeyId), Owner)| Output {
+        outpoint: OutPoint::new(txid, vout as u32),
+        amount: tx.output[vout].value,
+        key,
+        memo,
+        flaw: if tx.is_coinbase() { Flaw::Coinbase } else { flaw },
+    };
+    ours.iter().zip(keys).zip(reading(tx, &ours)).map(output).collect()
 }
 
 /// The key in a taproot output script.

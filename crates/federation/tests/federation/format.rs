@@ -22,7 +22,13 @@ fn statements_are_encoded_as_documented() {
     let observation = Observation { tip: Height(128), fee_rate: FeeRate(2) };
     let action = Action::Release(vec![(outpoint, Key([0xbb; 32]))]);
     let memo = Some(Memo::Account(Key([0xbb; 32])));
-    let output = Output { outpoint, amount: sats(1_000), key: KeyId(1), memo, coinbase: false };
+    let output = Output {
+        outpoint,
+        amount: sats(1_000),
+        key: KeyId(1),
+        memo,
+        flaw: federation::settlement::Flaw::None,
+    };
     let hash = BlockHash::from_byte_array([0xcc; 32]);
     let blocks = vec![Summary {
         height: Height(9),

@@ -61,7 +61,7 @@ fn a_deposit_to_bytes_that_are_no_key_does_not_let_transfers_follow_it() {
     let (mut world, nobody) = (World::small(), Key([0; 32]));
     world.pay(&world.address(0), &[50_000], Some(Memo::Account(nobody)));
     world.settle();
-    assert_eq!(world.balance(nobody), 50_000);
+    assert_eq!(world.state.accounts().balance(&nobody), None);
     let transfer = world.transfer(nobody, 50_000);
     assert_eq!(refusal(world.ask(&transfer)), Refusal::BadDestination);
 }

@@ -4,7 +4,10 @@
 //! gives, for the keys that were watched when the block was agreed. So no rule of crediting is repeated here.
 
 use bitcoin::{Block, BlockHash};
-use federation::{Digest, Event, Height, State, settlement::scan};
+use federation::{
+    Digest, Event, Height, State,
+    settlement::{scan, scan_as_version_2},
+};
 use serde::{Deserialize, Serialize};
 
 /// Every agreed block, and what is still to be compared of it.
@@ -38,15 +41,22 @@ pub struct Claim {
 }
 
 fn digest(chunks: &[Digest]) -> Digest {
+    Digest::of("custody/audit/chunks/v2", &chunks)
+}
+
+/// What the audit of version 2 of the rules has noted. The tag tells which rule for memos a claim is judged by.
+fn digest_in_version_2(chunks: &[Digest]) -> Digest {
     Digest::of("custody/audit/chunks/v1", &chunks)
 }
 
 impl Claim {
     /// Whether that is true of the block with its hash. `state` is the audit's last.
     pub fn is_true_of(&self, block: &Block, state: &State) -> bool {
-        let watched = state.watched_keys().take(self.contents.watched_keys).map(|it| it.key);
-        let (summary, _) = scan(block, self.height, watched);
-        self.parent.is_none_or(|it| it == summary.parent) && digest(&summary.chunks) == self.contents.chunks
+        let watched = || state.watched_keys().take(self.contents.watched_keys).map(|it| it.key);
+        let claimed = self.contents.chunks;
+        self.parent.is_none_or(|it| it == block.header.prev_blockhash)
+            && (digest(&scan(block, self.height, watched()).0.chunks) == claimed
+                || digest_in_version_2(&scan_as_version_2(block, self.height, watched()).chunks) == claimed)
     }
 }
 
@@ -54,6 +64,11 @@ impl Testimony {
     /// Starts after the blocks that this state has agreed on.
     pub(super) fn after(state: &State) -> Self {
         Self { base: state.agreed_height(), blocks: Vec::new(), rewound: Vec::new() }
+    }
+
+    /// Forgets the blocks that were agreed and not settled, if an upgrade has dropped them from this state.
+    pub(super) fn trim_to(&mut self, state: &State) {
+        self.blocks.truncate(state.agreed_height().since(self.base) as usize);
     }
 
     /// Notes one block of the log. `settled` is the height before it, and `state` the state after it.
@@ -78,8 +93,9 @@ impl Testimony {
 
     fn rewind(&mut self, height: Height, settled: Height) {
         // An empty block has classified nothing, so whatever it left out is judged if it is mined again.
+        let empty = [digest(&[]), digest_in_version_2(&[])];
         let lost =
-            self.on_branch(settled).filter(|it| it.height > height && it.contents.chunks != digest(&[]));
+            self.on_branch(settled).filter(|it| it.height > height && !empty.contains(&it.contents.chunks));
         let lost: Vec<_> = lost.map(|claim| Claim { is_rewound: true, ..claim }).collect();
         self.rewound.extend(lost);
         self.base = self.base.min(height);

@@ -44,7 +44,7 @@ impl Branch {
             amount: Amount::ONE_BTC / 100,
             key: KeyId(0),
             memo: Some(Memo::Reserve),
-            coinbase: false,
+            flaw: federation::settlement::Flaw::None,
         };
         let chunk = Chunk { height: Height(1), outputs: (0..200).map(coin).collect() };
         let (hash, parent) = (BlockHash::from_byte_array([1; 32]), BlockHash::all_zeros());

@@ -29,7 +29,7 @@ pub(super) fn false_report(mut report: Report, state: &State, rng: &mut impl Ran
             amount: Amount::ONE_BTC,
             key: KeyId(report.watched_keys.saturating_sub(1)),
             memo: Some(Memo::Account(Key([1; 32]))),
-            coinbase: false,
+            flaw: federation::settlement::Flaw::None,
         };
         let chunk = Chunk { height: block.height, outputs: vec![output] };
         block.chunks = vec![chunk.digest()];

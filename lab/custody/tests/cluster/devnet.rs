@@ -71,7 +71,7 @@ async fn down_stops_paused_nodes_and_spares_a_recycled_pid() -> Result<()> {
 async fn fund_and_votes_need_no_miner_and_bear_dead_nodes() -> Result<()> {
     let inputs = tempfile::tempdir()?;
     let (coins, balances) = (inputs.path().join("coins"), inputs.path().join("balances"));
-    let account = Key([3; 32]);
+    let account = Key([2; 32]);
     fs::write(&coins, "100000000000\n5000000\n1\n")?;
     fs::write(&balances, format!("{account},70000\n"))?;
     let options =

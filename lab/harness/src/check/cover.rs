@@ -75,7 +75,9 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
             match event {
                 Event::DepositCredited { .. } | Event::ReserveFunded { .. } => coins += 1,
                 Event::DepositHeld { deposit, reason } => {
-                    if *reason == HoldReason::NoMemo && deposit.amount >= params.min_deposit {
+                    if matches!(reason, HoldReason::NoMemo | HoldReason::Ambiguous | HoldReason::BadMemo)
+                        && deposit.amount >= params.min_deposit
+                    {
                         coins += 1;
                     } else {
                         apart.insert(deposit.outpoint);

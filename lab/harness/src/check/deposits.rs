@@ -270,13 +270,17 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
         }
         for transaction in &block.txdata {
             let txid = transaction.compute_txid();
-            for (vout, output) in transaction.output.iter().enumerate() {
-                let coin = OutPoint::new(txid, vout as u32);
+            // A key that never activated is known only from the log's claim. An early one is watched from proving on.
+            let is_watched = |vout: usize| {
+                let window = log.windows.get(&transaction.output[vout].script_pubkey);
+                log.claims.contains_key(&OutPoint::new(txid, vout as u32))
+                    || window.is_some_and(|window| window.opened < place)
+            };
+            for (vout, owner) in owners(transaction, is_watched) {
+                let (coin, output) = (OutPoint::new(txid, vout as u32), &transaction.output[vout]);
                 let claim = log.claims.get(&coin);
                 let window = log.windows.get(&output.script_pubkey);
-                // A key that never activated is known only from the log's claim. An early one is watched from proving on.
-                let watched = claim.is_some() || window.is_some_and(|window| window.opened < place);
-                if !watched || (claim.is_none() && log.own.contains(&coin)) {
+                if claim.is_none() && log.own.contains(&coin) {
                     continue;
                 }
                 on_chain.insert(coin);
@@ -288,7 +292,7 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
                 let decided_at = if is_rewound { claim.deposit.height } else { height };
                 let open = window.filter(|window| window.opened < claim.place);
                 let is_late = open.map(|window| window.is_late(decided_at, claim.place, is_rewound));
-                let due = fate(transaction, vout, is_late, terms.at(claim.position).min_deposit);
+                let due = fate(transaction, output, owner, is_late, terms.at(claim.position).min_deposit);
                 if log.own.contains(&coin) {
                     found.push(format!("our own output {coin} is taken for a deposit"));
                 } else if (claim.fate, claim.deposit.amount, claim.deposit.height)
@@ -313,19 +317,52 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
 }
 
 /// `is_late` is `None` if the key had not been activated.
-fn fate(transaction: &Transaction, vout: usize, is_late: Option<bool>, least: Amount) -> Fate {
-    match is_late {
-        _ if transaction.is_coinbase() => return Fate::Held(HoldReason::Coinbase),
-        None => return Fate::Held(HoldReason::Early),
-        Some(true) => return Fate::Held(HoldReason::Late),
-        Some(false) => {}
+fn fate(
+    transaction: &Transaction,
+    output: &TxOut,
+    owner: Fate,
+    is_late: Option<bool>,
+    least: Amount,
+) -> Fate {
+    match (is_late, owner) {
+        _ if transaction.is_coinbase() => Fate::Held(HoldReason::Coinbase),
+        (None, _) => Fate::Held(HoldReason::Early),
+        (Some(true), _) => Fate::Held(HoldReason::Late),
+        (_, Fate::Credited(_)) if output.value < least => Fate::Held(HoldReason::Dust),
+        _ => owner,
     }
-    let has_one_memo = transaction.output.iter().filter_map(memo).count() == 1;
-    match transaction.output[if has_one_memo { 0 } else { vout + 1 }..].iter().find_map(memo) {
+}
+
+/// The fate that the transaction's memos give each of its watched outputs.
+fn owners(transaction: &Transaction, is_watched: impl Fn(usize) -> bool) -> Vec<(usize, Fate)> {
+    let (mut runs, mut open) = (Vec::new(), Vec::new());
+    for (vout, output) in transaction.output.iter().enumerate() {
+        let bytes = output.script_pubkey.as_bytes();
+        let is_meant = bytes.first() == Some(&0x6a) && (1..=3).any(|at| bytes.get(at..at + 2) == Some(b"LL"));
+        match memo(output).or(is_meant.then_some(Fate::Held(HoldReason::NoMemo))) {
+            Some(memo) => runs.push((std::mem::take(&mut open), memo)),
+            None if is_watched(vout) => open.push(vout),
+            None => {}
+        }
+    }
+    let checked = |memo| match memo {
+        Fate::Credited(account) if account.point().is_none() => Fate::Held(HoldReason::BadMemo),
+        memo => memo,
+    };
+    let is_batch =
+        |(run, memo): &(Vec<usize>, Fate)| !run.is_empty() && !matches!(checked(*memo), Fate::Held(_));
+    let common = match runs.first() {
         None => Fate::Held(HoldReason::NoMemo),
-        Some(Fate::Credited(_)) if transaction.output[vout].value < least => Fate::Held(HoldReason::Dust),
-        Some(fate) => fate,
-    }
+        Some((_, first)) if runs.iter().all(|(_, memo)| memo == first) => checked(*first),
+        _ if open.is_empty() && runs.iter().all(is_batch) => {
+            return runs
+                .into_iter()
+                .flat_map(|(run, memo)| run.into_iter().map(move |vout| (vout, memo)))
+                .collect();
+        }
+        _ => Fate::Held(HoldReason::Ambiguous),
+    };
+    runs.into_iter().flat_map(|(run, _)| run).chain(open).map(|vout| (vout, common)).collect()
 }
 
 fn memo(output: &TxOut) -> Option<Fate> {

@@ -71,9 +71,10 @@ pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
         events(history, terms).zip(covers).filter_map(|((params, Rates(least, most), event), insured)| {
             let (deposit, paid) = match event {
                 Event::DepositCredited { deposit } => (deposit, None),
-                Event::DepositHeld { deposit, reason: HoldReason::NoMemo }
-                    if deposit.amount >= params.min_deposit =>
-                {
+                Event::DepositHeld {
+                    deposit,
+                    reason: HoldReason::NoMemo | HoldReason::Ambiguous | HoldReason::BadMemo,
+                } if deposit.amount >= params.min_deposit => {
                     prepaid.insert(deposit.outpoint, deposit.fee);
                     (deposit, None)
                 }

@@ -4,6 +4,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, script::PushBytes
 use federation::{FeeRate, Key, Params, Planned, settlement::Memo, transaction::DUST};
 use ledger::model::{Rate, Wallet};
 use rand::{Rng, seq::SliceRandom};
+use threshold::Secret;
 
 /// Room for all that we send, as the guarantees assume.
 pub const BLOCK_VBYTES: u64 = 100_000;
@@ -63,7 +64,8 @@ pub fn dust(key: &Key, count: usize, params: &Params, rng: &mut impl Rng) -> Vec
     let least = params.min_deposit;
     let amounts = [DUST, Amount::from_sat(1_000), least - Amount::ONE_SAT, least, least];
     let value = *amounts.choose(rng).expect("there is a choice");
-    let memos = [Some(Memo::Account(Key(rng.r#gen()))), Some(Memo::Reserve), None];
+    let account = Secret::from_bytes(&rng.r#gen()).expect("almost all bytes are a key").public().into();
+    let memos = [Some(Memo::Account(account)), Some(Memo::Reserve), None];
     let memo = memos.choose(rng).expect("there is a choice");
     let memo = memo.map(|memo| TxOut { value: Amount::ZERO, script_pubkey: memo.script() });
     std::iter::repeat_n(TxOut { value, script_pubkey: key.script() }, count).chain(memo).collect()

@@ -12,9 +12,9 @@ const GIANT: Key = Key([1; 32]);
 /// Asks for all that it has, in parts.
 const WHALE: Key = Key([2; 32]);
 /// Asks for the largest coins, less just what leaves the least change.
-const MISER: Key = Key([3; 32]);
+const MISER: Key = Key([8; 32]);
 /// Sends crowds of the smallest requests, and pins every payout that it is in.
-const CROWD: Key = Key([4; 32]);
+const CROWD: Key = Key([9; 32]);
 /// Their opening balances, in percent of the vault. All that they withdraw, they pay back in.
 pub(super) const STAKES: [(Key, u64); 4] = [(GIANT, 20), (WHALE, 10), (MISER, 15), (CROWD, 1)];
 

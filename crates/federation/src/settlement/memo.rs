@@ -1,0 +1,126 @@
+//! Whose deposit an output is. A wallet may shuffle outputs and a person may mistype, so an owner is never guessed:
+//! a transaction names one beyond doubt, or its deposits are held.
+
+use bitcoin::{Script, ScriptBuf, Transaction, script::Instruction};
+use serde::{Deserialize, Serialize};
+
+use crate::Key;
+
+/// Whom a deposit is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memo {
+    /// The federation's reserve.
+    Reserve,
+    /// A depositor.
+    Account(Key),
+}
+
+impl Memo {
+    /// The account that it names.
+    pub fn account(self) -> Option<Key> {
+        match self {
+            Memo::Reserve => None,
+            Memo::Account(account) => Some(account),
+        }
+    }
+
+    /// The `OP_RETURN` script that carries the memo.
+    pub fn script(&self) -> ScriptBuf {
+        let push = match self {
+            Memo::Reserve => b"LL\x00".to_vec(),
+            Memo::Account(account) => [&b"LL\x01"[..], &account.0].concat(),
+        };
+        ScriptBuf::new_op_return(
+            bitcoin::script::PushBytesBuf::try_from(push).expect("it is 35 bytes at most"),
+        )
+    }
+
+    /// The memo in a script that is exactly `OP_RETURN <push>`.
+    pub fn parse(script: &Script) -> Option<Self> {
+        let mut rest = script.is_op_return().then(|| script.instructions().skip(1))?;
+        let (Some(Ok(Instruction::PushBytes(push))), None) = (rest.next(), rest.next()) else { return None };
+        match push.as_bytes() {
+            b"LL\x00" => Some(Memo::Reserve),
+            [b'L', b'L', 1, account @ ..] => Some(Memo::Account(Key(account.try_into().ok()?))),
+            _ => None,
+        }
+    }
+}
+
+/// Why a transaction credits nobody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flaw {
+    /// It has no flaw.
+    None,
+    /// It is a coinbase.
+    Coinbase,
+    /// It has different memos, and is no well-formed batch.
+    Ambiguous,
+    /// Its only memo names an account that is no public key, from which nobody could withdraw.
+    BadMemo,
+}
+
+/// What a transaction says of one of its outputs to us.
+pub(super) type Owner = (Option<Memo>, Flaw);
+
+/// What an output that is meant as a memo says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Note {
+    Memo(Memo),
+    /// It begins as a memo does, and is none. Skipping it would give its deposit to the next memo's account.
+    Malformed,
+}
+
+impl Note {
+    fn read(script: &Script) -> Option<Self> {
+        // The letters follow `OP_RETURN` at once if the push's length was left out, and otherwise after one or two bytes.
+        let has_prefix = script.as_bytes().windows(2).skip(1).take(3).any(|pair| pair == b"LL");
+        Memo::parse(script)
+            .map(Note::Memo)
+            .or((script.is_op_return() && has_prefix).then_some(Note::Malformed))
+    }
+
+    fn valid(self) -> Option<Memo> {
+        let Note::Memo(memo) = self else { return None };
+        memo.account().is_none_or(|account| account.point().is_some()).then_some(memo)
+    }
+}
+
+/// The owners of `ours`, which are the places of a transaction's outputs to us, in order.
+pub(super) fn owners(tx: &Transaction, ours: &[usize]) -> Vec<Owner> {
+    let notes = tx.output.iter().enumerate();
+    let notes: Vec<_> = notes.filter_map(|(vout, it)| Some((vout, Note::read(&it.script_pubkey)?))).collect();
+    let all = |owner| vec![owner; ours.len()];
+    match notes.first() {
+        Some((_, first)) if notes.iter().any(|(_, note)| note != first) => {
+            batch(&notes, ours).unwrap_or_else(|| all((None, Flaw::Ambiguous)))
+        }
+        // Wallets sort outputs, so an only memo counts wherever it stands.
+        Some((_, only @ Note::Memo(_))) => {
+            all(only.valid().map_or((None, Flaw::BadMemo), |memo| (Some(memo), Flaw::None)))
+        }
+        Some((_, Note::Malformed)) | None => all((None, Flaw::None)),
+    }
+}
+
+/// A well-formed batch is a series of runs: one or more of our outputs, and then their valid memo.
+fn batch(notes: &[(usize, Note)], ours: &[usize]) -> Option<Vec<Owner>> {
+    let mut owners = Vec::with_capacity(ours.len());
+    for (place, note) in notes {
+        let end = ours.partition_point(|vout| vout < place);
+        if end == owners.len() {
+            return None;
+        }
+        owners.resize(end, (Some(note.valid()?), Flaw::None));
+    }
+    (owners.len() == ours.len()).then_some(owners)
+}
+
+/// Version 2 took a transaction's only memo, or else the first one after the output.
+pub(super) fn owners_in_version_2(tx: &Transaction, ours: &[usize]) -> Vec<Owner> {
+    let memos = tx.output.iter().enumerate();
+    let memos: Vec<_> =
+        memos.filter_map(|(vout, it)| Some((vout, Memo::parse(&it.script_pubkey)?))).collect();
+    let index = |vout| if memos.len() == 1 { 0 } else { memos.partition_point(|(place, _)| place < vout) };
+    ours.iter().map(|vout| (memos.get(index(vout)).map(|(_, memo)| *memo), Flaw::None)).collect()
+}

@@ -1,0 +1,40 @@
+"""Whose deposit an output is, as docs/protocol.md says."""
+
+import re
+from collections.abc import Container, Sequence
+
+FIELD = 2**256 - 2**32 - 977
+UNOWNED = ("no_memo", "ambiguous", "bad_memo")
+MALFORMED = "malformed"
+
+
+def note(script: bytes) -> str | None:
+    """An account in hex, "reserve", MALFORMED, or None if the script is not meant as a memo."""
+    if script == b"\x6a\x03LL\x00":
+        return "reserve"
+    if len(script) == 37 and script.startswith(b"\x6a\x23LL\x01"):
+        return script[5:].hex()
+    return MALFORMED if script[:1] == b"\x6a" and b"LL" in script[1:5] else None
+
+
+def is_valid(memo: str) -> bool:
+    if memo in ("reserve", MALFORMED):
+        return memo == "reserve"
+    x = int(memo, 16)
+    return x < FIELD and pow(x**3 + 7, (FIELD - 1) // 2, FIELD) == 1
+
+
+def owners(scripts: Sequence[bytes], ours: Container[bytes]) -> dict[int, tuple[str | None, str]]:
+    """For each of a transaction's outputs to us: its memo, and the reason for holding it if it has none."""
+    places = [vout for vout, script in enumerate(scripts) if script in ours]
+    notes = {vout: said for vout, script in enumerate(scripts) if (said := note(script))}
+    different = set(notes.values())
+    if different <= {MALFORMED}:
+        return dict.fromkeys(places, (None, "no_memo"))
+    if len(different) == 1:
+        (only,) = different
+        return dict.fromkeys(places, (only if is_valid(only) else None, "bad_memo"))
+    shape = "".join("m" if vout in notes else "o" for vout in sorted([*places, *notes]))
+    if not (re.fullmatch("(o+m)+", shape) and all(map(is_valid, different))):
+        return dict.fromkeys(places, (None, "ambiguous"))
+    return {vout: (next(said for place, said in notes.items() if place > vout), "ambiguous") for vout in places}
