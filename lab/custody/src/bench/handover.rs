@@ -25,7 +25,8 @@ use cli::print::Format;
 #[derive(clap::Args)]
 #[command(
     mut_arg("signers", |arg| arg.default_value("64")),
-    mut_arg("gateways", |arg| arg.default_value("2")),
+    mut_arg("replicas", |arg| arg.default_value_if("places", "providers", "7")),
+    mut_arg("gateways", |arg| arg.default_value("2").default_value_if("places", "providers", "5")),
     mut_arg("coins", |arg| arg.default_value("40000")),
     mut_arg("depositors", |arg| arg.default_value("2000000")),
     mut_arg("spares", |arg| arg.help("Further signers, in no committee yet. There are at least as many as --replace needs")),
@@ -132,10 +133,10 @@ fn in_words(value: &str) -> &str {
 
 fn write_waits(file: &Path, waits: &[Wait]) -> Result<()> {
     let mut out = BufWriter::new(File::create(file)?);
-    writeln!(out, "scheduled_s,wait_ms,send_lag_ms,acceptance_ms,planning_ms")?;
-    for Wait { scheduled_us, wait_ms, send_lag_ms, acceptance_ms, planning_ms, .. } in waits {
+    writeln!(out, "scheduled_s,wait_ms,send_lag_ms,acceptance_ms,planning_ms,ack_ms")?;
+    for Wait { scheduled_us, wait_ms, send_lag_ms, acceptance_ms, planning_ms, ack_ms, .. } in waits {
         let scheduled_s = (scheduled_us - waits[0].scheduled_us) as f64 / 1e6;
-        writeln!(out, "{scheduled_s},{wait_ms},{send_lag_ms},{acceptance_ms},{planning_ms}")?;
+        writeln!(out, "{scheduled_s},{wait_ms},{send_lag_ms},{acceptance_ms},{planning_ms},{ack_ms}")?;
     }
     Ok(out.flush()?)
 }

@@ -85,6 +85,28 @@ fn bursts_and_a_cut_region_on_far_thin_links() {
     assert!(figure("replica_received_per_log_byte") > 1.0, "{report:#}");
 }
 
+/// Seed 6 loses the east, where the clients are. The times are held only to what the distances allow.
+#[test]
+fn a_handover_at_five_providers_of_which_one_is_lost() {
+    let size = "--signers 10 --replace 1 --coins 300 --depositors 100 --set confirmation_depth=1 --set grace_blocks=2 --set pool_coins=200";
+    let bench = |plan: &str, code| {
+        let arguments =
+            format!("bench handover {size} --rate 10 --warm-up 0 --fault lose-provider --json {plan}");
+        run(Command::new(CUSTODY).args(arguments.split(' ')), code)
+    };
+    let output = bench("--network providers --seed 6", 0);
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let figure = |name: &str| report[name].as_f64().unwrap();
+    assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
+    assert_eq!(report["replicas"].as_object().unwrap().len(), 7);
+    assert!(70.0 < figure("ack_p50_ms") && figure("ack_p50_ms") <= figure("ack_p99_ms"), "{report:#}");
+    assert!(0.0 < figure("read_p50_ms") && figure("read_p50_ms") <= figure("read_p99_ms"), "{report:#}");
+    assert!(figure("ack_p99_ms").max(figure("read_p99_ms")) < harness::history::ENDLESS, "{report:#}");
+    let progress = String::from_utf8(output.stderr).unwrap();
+    assert!(progress.contains("cut off g1, b1, b6, s1, s6, s11\n"), "{progress}");
+    assert!(String::from_utf8_lossy(&bench("--network regions", 2).stderr).contains("--network providers"));
+}
+
 #[test]
 fn a_network_whose_relays_would_run_out_of_file_descriptors_is_refused() {
     let bench =

@@ -12,7 +12,7 @@ use serde::Serialize;
 use crate::{Devnet, Role, devnet::layout::LEDGER};
 
 const FAULTS_PER_PHASE: usize = 2;
-/// Every relay process listens on every route, and each pair of signers with an exposed one has two.
+/// Each pair of signers with an exposed one has two routes through the relays.
 const MAX_EXPOSED_SIGNERS: usize = 16;
 const CLOCK_ERRORS_MS: [i64; 4] = [700, 5_000, 3_600_000, 172_800_000];
 

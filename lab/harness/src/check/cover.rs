@@ -53,7 +53,7 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
     let (books, mut all) = (books(history), Vec::new());
     let (mut coins, mut moved, mut batched, mut is_known) = (0_i64, 0, 0_u64, true);
     let (mut flights, mut apart) = (HashMap::new(), HashSet::new());
-    let (mut ever_flown, mut flown_again, mut last_deposit) = (0, 0, None);
+    let (mut flying, mut ever_flown, mut flown_again, mut last_deposit) = (0, 0, 0, None);
     for block in &history.log {
         let (params, mut settled): (&Params, _) = (terms.at(block.position), Vec::new());
         for event in &block.events {
@@ -61,9 +61,8 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
             let sweeps = most * INPUT_VBYTES + most.div_ceil(inputs_of_a_sweep(params)) * SWEEP_VBYTES;
             // The open batch, and the one that a request would start.
             let batches = 2 * PAYOUT_VBYTES + (batched + 1) * PAYMENT_VBYTES;
-            let [least, most] =
-                [least * INPUT_VBYTES, sweeps + batches + flown_again + flights.values().sum::<u64>()]
-                    .map(|vbytes| params.max_fee_rate.of(vbytes).to_sat());
+            let [least, most] = [least * INPUT_VBYTES, sweeps + batches + flown_again + flying]
+                .map(|vbytes| params.max_fee_rate.of(vbytes).to_sat());
             let spare = books[all.len()].reserve - params.reserve_floor.to_sat() as i64;
             all.push(Cover { spare, least, most, is_known });
             if let Event::DepositCredited { deposit }
@@ -87,7 +86,9 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
                 Event::Planned { transaction } => {
                     let made = transaction.change.len() as i64;
                     if transaction.is_best_effort() {
-                        apart.retain(|it| transaction.inputs.iter().all(|coin| coin.outpoint != *it));
+                        for coin in &transaction.inputs {
+                            apart.remove(&coin.outpoint);
+                        }
                         moved += made;
                     } else {
                         coins += made - transaction.inputs.len() as i64;
@@ -96,7 +97,7 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
                     // Its outputs count twice in the block in which it settles.
                     let vbytes = transaction.vbytes + CHILD_VBYTES + made as u64 * 2 * INPUT_VBYTES;
                     flights.insert(transaction.txid, vbytes);
-                    ever_flown += vbytes;
+                    (flying, ever_flown) = (flying + vbytes, ever_flown + vbytes);
                 }
                 Event::Settled { transaction, .. } => settled.push(transaction.txid),
                 Event::Resumed { height } => {
@@ -106,7 +107,7 @@ pub(super) fn covers(history: &History, terms: &Terms) -> Vec<Cover> {
                 _ => {}
             }
         }
-        flights.retain(|txid, _| !settled.contains(txid));
+        flying -= settled.iter().filter_map(|txid| flights.remove(txid)).sum::<u64>();
     }
     all
 }

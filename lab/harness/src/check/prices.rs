@@ -3,7 +3,7 @@
 //! The market's rate is a median of what members have reported, so it lies between the least and the most that any has.
 //! While they all report the same, that leaves a price no room.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use federation::{
     Amount, Body, Event, FeeRate, Height, Key, Params, Request, Sequence, Statement,
@@ -211,30 +211,34 @@ pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
 /// The credits that have not waited for `seasoning_blocks` yet.
 #[derive(Default)]
 pub(super) struct YoungCredit {
-    /// Each with the settled height from which it is available.
-    credits: Vec<(Height, Key, Amount)>,
-    accounts: HashSet<Key>,
+    /// By the settled height from which they are available.
+    credits: BTreeMap<Height, Vec<(Key, Amount)>>,
+    sums: HashMap<Key, Amount>,
 }
 
 impl YoungCredit {
     pub(super) fn follow(&mut self, event: &Event, params: &Params) {
         match event {
             Event::BlockSettled { height, .. } => {
-                self.credits.retain(|(from, ..)| from > height);
-                self.accounts = self.credits.iter().map(|(_, account, _)| *account).collect();
+                let young = self.credits.split_off(&(*height + 1));
+                for (account, credit) in std::mem::replace(&mut self.credits, young).into_values().flatten() {
+                    *self.sums.entry(account).or_default() -= credit;
+                }
             }
             Event::DepositCredited { deposit } if params.seasoning_blocks > 0 => {
                 let (account, credit) = (deposit.account.unwrap_or_default(), credit_for(deposit));
-                self.credits.push((deposit.height + params.seasoning_blocks, account, credit));
-                self.accounts.insert(account);
+                self.credits
+                    .entry(deposit.height + params.seasoning_blocks)
+                    .or_default()
+                    .push((account, credit));
+                *self.sums.entry(account).or_default() += credit;
             }
             _ => {}
         }
     }
 
     pub(super) fn of(&self, account: &Key) -> Amount {
-        let credits = if self.accounts.contains(account) { &self.credits[..] } else { &[] };
-        credits.iter().filter(|(_, its, _)| its == account).map(|(.., credit)| *credit).sum()
+        self.sums.get(account).copied().unwrap_or_default()
     }
 }
 

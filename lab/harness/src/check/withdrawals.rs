@@ -115,8 +115,8 @@ fn check_balances(history: &History, found: &mut Vec<String>) {
         changes.push((block.position, after.unwrap_or_default()));
     }
     for read in &history.readings {
-        let last =
-            changes.get(&read.account).and_then(|all| all.iter().rfind(|(at, _)| *at <= read.position));
+        let all = changes.get(&read.account).map_or(&[][..], Vec::as_slice);
+        let last = all[..all.partition_point(|(at, _)| *at <= read.position)].last();
         let due = last.map_or_else(|| opening(&read.account), |(_, balance)| *balance);
         if read.balance != due {
             found.push(format!(

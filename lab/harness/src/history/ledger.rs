@@ -1,6 +1,9 @@
 //! The ledger's record and chain, indexed.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use bitcoin::{
     OutPoint, ScriptBuf, TapSighashType, Transaction, TxOut, Txid,
@@ -51,21 +54,27 @@ impl<'a> Ledger<'a> {
             _ => None,
         });
         let mut ledger = Self { transactions: Vec::new(), index: HashMap::new(), ours: activated.collect() };
+        // Every member may submit the same transaction, which need not be hashed each time.
+        let mut repeats = HashMap::new();
         for (index, submitted) in history.submissions.iter().enumerate() {
-            let seen = ledger.note(&submitted.transaction);
+            let place = repeats.entry(Arc::as_ptr(&submitted.transaction));
+            let place = *place.or_insert_with(|| ledger.note(&submitted.transaction));
+            let seen = &mut ledger.transactions[place];
             if submitted.accepted {
                 seen.taken.get_or_insert((index, submitted.time_us));
             }
         }
         for (block, height) in history.chain.iter().zip(0..) {
             for transaction in &block.txdata {
-                ledger.note(transaction).mined = Some(Height(height));
+                let place = ledger.note(transaction);
+                ledger.transactions[place].mined = Some(Height(height));
             }
         }
         ledger
     }
 
-    fn note(&mut self, transaction: &'a Transaction) -> &mut Seen<'a> {
+    /// Gives its place in `transactions`.
+    fn note(&mut self, transaction: &'a Transaction) -> usize {
         let txid = transaction.compute_txid();
         let index = *self.index.entry(txid).or_insert(self.transactions.len());
         if index == self.transactions.len() {
@@ -75,7 +84,7 @@ impl<'a> Ledger<'a> {
         if !seen.versions.contains(&transaction) {
             seen.versions.push(transaction);
         }
-        seen
+        index
     }
 
     pub(crate) fn get(&self, txid: &Txid) -> Option<&Seen<'a>> {

@@ -79,6 +79,8 @@ pub struct Exchange {
     pub scheduled_us: u64,
     /// When it was first sent.
     pub sent_us: u64,
+    /// When its client first returned, with a final answer or having given up.
+    pub answered_us: u64,
     /// Every answer, in order.
     pub answers: Vec<Answer>,
 }

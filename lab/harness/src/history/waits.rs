@@ -25,6 +25,8 @@ pub struct Wait {
     pub send_lag_ms: f64,
     /// The part of the wait before the log accepted it.
     pub acceptance_ms: f64,
+    /// Until its client had the 200, which can be after the ledger had its payout.
+    pub ack_ms: f64,
     /// The part of the wait before the log planned its payout.
     pub planning_ms: f64,
     /// Blocks from its scheduled send to the one that holds its payout.
@@ -70,6 +72,7 @@ pub(crate) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
             wait_ms: since(payout.and_then(|payout| payout.taken).map(|(_, time_us)| time_us)),
             send_lag_ms: since(Some(exchange.sent_us)),
             acceptance_ms: since(sequence.and_then(|sequence| accepted.get(&sequence).copied())),
+            ack_ms: since(sequence.map(|_| exchange.answered_us)),
             planning_ms: since(plan.map(|(time_us, _)| *time_us)),
             mined_blocks: payout
                 .and_then(|payout| payout.mined)

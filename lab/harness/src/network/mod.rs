@@ -2,7 +2,8 @@
 //! every connection runs through a relay of ours.
 //!
 //! A relayed connection takes two file descriptors, and in an outage clients open tens of thousands. So the relays
-//! run in processes of their own, which all listen on every route, and which the kernel deals connections to.
+//! run in processes of their own, which all listen on a route, and which the kernel deals connections to. Routes between
+//! signers are many and carry few connections, so each of those has one process.
 
 mod links;
 mod relay;
@@ -101,7 +102,10 @@ impl Network {
         let (mut routes, gateways) = wiring::wire(devnet, shape, port.base(), exposed)?;
         let approaches =
             wiring::wire_attackers(devnet, shape, port.base(), (attackers, &names), &mut routes)?;
-        check_descriptors(routes.len())?;
+        let is_signer = |name: &str| devnet.node(name).is_ok_and(|node| node.role == Role::Signer);
+        let (dealt, shared): (Vec<_>, Vec<_>) =
+            routes.into_iter().partition(|route| is_signer(&route.caller) && is_signer(&route.callee));
+        check_descriptors(shared.len(), dealt.len())?;
         let start =
             |_| Command::new(binary).arg("relay").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let processes = (0..PROCESSES).map(start).collect::<io::Result<_>>()?;
@@ -109,7 +113,12 @@ impl Network {
             Self { gateways, approaches, processes: Mutex::new(processes), links, shape, _port: port };
         let greeting: Greeting = (file.path().into(), names);
         network.tell(&greeting)?;
-        routes.into_iter().try_for_each(|route| network.tell(&Order::Open(route)))?;
+        shared.into_iter().try_for_each(|route| network.tell(&Order::Open(route)))?;
+        // At random, or a number of signers that the processes divide would give one all calls to the same signer.
+        for route in dealt {
+            let process = rand::random::<usize>() % PROCESSES;
+            tell(&mut lock(&network.processes)[process..=process], &Order::Open(route))?;
+        }
         network.confirm().map(|()| network)
     }
 
@@ -163,9 +172,11 @@ impl Network {
     }
 }
 
-/// Each relay process listens on every route, carries its part of the connections, and raises its limit as far as it may.
-fn check_descriptors(routes: usize) -> Result<()> {
-    let needed = routes + 2 * CONNECTIONS_PER_ROUTE * routes / PROCESSES + SPARE_DESCRIPTORS;
+/// Each relay process listens on every `shared` route, has its part of the `dealt` ones and of the connections,
+/// and raises its limit as far as it may.
+fn check_descriptors(shared: usize, dealt: usize) -> Result<()> {
+    let routes = shared + dealt;
+    let needed = shared + (dealt + 2 * CONNECTIONS_PER_ROUTE * routes) / PROCESSES + SPARE_DESCRIPTORS;
     let allowed = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     ensure!(
         needed as u64 <= allowed,

@@ -51,12 +51,13 @@ impl Depositor {
         habits: Habits,
     ) -> Answer {
         let (sent_us, mut answers) = self.clients.withdraw(signed, habits).await;
+        let answered_us = service::now_us();
         if repeat {
             // The insistent client starts at the next gateway, so the checker gets to compare their answers.
             answers.extend(self.clients.withdraw(signed, habits).await.1);
         }
         let last = answers.last().cloned().unwrap_or(Answer::None);
-        lock(&self.exchanges).push(Exchange { request, scheduled_us, sent_us, answers });
+        lock(&self.exchanges).push(Exchange { request, scheduled_us, sent_us, answered_us, answers });
         last
     }
 

@@ -10,7 +10,7 @@ use bitcoin::OutPoint;
 use federation::{Epoch, Event, Planned, Purpose};
 use serde::Serialize;
 
-use super::usage::Used;
+use super::{reads::Read, usage::Used};
 use crate::{
     History,
     bench::{handover_overhead_vbytes, percentile},
@@ -33,6 +33,10 @@ pub struct Figures {
     pub wait_p99_ms: f64,
     pub wait_max_ms: f64,
     pub worst_5s_p99_ms: f64,
+    pub ack_p50_ms: f64,
+    pub ack_p99_ms: f64,
+    pub read_p50_ms: f64,
+    pub read_p99_ms: f64,
     pub mined_p99_blocks: f64,
     pub overhead_vbytes_per_withdrawal: f64,
     pub keygen_s: f64,
@@ -62,6 +66,10 @@ impl Figures {
             wait_p99_ms,
             wait_max_ms,
             worst_5s_p99_ms,
+            ack_p50_ms,
+            ack_p99_ms,
+            read_p50_ms,
+            read_p99_ms,
             mined_p99_blocks,
             overhead_vbytes_per_withdrawal,
             keygen_s,
@@ -120,18 +128,25 @@ impl<'a> Run<'a> {
     }
 
     /// Without a span, the figures cover every request.
-    pub(super) fn figures(&self, span: Option<&Span>, used: Used) -> Figures {
+    pub(super) fn figures(&self, span: Option<&Span>, reads: &[Read], used: Used) -> Figures {
         let scheduled = |wait: Option<&Wait>| wait.map_or(0, |wait| wait.scheduled_us);
         let (first_us, last_us) = (scheduled(self.waits.first()), scheduled(self.waits.last()));
         let times = span.map_or(first_us..=last_us, |span| span.approved_us..=span.retired_us);
         let waits = during(&self.waits, &times);
         let wait_ms = || waits.iter().map(|wait| wait.wait_ms);
+        let ack_ms = || waits.iter().map(|wait| wait.ack_ms);
+        let read_ms =
+            || reads.iter().filter(|read| times.contains(&read.scheduled_us)).map(|read| read.read_ms);
         let [from_peers, from_ledger, from_log] = used.received_bytes.map(|bytes| bytes as u64);
         let figures = Figures {
             wait_p50_ms: percentile(wait_ms(), 50),
             wait_p99_ms: percentile(wait_ms(), 99),
             wait_max_ms: percentile(wait_ms(), 100),
             worst_5s_p99_ms: worst_window_p99(waits, &times),
+            ack_p50_ms: percentile(ack_ms(), 50),
+            ack_p99_ms: percentile(ack_ms(), 99),
+            read_p50_ms: percentile(read_ms(), 50),
+            read_p99_ms: percentile(read_ms(), 99),
             mined_p99_blocks: percentile(waits.iter().map(|wait| wait.mined_blocks), 99),
             overhead_vbytes_per_withdrawal: self.overhead(&times),
             signer_cpu_s: rounded(used.cpu_s),
@@ -248,6 +263,7 @@ mod tests {
             wait_ms: if slow.contains(&index) { slow_ms } else { 100.0 },
             send_lag_ms: 0.0,
             acceptance_ms: 0.0,
+            ack_ms: 0.0,
             planning_ms: 0.0,
             mined_blocks: 1.0,
         };

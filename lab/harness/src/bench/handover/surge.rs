@@ -116,6 +116,7 @@ mod tests {
             wait_ms,
             send_lag_ms: 0.0,
             acceptance_ms: wait_ms,
+            ack_ms: wait_ms,
             planning_ms: 0.0,
             mined_blocks: 0.0,
         }
