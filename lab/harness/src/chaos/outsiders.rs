@@ -127,8 +127,8 @@ impl World {
     }
 
     async fn set_market(&self, market: &Market) -> Result<()> {
-        let (ledger, rate) = (self.machines.devnet.ledger(), market.rate.0 as f64);
-        let share = if market.rate.0 > 0 { 1.0 } else { 0.0 };
+        let (ledger, rate) = (self.machines.devnet.ledger(), market.rate.whole() as f64);
+        let share = if rate > 0.0 { 1.0 } else { 0.0 };
         Ok(if market.is_crowded { ledger.crowd(rate).await } else { ledger.fee_market(rate, share).await }?)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use federation::{Amount, Event};
+use federation::{Amount, Event, Planned};
 
 use crate::History;
 
@@ -11,6 +11,23 @@ use crate::History;
 pub(crate) struct Books {
     pub balances: i64,
     pub reserve: i64,
+}
+
+/// Nothing takes the reserve below zero. It starts there, until the opening balances have been paid in.
+pub(crate) fn check(history: &History) -> Vec<String> {
+    let books = books(history);
+    let overdrafts = history.events().zip(books.windows(2));
+    let overdrafts = overdrafts.filter(|(_, books)| books[0].reserve >= 0 && books[1].reserve < 0);
+    overdrafts
+        .map(|((block, _), _)| format!("the reserve goes below zero at position {}", block.position))
+        .collect()
+}
+
+/// Its fee and its hook: all of its coins that it neither pays out nor gives back.
+fn cost(transaction: &Planned) -> i64 {
+    let spent: Amount = transaction.inputs.iter().map(|coin| coin.amount).sum();
+    let paid = transaction.payments.iter().map(|payment| &payment.amount);
+    spent.to_sat() as i64 - paid.chain(&transaction.change).copied().sum::<Amount>().to_sat() as i64
 }
 
 /// The books before each event of a history, and then after the last.
@@ -32,7 +49,7 @@ pub(crate) fn books(history: &History) -> Vec<Books> {
             }
             Event::Accepted { request, fee, .. } => (-sats(request.amount) - sats(*fee), sats(*fee)),
             Event::Transferred { fee, .. } => (-sats(*fee), sats(*fee)),
-            Event::Planned { transaction } => (0, -sats(transaction.fee)),
+            Event::Planned { transaction } => (0, -cost(transaction)),
             Event::CoinLeft { coin, .. } => (0, -sats(coin.amount)),
             _ => (0, 0),
         };

@@ -7,8 +7,8 @@ mod amendments;
 pub(crate) mod books;
 mod brake;
 mod coins;
-mod cover;
 mod deposits;
+mod form;
 mod keys;
 mod prices;
 mod secrets;
@@ -18,6 +18,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+pub(crate) use self::prices::highest_bid;
 use crate::{History, history::ledger::Ledger};
 
 /// One bug can break a promise a million times.
@@ -34,7 +35,7 @@ pub enum Promise {
     /// A deposit is credited exactly once, less its fee, after the confirmation depth, or held and reported.
     P3,
     /// An accepted withdrawal is paid, in order, and its account pays the price. So is a transfer, and neither is
-    /// accepted against the outflow limit or a pause.
+    /// accepted against the outflow limit or a pause. The reserve pays the ledger, and never with depositors' money.
     P4,
     /// Nothing reveals a signing key.
     P5,
@@ -71,6 +72,8 @@ pub fn check(history: &History) -> Vec<Violation> {
             Promise::P4,
             [
                 withdrawals::check(history, &ledger),
+                form::check(history, &ledger),
+                books::check(history),
                 prices::check_withdrawals(history, &terms),
                 prices::check_transfers(history, &terms),
                 brake::check_limit(history, &terms),

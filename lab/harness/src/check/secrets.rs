@@ -3,6 +3,8 @@
 
 use std::collections::{HashMap, HashSet};
 
+use federation::{Digest, Event};
+
 use super::keys::Activation;
 use crate::{History, history::ledger::Ledger};
 
@@ -32,6 +34,28 @@ pub(super) fn check(history: &History, ledger: &Ledger, activations: &[Activatio
                 signatures.insert(nonce, (seen.txid, rest)).filter(|(_, other)| *other != rest)
             {
                 found.push(format!("signatures in {other} and {} share a nonce", seen.txid));
+            }
+        }
+    }
+
+    // Members sign a payout again while the log lacks its signatures, so the ledger may never see those on the log.
+    let plans: HashMap<_, _> = history
+        .events()
+        .filter_map(|(_, event)| match event {
+            Event::Planned { transaction } => Some((transaction.number, transaction)),
+            _ => None,
+        })
+        .collect();
+    for (plan, published) in history.published().filter_map(|(number, all)| Some((plans.get(&number)?, all)))
+    {
+        for (input, signature) in published.iter().enumerate().take(plan.inputs.len()) {
+            let (nonce, rest) = signature.as_ref().split_at(32);
+            let is_new = signatures.get(nonce).is_none_or(|(_, known)| *known != rest);
+            if is_new
+                && plan.signer_key.signed(&Digest(plan.sighashes(input..input + 1)[0]), signature)
+                && let Some((other, _)) = signatures.insert(nonce, (plan.txid, rest))
+            {
+                found.push(format!("signatures in {other} and, on the log, {} share a nonce", plan.txid));
             }
         }
     }

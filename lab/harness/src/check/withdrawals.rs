@@ -6,7 +6,10 @@ use bitcoin::Txid;
 use federation::{Amount, Body, Event, Key, Request, Sequence};
 
 use super::prices::{YoungCredit, credit_for};
-use crate::{Answer, History, history::ledger::Ledger};
+use crate::{
+    Answer, History,
+    history::ledger::{Ledger, Seen},
+};
 
 /// The log's accepted requests, by sequence, each with its time.
 type Accepted<'a> = Vec<(&'a Request, u64)>;
@@ -127,11 +130,13 @@ fn check_balances(history: &History, found: &mut Vec<String>) {
     }
 }
 
-/// Every output of ours that leaves the federation must be one accepted withdrawal, exactly.
+/// Every output of ours that leaves the federation must be a hook, one accepted withdrawal, or a part of one.
 fn check_payments(history: &History, ledger: &Ledger, accepted: &Accepted, found: &mut Vec<String>) {
     let (mut payouts, mut passed) = (HashMap::<Txid, Vec<Sequence>>::new(), HashSet::new());
+    let mut counts = Vec::new();
     for (_, event) in history.events() {
         match event {
+            Event::Accepted { parts, .. } => counts.push(*parts as usize),
             Event::Planned { transaction } => {
                 payouts.insert(transaction.txid, transaction.payments.iter().map(|it| it.sequence).collect());
             }
@@ -140,45 +145,68 @@ fn check_payments(history: &History, ledger: &Ledger, accepted: &Accepted, found
         }
     }
 
-    let mut paid = vec![None; accepted.len()];
+    let mut paid = vec![Paid::default(); accepted.len()];
     for seen in ledger.signed() {
         let mut sequences = payouts.get(&seen.txid).into_iter().flatten();
-        for (vout, output) in
-            seen.transaction().output.iter().enumerate().filter(|(_, it)| !ledger.is_ours(it))
-        {
+        for (vout, output) in ledger.payments(seen.transaction()) {
             let index = sequences.next().map_or(usize::MAX, |sequence| sequence.0 as usize);
-            let asked = accepted.get(index).map(|(request, _)| (request.amount, &request.script));
-            if asked != Some((output.value, &output.script_pubkey)) {
+            let Some((request, _)) = accepted.get(index).filter(|(it, _)| it.script == output.script_pubkey)
+            else {
                 found.push(format!("output {}:{vout} pays what no accepted request asks for", seen.txid));
-            } else if paid[index].replace((seen, vout)).is_some() {
+                continue;
+            };
+            let Paid { parts, amount } = &mut paid[index];
+            parts.push((seen, vout));
+            *amount += output.value;
+            let is_last = parts.len() == counts[index];
+            if parts.len() > counts[index] {
                 found.push(format!("withdrawal {index} is paid twice"));
+            } else if *amount > request.amount || is_last != (*amount == request.amount) {
+                found.push(format!(
+                    "withdrawal {index} of {} is paid {amount} in {} of {} parts",
+                    request.amount,
+                    parts.len(),
+                    counts[index]
+                ));
             }
         }
     }
 
+    // The parts of one withdrawal share a turn, and so may be taken in any order.
     let (mut latest, mut skipped) = (None, None);
-    for (sequence, (paid, (_, accepted_us))) in (0..).map(Sequence).zip(paid.iter().zip(accepted)) {
+    for (index, (Paid { parts, .. }, (_, accepted_us))) in paid.iter().zip(accepted).enumerate() {
+        let sequence = Sequence(index as u64);
         if passed.contains(&sequence) {
             continue;
         }
-        let Some((seen, vout)) = paid.filter(|(seen, _)| seen.is_valid()) else {
+        // A block that was mined by hand may hold a payout that nobody submitted.
+        let taken = || {
+            parts.iter().filter_map(|(seen, vout)| seen.taken.map(|(index, time_us)| (index, *vout, time_us)))
+        };
+        if let Some((first, last @ (.., taken_us))) = taken().min().zip(taken().max()) {
+            if let Some(earlier) = skipped.take() {
+                found.push(format!("the ledger took withdrawal {sequence}, but not {earlier}"));
+            }
+            if latest.replace(last) > Some(first) {
+                found.push(format!("the ledger took withdrawal {sequence} ahead of the one before it"));
+            }
+            let waited_ms = taken_us.saturating_sub(*accepted_us) / 1_000;
+            if history.max_wait_ms.is_some_and(|limit| waited_ms > limit) {
+                found.push(format!("withdrawal {sequence} waited {waited_ms} ms for the ledger"));
+            }
+        }
+        if parts.iter().filter(|(seen, _)| seen.is_valid()).count() < counts[index].max(1) {
             skipped.get_or_insert(sequence);
             if sequence < history.due {
                 found.push(format!("withdrawal {sequence} was accepted, but the ledger never took it"));
             }
-            continue;
-        };
-        // A block that was mined by hand may hold a payout that nobody submitted.
-        let Some((index, taken_us)) = seen.taken else { continue };
-        if let Some(earlier) = skipped.take() {
-            found.push(format!("the ledger took withdrawal {sequence}, but not {earlier}"));
-        }
-        if latest.replace((index, vout)) > Some((index, vout)) {
-            found.push(format!("the ledger took withdrawal {sequence} ahead of the one before it"));
-        }
-        let waited_ms = taken_us.saturating_sub(*accepted_us) / 1_000;
-        if history.max_wait_ms.is_some_and(|limit| waited_ms > limit) {
-            found.push(format!("withdrawal {sequence} waited {waited_ms} ms for the ledger"));
         }
     }
+}
+
+/// The signed outputs that pay one withdrawal, and their sum.
+#[derive(Clone, Default)]
+struct Paid<'a> {
+    parts: Vec<(&'a Seen<'a>, usize)>,
+    amount: Amount,
 }

@@ -15,6 +15,11 @@ use federation::{Event, Height};
 
 use super::History;
 
+/// Whether this is 240 sat to BIP 433's pay-to-anchor script.
+pub(crate) fn is_hook(output: &TxOut) -> bool {
+    output.value.to_sat() == 240 && output.script_pubkey.as_bytes() == [0x51, 0x02, 0x4e, 0x73]
+}
+
 /// One transaction, however often and with whichever witnesses it was submitted.
 pub(crate) struct Seen<'a> {
     pub(crate) txid: Txid,
@@ -99,6 +104,13 @@ impl<'a> Ledger<'a> {
         self.ours.contains(&output.script_pubkey)
     }
 
+    /// What a transaction of ours pays to others, with the outputs' indices. Its hook is no payment.
+    pub(crate) fn payments(&self, transaction: &'a Transaction) -> impl Iterator<Item = (usize, &'a TxOut)> {
+        let hooks = usize::from(transaction.output.last().is_some_and(is_hook));
+        let outputs = transaction.output[..transaction.output.len() - hooks].iter();
+        outputs.enumerate().filter(|(_, output)| !self.is_ours(output))
+    }
+
     pub(crate) fn is_our_coin(&self, coin: &OutPoint) -> bool {
         self.output(coin).is_some_and(|output| self.is_ours(output))
     }
@@ -112,7 +124,7 @@ impl<'a> Ledger<'a> {
         })
     }
 
-    fn has_our_signature(&self, transaction: &Transaction) -> bool {
+    pub(crate) fn has_our_signature(&self, transaction: &Transaction) -> bool {
         let spent = transaction.input.iter().map(|input| self.output(&input.previous_output));
         // What cannot be verified is held against the federation.
         let Some(spent) = spent.collect::<Option<Vec<&TxOut>>>() else { return true };

@@ -7,9 +7,10 @@ pub(crate) mod waits;
 
 use std::sync::Arc;
 
-use bitcoin::{Block, OutPoint, Transaction};
+use bitcoin::{Block, OutPoint, Transaction, secp256k1::schnorr::Signature};
 use federation::{
-    Amount, Entry, Event, Genesis, Height, Key, Position, Request, Sequence, Uptime, accounts::Accounts,
+    Amount, Body, Entry, Event, Genesis, Height, Key, PlanNumber, Position, Request, Sequence, Statement,
+    Uptime, accounts::Accounts,
 };
 
 pub use self::waits::{ENDLESS, Wait};
@@ -175,5 +176,13 @@ impl History {
     /// Every event, with its block.
     pub fn events(&self) -> impl Iterator<Item = (&LogBlock, &Event)> {
         self.log.iter().flat_map(|block| block.events.iter().map(move |event| (block, event)))
+    }
+
+    /// What members have put on the log as the signatures of each plan. A liar's may be junk.
+    pub(crate) fn published(&self) -> impl Iterator<Item = (PlanNumber, &[Signature])> {
+        self.log.iter().flat_map(|block| &block.entries).filter_map(|entry| match entry.body() {
+            Body::Statement(Statement::Signed { number, signatures }) => Some((*number, &signatures[..])),
+            _ => None,
+        })
     }
 }

@@ -40,15 +40,21 @@ impl History {
     }
 }
 
+/// A withdrawal in parts is as far along as its slowest.
+fn last<T: Ord>(parts: impl Iterator<Item = Option<T>>) -> Option<T> {
+    parts.collect::<Option<Vec<T>>>()?.into_iter().max()
+}
+
 pub(crate) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
     let (mut accepted, mut planned) = (HashMap::new(), HashMap::new());
     for (block, event) in history.events() {
         match event {
             Event::Accepted { sequence, .. } => drop(accepted.insert(*sequence, block.time_us)),
             Event::Planned { transaction } => {
-                planned.extend(
-                    transaction.payments.iter().map(|it| (it.sequence, (block.time_us, transaction.txid))),
-                );
+                for payment in &transaction.payments {
+                    let (_, parts) = planned.entry(payment.sequence).or_insert((block.time_us, Vec::new()));
+                    parts.push(ledger.get(&transaction.txid));
+                }
             }
             _ => {}
         }
@@ -63,19 +69,18 @@ pub(crate) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
             _ => None,
         });
         let plan = sequence.and_then(|sequence| planned.get(&sequence));
-        let payout = plan.and_then(|(_, txid)| ledger.get(txid));
+        let parts = || plan.iter().flat_map(|(_, parts)| parts);
         let tips_before = history.tips.partition_point(|(time_us, _)| *time_us <= scheduled_us);
         let tip = history.tips.get(tips_before.saturating_sub(1)).map(|(_, tip)| *tip).unwrap_or_default();
         waits.push(Wait {
             scheduled_us,
             sequence,
-            wait_ms: since(payout.and_then(|payout| payout.taken).map(|(_, time_us)| time_us)),
+            wait_ms: since(last(parts().map(|part| Some((*part)?.taken?.1)))),
             send_lag_ms: since(Some(exchange.sent_us)),
             acceptance_ms: since(sequence.and_then(|sequence| accepted.get(&sequence).copied())),
             ack_ms: since(sequence.map(|_| exchange.answered_us)),
             planning_ms: since(plan.map(|(time_us, _)| *time_us)),
-            mined_blocks: payout
-                .and_then(|payout| payout.mined)
+            mined_blocks: last(parts().map(|part| (*part)?.mined))
                 .map_or(ENDLESS, |mined| mined.since(tip) as f64),
         });
     }

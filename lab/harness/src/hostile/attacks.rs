@@ -1,6 +1,6 @@
 //! The transactions of people who wish us no good.
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, script::PushBytesBuf, transaction::Version};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut, script::PushBytesBuf};
 use federation::{FeeRate, Key, Params, Planned, settlement::Memo, transaction::DUST};
 use ledger::model::{Rate, Wallet};
 use rand::{Rng, seq::SliceRandom};
@@ -13,14 +13,11 @@ pub const PINNED_AMOUNT: Amount = Amount::from_sat(500_000);
 
 /// With one input, this makes a child of version 3 just about as large as it may be.
 const PIN_PADDING_BYTES: usize = 870;
-/// Core's limit on a cluster, less the payout.
-const PIN_CHAIN: usize = 63;
-const PIN_LINK_VBYTES: u64 = 111;
 
 /// The market's next rate: from half as much again to twenty times as much, and at most `max_fee_rate`.
 pub fn risen(rate: FeeRate, params: &Params, rng: &mut impl Rng) -> FeeRate {
     let tenths = [15, 20, 40, 100, 200].choose(rng).expect("there is a choice");
-    params.clamp(FeeRate(rate.0.max(2) * tenths / 10))
+    params.clamp(FeeRate::per_vb(rate.whole().max(2) * tenths / 10))
 }
 
 /// The recipient who pins.
@@ -28,8 +25,8 @@ pub fn pinner() -> Wallet {
     Wallet::new(0x7069_6e73)
 }
 
-/// What the [`pinner`] sends, in order, to keep a child of ours from `payout`. That is the largest
-/// child that version 3 allows, paying just too little to be mined, or else a full cluster at the mempool's `floor`.
+/// What the [`pinner`] sends to keep a sponsor's child from `payout`. That is the largest child that version 3 allows,
+/// paying just too little to be mined, but no less than the mempool's `floor`.
 pub fn pin(payout: &Planned, market: FeeRate, floor: Rate) -> Vec<Transaction> {
     let (wallet, unsigned) = (pinner(), payout.unsigned());
     let Some((vout, output)) =
@@ -38,21 +35,10 @@ pub fn pin(payout: &Planned, market: FeeRate, floor: Rate) -> Vec<Transaction> {
         return Vec::new();
     };
     let coin = (OutPoint::new(payout.txid, vout), output.value.to_sat());
-    let spend = |coin: (OutPoint, u64), fee: u64, padding: Option<TxOut>| {
+    let child = |fee: u64| {
         let rest = coin.1.checked_sub(fee).filter(|rest| *rest >= DUST.to_sat())?;
-        Some(wallet.spend_in(
-            unsigned.version,
-            &[coin],
-            [wallet.output(rest)].into_iter().chain(padding).collect(),
-        ))
+        Some(wallet.spend_in(unsigned.version, &[coin], vec![wallet.output(rest), padding()]))
     };
-    if unsigned.version != Version(3) {
-        let link = |coin| spend(coin, floor.fee(PIN_LINK_VBYTES), None);
-        let next =
-            |last: &Transaction| link((OutPoint::new(last.compute_txid(), 0), last.output[0].value.to_sat()));
-        return std::iter::successors(link(coin), next).take(PIN_CHAIN).collect();
-    }
-    let child = |fee| spend(coin, fee, Some(padding()));
     let vbytes = child(0).map_or(0, |child| child.vsize() as u64);
     let too_little = market.of(payout.vbytes + vbytes).to_sat().saturating_sub(payout.fee.to_sat() + 1);
     child(too_little.max(floor.fee(vbytes))).into_iter().collect()

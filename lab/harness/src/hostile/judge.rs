@@ -1,5 +1,5 @@
 //! What a federation guarantees beyond the five promises while its members are healthy, its reserve can pay, blocks
-//! have room, and fees stay within `max_fee_rate`. Like [`crate::check`], it shares no logic with the state machine.
+//! have room, a sponsor is funded, and fees stay within `max_fee_rate`. Like [`crate::check`], it shares no logic with the state machine.
 
 use std::{collections::HashMap, fmt};
 
@@ -9,7 +9,7 @@ use federation::{Event, Height, Planned, withdrawals::Refusal};
 use crate::{History, history::ledger::Ledger};
 
 /// A block counts toward a payout's patience only this long after the upset or the block before. Seeing a block, reporting it,
-/// signing a child and submitting that takes a few round trips, and random blocks can come at any moment.
+/// and a sponsor's child takes a few round trips, and random blocks can come at any moment.
 const REACTION_US: u64 = 1_500_000;
 /// What a taproot input adds to a transaction.
 const INPUT_VBYTES: u64 = 58;
@@ -25,10 +25,12 @@ pub enum Guarantee {
     Liquidity,
     /// Every credited deposit covers its own sweeping, and the reserve does not go below zero.
     Solvency,
-    /// Nothing spends or releases a deposit's coin before `seasoning_blocks` more blocks have settled.
+    /// Nothing spends or releases a deposit's coin, or the coin that it was moved to, before `seasoning_blocks` more blocks have settled.
     Seasoning,
     /// No payout is said to be broadcast before a ledger has taken it.
     Truth,
+    /// Every payout's signatures reach the log, and a sponsor's child keeps to its wallet and its cap.
+    Sponsorship,
 }
 
 /// One way in which a history breaks a guarantee.
@@ -56,6 +58,7 @@ pub fn judge(history: &History, upsets_us: &[u64]) -> Vec<Breach> {
         (Guarantee::Solvency, solvency(history)),
         (Guarantee::Seasoning, seasoning(history, &ledger)),
         (Guarantee::Truth, truth(history, &ledger)),
+        (Guarantee::Sponsorship, super::sponsors::check(history, &ledger)),
     ];
     let label = |(guarantee, found): (Guarantee, Vec<String>)| {
         found.into_iter().take(MAX_BREACHES_PER_GUARANTEE).map(move |detail| Breach { guarantee, detail })
@@ -119,18 +122,13 @@ fn liquidity(history: &History) -> Vec<String> {
 
 fn solvency(history: &History) -> Vec<String> {
     let params = &history.genesis.charter.params;
-    let (mut found, books) = (Vec::new(), crate::check::books::books(history));
-    for ((block, event), books) in history.events().zip(books.windows(2)) {
-        if let Event::DepositCredited { deposit } = event
-            && deposit.amount <= params.max_fee_rate.of(INPUT_VBYTES)
-        {
-            found.push(format!("deposit {} is credited, but cannot pay for its sweeping", deposit.outpoint));
+    let too_small = history.events().filter_map(|(_, event)| match event {
+        Event::DepositCredited { deposit } if deposit.amount <= params.max_fee_rate.of(INPUT_VBYTES) => {
+            Some(format!("deposit {} is credited, but cannot pay for its sweeping", deposit.outpoint))
         }
-        if books[0].reserve >= 0 && books[1].reserve < 0 {
-            found.push(format!("the reserve goes below zero at position {}", block.position));
-        }
-    }
-    found
+        _ => None,
+    });
+    too_small.chain(crate::check::books::check(history)).collect()
 }
 
 fn seasoning(history: &History, ledger: &Ledger) -> Vec<String> {
@@ -149,6 +147,10 @@ fn seasoning(history: &History, ledger: &Ledger) -> Vec<String> {
                 // One that was mined again after a rewind waits afresh, and one that never was waits for ever.
                 let (txid, never) = (deposit.outpoint.txid, Height(u64::MAX));
                 deposited.insert(txid, ledger.get(&txid).and_then(|seen| seen.mined).unwrap_or(never));
+                continue;
+            }
+            Event::Settled { transaction, height } if transaction.is_best_effort() => {
+                deposited.insert(transaction.txid, *height);
                 continue;
             }
             Event::Planned { transaction } => transaction.inputs.iter().map(|coin| coin.outpoint).collect(),

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod judge;
+mod sponsors;
 
 pub use attacks::{BLOCK_VBYTES, PINNED_AMOUNT, dust, pin, pinner, risen};
 pub use judge::{Breach, Guarantee, judge};

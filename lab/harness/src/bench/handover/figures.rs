@@ -165,7 +165,7 @@ impl<'a> Run<'a> {
         let since = self.planned().filter(|(time_us, _)| *time_us >= span.approved_us);
         let costs: Vec<(u64, u64)> = since
             .filter(|(_, it)| it.destination.0 <= span.old.0 + 1)
-            .filter_map(|(_, it)| Some((handover_overhead_vbytes(it)?, it.fee.to_sat())))
+            .filter_map(|(_, it)| Some((handover_overhead_vbytes(it)?, it.cost().to_sat())))
             .collect();
         Figures {
             handover_overhead_vbytes: costs.iter().map(|(vbytes, _)| vbytes).sum(),
@@ -191,7 +191,7 @@ impl<'a> Run<'a> {
             self.planned().filter(|(time_us, it)| times.contains(time_us) && it.purpose != Purpose::Sweep);
         for transaction in counted.filter_map(|(_, it)| self.ledger.get(&it.txid)).map(Seen::transaction) {
             vbytes += transaction.vsize();
-            for payment in transaction.output.iter().filter(|output| !self.ledger.is_ours(output)) {
+            for (_, payment) in self.ledger.payments(transaction) {
                 vbytes -= payment.size();
                 withdrawals += 1;
             }

@@ -1,0 +1,45 @@
+//! Every transaction has the form that lets anyone raise its fee without a second spend of its coins.
+
+use std::collections::HashSet;
+
+use bitcoin::transaction::Version;
+use federation::Event;
+
+use crate::{
+    History,
+    history::ledger::{Ledger, is_hook},
+};
+
+const MAX_INPUTS: usize = 165;
+/// BIP 431's limit on version 3.
+const MAX_VBYTES: usize = 10_000;
+
+pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
+    let mut found = Vec::new();
+    for (txid, transaction) in ledger.signed().map(|seen| (seen.txid, seen.transaction())) {
+        let (inputs, vbytes) = (transaction.input.len(), transaction.vsize());
+        if transaction.version != Version(3) || inputs > MAX_INPUTS || vbytes > MAX_VBYTES {
+            found
+                .push(format!("{txid} has version {}, {inputs} inputs and {vbytes} vB", transaction.version));
+        }
+        if !transaction.output.last().is_some_and(is_hook) {
+            found.push(format!("{txid} does not end with a hook"));
+        }
+    }
+
+    // Version 3 allows one unconfirmed generation, and that is the sponsor's.
+    let mut unsettled = HashSet::new();
+    for (_, event) in history.events() {
+        match event {
+            Event::Planned { transaction } => {
+                if transaction.inputs.iter().any(|coin| unsettled.contains(&coin.outpoint.txid)) {
+                    found.push(format!("{} spends a coin that has not settled", transaction.txid));
+                }
+                unsettled.insert(transaction.txid);
+            }
+            Event::Settled { transaction, .. } => drop(unsettled.remove(&transaction.txid)),
+            _ => {}
+        }
+    }
+    found
+}
