@@ -116,6 +116,8 @@ pub struct EntryFees {
 /// From `getmempoolinfo`.
 #[derive(Clone, Debug, Deserialize)]
 pub struct MempoolInfo {
+    /// False while a node that has just started reads its saved mempool.
+    pub loaded: Option<bool>,
     /// How many transactions wait.
     pub size: u64,
     /// Their vbytes.
@@ -153,6 +155,11 @@ pub(crate) struct FeeEstimate {
 fn fee_rate<'de, D: Deserializer<'de>>(input: D) -> Result<FeeRate, D::Error> {
     let per_kvb: Amount = as_btc::deserialize(input)?;
     Ok(FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)))
+}
+
+/// A rate in the unit that Core gives it in, so that fractions of a sat/vB count.
+pub fn sat_per_kvb(rate: FeeRate) -> u64 {
+    rate.to_sat_per_kwu().saturating_mul(4)
 }
 
 fn some_fee_rate<'de, D: Deserializer<'de>>(input: D) -> Result<Option<FeeRate>, D::Error> {

@@ -20,4 +20,4 @@ mod methods;
 pub use answers::*;
 pub use client::Client;
 pub use error::{Error, RpcError, code};
-pub use methods::{check_block, decode};
+pub use methods::{check_block, decode, submission};

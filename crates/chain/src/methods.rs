@@ -72,7 +72,8 @@ impl Client {
 impl Client {
     /// Succeeds also if the transaction is already in the mempool. [`crate::code`] lists the refusals.
     pub async fn send_raw_transaction(&self, transaction: &Transaction) -> Result<Txid, Error> {
-        self.call("sendrawtransaction", json!([encode(transaction), ANY_FEE_RATE])).await
+        let (method, params) = submission(transaction);
+        self.call(method, params).await
     }
 
     /// Submits a child, last, with its unconfirmed parents, so that its fee can pay for theirs.
@@ -113,9 +114,10 @@ impl Client {
         self.call("getmempoolinfo", json!([])).await
     }
 
-    /// The rate that should confirm within `blocks`, or `None` if the node has seen too little to say.
+    /// The rate that should confirm within `blocks`, or `None` if the node has seen too little to say. The mode is
+    /// named because Core's default has changed.
     pub async fn estimate_smart_fee(&self, blocks: u16) -> Result<Option<FeeRate>, Error> {
-        Ok(self.call::<FeeEstimate>("estimatesmartfee", json!([blocks])).await?.feerate)
+        Ok(self.call::<FeeEstimate>("estimatesmartfee", json!([blocks, "economical"])).await?.feerate.filter(|rate| *rate > FeeRate::ZERO))
     }
 }
 
@@ -163,6 +165,11 @@ pub fn check_block(block: Block, hash: BlockHash) -> Result<Block, Error> {
         return Err(Error::malformed("the block's transactions do not match its header"));
     }
     Ok(block)
+}
+
+/// The call of [`Client::send_raw_transaction`], for a [batch](Client::batch).
+pub fn submission(transaction: &Transaction) -> (&'static str, Value) {
+    ("sendrawtransaction", json!([encode(transaction), ANY_FEE_RATE]))
 }
 
 fn encode(transaction: &Transaction) -> Value {

@@ -79,11 +79,16 @@ impl Mandate {
         &self.ceremony
     }
 
+    /// The transaction, unless it is for a key's proof.
+    pub(crate) fn planned(&self) -> Option<&Planned> {
+        self.planned.as_deref()
+    }
+
     pub(crate) fn lane(&self) -> Lane {
         self.planned.as_deref().map_or(Lane::Urgent, lane_of)
     }
 }
 
 pub(crate) fn lane_of(planned: &Planned) -> Lane {
-    if planned.is_urgent() { Lane::Urgent } else { Lane::Background }
+    if planned.is_payout() { Lane::Urgent } else { Lane::Background }
 }

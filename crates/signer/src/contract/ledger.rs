@@ -1,15 +1,17 @@
 //! What a signer asks of its own ledger node.
 
-use bitcoin::{BlockHash, Transaction, Txid};
+use std::sync::Arc;
+
+use bitcoin::{BlockHash, Transaction};
 use chain::Error;
 use federation::{
-    FeeRate, Height, Key, PlanNumber,
+    FeeRate, Height, Key, PlanNumber, Planned,
     settlement::{Chunk, Summary},
 };
 
 pub use crate::timing::TIP_WAIT;
 
-/// One or two calls of the node's JSON-RPC.
+/// A few calls of the node's JSON-RPC.
 #[derive(Debug)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Question {
@@ -17,12 +19,10 @@ pub enum Question {
     Tip { known: Option<BlockHash> },
     /// What [`federation::settlement::scan`] finds in the best chain's block at `height`.
     Block { height: Height, watched: Vec<Key> },
-    /// Which of these transactions the mempool holds, and **then** the height of the tip.
-    Mempool(Vec<Txid>),
-    /// Submits a transaction, alone or in a package with its `child`. The answer is about the one with this `number`.
-    Submit { number: PlanNumber, transaction: Transaction, child: Option<Transaction> },
-    /// Takes a transaction from the mempool and submits it, so that the node announces it again. Its answer is `Submit`.
-    Announce { number: PlanNumber, txid: Txid },
+    /// Where each of these transactions is.
+    Find(Vec<Arc<Planned>>),
+    /// Submits a signed transaction. That succeeds only if the node then has it.
+    Submit { planned: Arc<Planned>, transaction: Transaction },
 }
 
 /// The answer to the [`Question`] of the same name.
@@ -31,8 +31,21 @@ pub enum Question {
 pub enum Answer {
     Tip(Result<Tip, Error>),
     Block(Result<(Summary, Vec<Chunk>), Error>),
-    Mempool(Result<(Vec<bool>, Height), Error>),
+    Find(Result<Vec<Found>, Error>),
     Submit(PlanNumber, Result<(), Error>),
+}
+
+/// Where the node has a transaction. P1 makes its first input tell: nothing else spends that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// Its first input is unspent.
+    Missing,
+    /// The mempool holds it.
+    Pooled,
+    /// A block holds its change.
+    Mined,
+    /// None of these. The node lacks its input, or it is mined and its change is spent.
+    Unclear,
 }
 
 /// The node's best block, and its idea of fees.
@@ -42,6 +55,6 @@ pub struct Tip {
     pub height: Height,
     /// Its hash.
     pub hash: BlockHash,
-    /// The fee estimate, or the mempool's floor if the node has none, rounded up.
-    pub fee_rate: FeeRate,
+    /// The fee estimate, if the node has one.
+    pub fee_rate: Option<FeeRate>,
 }

@@ -91,4 +91,6 @@ pub enum Refusal {
     Busy,
     /// The request does not fit the key or the messages.
     BadRequest,
+    /// Its ledger node has not taken an earlier payout.
+    OutOfTurn,
 }

@@ -84,9 +84,9 @@ impl Roles {
         self.epochs.values().map(|role| role.rank).min()
     }
 
-    /// Our best place in any epoch.
-    pub fn place(&self) -> Option<usize> {
-        self.epochs.values().map(|role| role.place).min()
+    /// Our role in the epoch where our place is best.
+    pub fn best(&self) -> Option<&Role> {
+        self.epochs.values().min_by_key(|role| role.place)
     }
 
     /// Whether we are on call where a quorum answers. A member that has just linked up, or whose link is full, hears

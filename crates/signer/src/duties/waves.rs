@@ -5,7 +5,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Time, timing::MAX_STEP};
+use federation::Position;
+
+use crate::{Time, duties::step::Step, timing::MAX_STEP};
 
 /// The length of a wave that does not pass.
 pub(crate) const STOPPED: Duration = Duration::MAX;
@@ -50,5 +52,33 @@ impl<K: Ord> Waves<K> {
 
     pub fn is_empty(&self) -> bool {
         self.waited.is_empty()
+    }
+}
+
+/// The waves of those who stand by to post something. A stalled log calls up none.
+pub(crate) struct LogWaves<K> {
+    waves: Waves<K>,
+    /// The log's position, and when it got there.
+    grown: (Position, Time),
+}
+
+impl<K> Default for LogWaves<K> {
+    fn default() -> Self {
+        Self { waves: Waves::default(), grown: Default::default() }
+    }
+}
+
+impl<K: Ord> LogWaves<K> {
+    pub fn advance(&mut self, step: &Step, waiting: impl IntoIterator<Item = (K, Duration)>) {
+        if step.state.position() > self.grown.0 {
+            self.grown = (step.state.position(), step.now);
+        }
+        let is_stalled = step.since(self.grown.1) > MAX_STEP;
+        let waiting = waiting.into_iter().map(|(key, length)| (key, if is_stalled { STOPPED } else { length }));
+        self.waves.advance(step.now, waiting);
+    }
+
+    pub fn has_come(&self, key: &K, rank: usize) -> bool {
+        self.waves.has_come(key, rank)
     }
 }

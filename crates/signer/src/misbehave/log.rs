@@ -15,7 +15,7 @@ const HEADER_LEN: usize = 97;
 
 pub(super) fn false_observation(rng: &mut impl Random) -> Observation {
     let mut extreme = || if rng.gen_bool(0.5) { 0 } else { u64::MAX };
-    Observation { tip: Height(extreme()), fee_rate: FeeRate(extreme()) }
+    Observation { tip: Height(extreme()), fee_rate: Some(FeeRate::per_kvb(extreme().max(1))) }
 }
 
 /// A report that finds a deposit in every block, and the chunks that would prove it.

@@ -244,7 +244,7 @@ impl Liar {
             }
             Action::Call(_, Call::Order(_) | Call::Sign { .. } | Call::Signed { .. }) if is_idle => {}
             // The question never comes back, which stops the relayer for good.
-            Action::Ledger(Question::Submit { .. } | Question::Announce { .. }) if is_idle => {}
+            Action::Ledger(Question::Submit { .. }) if is_idle => {}
             action => deeds.actions.push(action),
         }
     }

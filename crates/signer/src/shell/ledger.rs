@@ -1,20 +1,27 @@
 //! Puts the duties' questions to the ledger node.
 
-use bitcoin::{BlockHash, Network, Transaction, Txid, consensus::deserialize};
-use chain::{Client, Error, RpcError, check_block, code};
+use std::{
+    fmt::Display,
+    sync::{Arc, Mutex, PoisonError, atomic::{AtomicU64, Ordering}},
+};
+
+use bitcoin::{BlockHash, Network, OutPoint, Transaction, consensus::deserialize};
+use chain::{Client, Error, check_block, code};
 use federation::{
-    FeeRate, Height, Key,
+    FeeRate, Height, Key, Planned,
     settlement::{Chunk, Summary, scan},
 };
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
+use super::{
+    complaints::Complaints,
+    estimate::{Demand, TARGET_BLOCKS},
+};
 use crate::{
-    ledger::{Answer, Question, TIP_WAIT, Tip},
+    ledger::{Answer, Found, Question, TIP_WAIT, Tip},
     timing::SUBMIT_TIMEOUT,
 };
-
-/// The fee estimate is for confirmation within this many blocks.
-const FEE_TARGET_BLOCKS: u16 = 2;
 
 /// Fails on what only the operator can put right. A node that is down may yet come up, so its first tip is
 /// checked too.
@@ -32,69 +39,138 @@ pub(super) async fn check(client: &Client, network: Network) -> Result<(), super
     }
 }
 
-pub(super) async fn ask(client: &Client, network: Network, question: Question) -> Answer {
-    match question {
-        Question::Tip { known } => Answer::Tip(tip(client, network, known).await),
-        Question::Block { height, watched } => Answer::Block(block(client, height, watched).await),
-        Question::Mempool(txids) => Answer::Mempool(mempool(client, &txids).await),
-        Question::Submit { number, transaction, child } => {
-            Answer::Submit(number, submit(&client.with_timeout(SUBMIT_TIMEOUT), transaction, child).await)
+/// What we remember of the node from one question to the next.
+pub(super) struct Node {
+    network: Network,
+    /// The size of the last block that it gave, or 0.
+    mined_vbytes: AtomicU64,
+    complaints: Mutex<Complaints>,
+}
+
+impl Node {
+    pub fn new(network: Network) -> Self {
+        Self { network, mined_vbytes: AtomicU64::new(0), complaints: Mutex::default() }
+    }
+
+    /// Whatever goes wrong, the operator's log gets the node's own words.
+    pub async fn ask(&self, client: &Client, block_vbytes: u64, question: Question) -> Answer {
+        match question {
+            Question::Tip { known } => {
+                let tip = self.tip(client, block_vbytes, known).await;
+                Answer::Tip(tip.inspect_err(|why| self.complain("the ledger node has stopped answering", why)))
+            }
+            Question::Block { height, watched } => {
+                let block = self.block(client, height, watched).await;
+                Answer::Block(block.inspect_err(|why| self.complain("the ledger node did not give a block", why)))
+            }
+            Question::Find(plans) => {
+                let found = find(client, &plans).await;
+                let what = "the ledger node did not say which transactions it has";
+                Answer::Find(found.inspect_err(|why| self.complain(what, why)))
+            }
+            Question::Submit { planned, transaction } => {
+                let verdict = submit(&client.with_timeout(SUBMIT_TIMEOUT), &planned, &transaction).await;
+                if let Some(why) = verdict.as_ref().err().filter(|it| it.code() != Some(code::ALREADY_IN_CHAIN)) {
+                    self.complain(&format!("the ledger node did not take {}", planned.txid), why);
+                }
+                Answer::Submit(planned.number, verdict)
+            }
         }
-        Question::Announce { number, txid } => {
-            Answer::Submit(number, announce(&client.with_timeout(SUBMIT_TIMEOUT), txid).await)
+    }
+
+    fn complain(&self, what: &str, why: &dyn Display) {
+        let mut complaints = self.complaints.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(times) = complaints.admit(Instant::now(), &format!("{what} {why}")) {
+            tracing::warn!(%why, times, "{what}");
         }
+    }
+
+    async fn tip(&self, client: &Client, block_vbytes: u64, known: Option<BlockHash>) -> Result<Tip, Error> {
+        let tip = match known {
+            Some(_) => client.wait_for_new_block(TIP_WAIT, known).await?,
+            None => match client.get_blockchain_info().await? {
+                info if info.chain == self.network.to_core_arg() => info.tip(),
+                info => return Err(Error::Malformed(format!("it is on another network, {:?}", info.chain))),
+            },
+        };
+        // Settlement goes on without an estimate.
+        let estimate = self.fee_rate(client, block_vbytes).await;
+        let fee_rate = estimate.inspect_err(|why| self.complain("the ledger node gives no fee estimate", why)).ok();
+        Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate })
+    }
+
+    async fn fee_rate(&self, client: &Client, block_vbytes: u64) -> Result<FeeRate, String> {
+        let exact = |rate| FeeRate::per_kvb(chain::sat_per_kvb(rate));
+        let answers = tokio::try_join!(client.estimate_smart_fee(TARGET_BLOCKS), client.get_mempool_info());
+        let (estimate, mempool) = answers.map_err(|error| error.to_string())?;
+        let estimate = exact(estimate.ok_or("it has seen too few blocks and transactions")?);
+        let demand = Demand {
+            floor: exact(mempool.floor),
+            waiting_vbytes: (mempool.loaded != Some(false)).then_some(mempool.bytes),
+            mined_vbytes: Some(self.mined_vbytes.load(Ordering::Relaxed)).filter(|vbytes| *vbytes > 0),
+        };
+        let rate = demand.bound(estimate, block_vbytes);
+        if rate < estimate {
+            let why = format!("it says {estimate} sat/vB while its mempool and blocks have room, so we report {rate}");
+            self.complain("the ledger node's fee estimate is too high", &why);
+        }
+        Ok(rate)
+    }
+
+    async fn block(&self, client: &Client, height: Height, watched: Vec<Key>) -> Result<(Summary, Vec<Chunk>), Error> {
+        let malformed = |problem: &dyn ToString| Error::Malformed(problem.to_string());
+        let hash = client.get_block_hash(height.0.try_into().map_err(|error| malformed(&error))?).await?;
+        let bytes = client.get_block_bytes(hash).await?;
+        // This holds up the thread, which does nothing else.
+        let block = check_block(deserialize(&bytes).map_err(|error| malformed(&error))?, hash)?;
+        self.mined_vbytes.store(block.weight().to_vbytes_ceil(), Ordering::Relaxed);
+        Ok(scan(&block, height, watched.into_iter()))
     }
 }
 
-async fn tip(client: &Client, network: Network, known: Option<BlockHash>) -> Result<Tip, Error> {
-    let tip = match known {
-        Some(_) => client.wait_for_new_block(TIP_WAIT, known).await?,
-        None => match client.get_blockchain_info().await? {
-            info if info.chain == network.to_core_arg() => info.tip(),
-            info => return Err(Error::Malformed(format!("it is on another network, {:?}", info.chain))),
-        },
-    };
-    // An estimate is never below the mempool's floor, but a node that has just started may have none.
-    let estimate = match client.estimate_smart_fee(FEE_TARGET_BLOCKS).await? {
-        Some(estimate) => estimate,
-        None => client.get_mempool_info().await?.floor,
-    };
-    let fee_rate = FeeRate(estimate.to_sat_per_vb_ceil());
-    Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate })
+async fn find(client: &Client, plans: &[Arc<Planned>]) -> Result<Vec<Found>, Error> {
+    let inputs: Vec<_> = plans.iter().map(|planned| output(planned.inputs[0].outpoint, true)).collect();
+    let are_unspent = exist(client, &inputs).await?;
+    let spent = plans.iter().zip(&are_unspent).filter(|(_, is_unspent)| !**is_unspent);
+    let traces: Vec<_> = spent.flat_map(|(planned, _)| traces(planned)).collect();
+    let traced = exist(client, &traces).await?;
+    let mut traced = traced.chunks(2).map(|pair| match pair {
+        [_, true] => Found::Mined,
+        [true, _] => Found::Pooled,
+        _ => Found::Unclear,
+    });
+    Ok(are_unspent.iter().filter_map(|is_unspent| if *is_unspent { Some(Found::Missing) } else { traced.next() }).collect())
 }
 
-async fn block(client: &Client, height: Height, watched: Vec<Key>) -> Result<(Summary, Vec<Chunk>), Error> {
-    let malformed = |problem: &dyn ToString| Error::Malformed(problem.to_string());
-    let hash = client.get_block_hash(height.0.try_into().map_err(|error| malformed(&error))?).await?;
-    let bytes = client.get_block_bytes(hash).await?;
-    // This holds up the thread, which does nothing else.
-    let block = check_block(deserialize(&bytes).map_err(|error| malformed(&error))?, hash)?;
-    Ok(scan(&block, height, watched.into_iter()))
+/// A node may say yes and keep nothing, as with `-privatebroadcast`. So the same round trip asks whether it has it now.
+async fn submit(client: &Client, planned: &Planned, transaction: &Transaction) -> Result<(), Error> {
+    let [pooled, mined] = traces(planned);
+    match exist(client, &[chain::submission(transaction), pooled, mined]).await?[1..].contains(&true) {
+        true => Ok(()),
+        false => Err(Error::NotKept),
+    }
 }
 
-async fn mempool(client: &Client, txids: &[Txid]) -> Result<(Vec<bool>, Height), Error> {
-    let entries = txids.iter().map(|txid| ("getmempoolentry", json!([txid])));
-    let calls: Vec<_> = entries.chain([("getblockchaininfo", json!([]))]).collect();
-    let mut answers = client.batch::<Value>(&calls).await?;
-    let info = answers.pop().expect("a batch has an answer for each call")?;
-    let tip = info["blocks"].as_u64().ok_or_else(|| Error::Malformed("it gives no height".into()))?;
-    let is_pooled = |answer: Result<Value, Error>| match answer {
+/// Asks for its entry in the mempool, and then for its change in a block.
+fn traces(planned: &Planned) -> [(&'static str, Value); 2] {
+    let change = OutPoint::new(planned.txid, planned.payments.len() as u32);
+    [("getmempoolentry", json!([planned.txid])), output(change, false)]
+}
+
+fn output(outpoint: OutPoint, with_mempool: bool) -> (&'static str, Value) {
+    ("gettxout", json!([outpoint.txid, outpoint.vout, with_mempool]))
+}
+
+/// Whether each of these calls gives anything. Any refusal but "not found" fails them all.
+async fn exist(client: &Client, calls: &[(&str, Value)]) -> Result<Vec<bool>, Error> {
+    if calls.is_empty() {
+        return Ok(Vec::new());
+    }
+    let exists = |answer: Result<Option<serde::de::IgnoredAny>, Error>| match answer {
         Err(error) if error.code() == Some(code::NOT_FOUND) => Ok(false),
-        answer => answer.map(|_| true),
+        answer => answer.map(|it| it.is_some()),
     };
-    Ok((answers.into_iter().map(is_pooled).collect::<Result<_, _>>()?, Height(tip)))
-}
-
-async fn announce(client: &Client, txid: Txid) -> Result<(), Error> {
-    submit(client, client.get_raw_transaction(txid).await?, None).await
-}
-
-async fn submit(client: &Client, transaction: Transaction, child: Option<Transaction>) -> Result<(), Error> {
-    let Some(child) = child else { return client.send_raw_transaction(&transaction).await.map(drop) };
-    match client.submit_package(&[transaction, child]).await? {
-        result if result.is_success() => Ok(()),
-        result => Err(RpcError { code: code::REJECTED, message: result.message }.into()),
-    }
+    client.batch(calls).await?.into_iter().map(exists).collect()
 }
 
 #[cfg(test)]
@@ -119,7 +195,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = Client::new(&format!("http://s1:secret@{}", listener.local_addr().unwrap())).unwrap();
         tokio::spawn(axum::serve(listener, Router::new().route("/", post(answer))).into_future());
-        block(&client, Height(1), Vec::new()).await
+        Node::new(Network::Regtest).block(&client, Height(1), Vec::new()).await
     }
 
     #[tokio::test]
@@ -149,8 +225,8 @@ mod tests {
         let client = Client::new(&format!("http://s1:secret@{}", listener.local_addr().unwrap())).unwrap();
         tokio::spawn(axum::serve(listener, node).into_future());
 
-        assert_eq!(tip(&client, Network::Signet, None).await.unwrap().height, Height(7));
-        let refusal = tip(&client, Network::Bitcoin, None).await.unwrap_err();
+        assert_eq!(Node::new(Network::Signet).tip(&client, 0, None).await.unwrap().height, Height(7));
+        let refusal = Node::new(Network::Bitcoin).tip(&client, 0, None).await.unwrap_err();
         assert!(refusal.to_string().contains("another network"), "{refusal}");
     }
 }

@@ -96,7 +96,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
         origin: Instant::now(),
         identity,
         writer,
-        network,
+        node: Arc::new(ledger::Node::new(network)),
         relay_client,
         watch_client,
         block_client,

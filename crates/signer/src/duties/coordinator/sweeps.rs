@@ -50,7 +50,7 @@ impl Sweeps {
         }
         self.review_at = step.now + REVIEW_EVERY;
         let mut backlogs: BTreeMap<Epoch, Backlog> = BTreeMap::new();
-        for flight in relayer.unsigned().filter(|flight| !flight.planned.is_urgent()) {
+        for flight in relayer.unsigned(Lane::Background) {
             let Some(role) = roles.to_sign(&flight.planned) else {
                 sessions.claim(step, Subject::of(&flight.planned), None);
                 continue;
@@ -91,9 +91,11 @@ impl Sweeps {
     ) -> Option<usize> {
         let (number, owner, me) = (flight.planned.number, backlog.owner(flight), backlog.role.me);
         if owner == me {
-            return (flight.standing != Standing::Unknown).then_some(0);
+            return (!matches!(flight.standing, Standing::Unknown | Standing::Unclear)).then_some(0);
         }
-        if flight.standing != Standing::Missing || backlog.is_there(owner) && !self.waves.has_come(&number, 1)
+        // One that the mempool holds is here because it is stuck, and the log lacks its signatures.
+        let is_undone = matches!(flight.standing, Standing::Missing | Standing::Pooled);
+        if !is_undone || backlog.is_there(owner) && !self.waves.has_come(&number, 1)
         {
             return None;
         }

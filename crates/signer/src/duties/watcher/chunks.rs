@@ -6,17 +6,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use federation::{Digest, Position, Statement, settlement::OUTPUTS_PER_CHUNK};
+use federation::{Digest, Statement, settlement::OUTPUTS_PER_CHUNK};
 use service::Retry;
 
 use crate::{
-    Action, Time,
+    Action,
     duties::{
         chain::Chain,
         step::Step,
-        waves::{STOPPED, Waves},
+        waves::LogWaves,
     },
-    timing::{CHUNK_PATIENCE, CHUNK_PATIENCE_PER_OUTPUT, MAX_STEP},
+    timing::{CHUNK_PATIENCE, CHUNK_PATIENCE_PER_OUTPUT},
 };
 
 /// About 150 kB: half of it can be ordered while the other half is being read.
@@ -27,9 +27,7 @@ const WINDOW_CHUNKS: usize = 16;
 /// The chunks that the log waits for.
 #[derive(Default)]
 pub(crate) struct Chunks {
-    /// The log's position, and when it got there.
-    grown: (Position, Time),
-    waves: Waves<Digest>,
+    waves: LogWaves<Digest>,
     /// Our posts of each chunk in the window.
     posts: BTreeMap<Digest, Retry>,
 }
@@ -38,9 +36,6 @@ impl Chunks {
     /// The lead posts at once, and stand-bys if a chunk is still wanted when their wave comes.
     pub fn post(&mut self, step: &mut Step, chain: &Chain, rank: usize, patience: Duration) {
         let state = step.state;
-        if state.position() > self.grown.0 {
-            self.grown = (state.position(), step.now);
-        }
         let (mut window, mut outputs) = (Vec::new(), 0);
         for (block, digest) in state.wanted_chunks().take(WINDOW_CHUNKS) {
             let Some(held) = chain.outputs_in(block) else { continue };
@@ -54,12 +49,8 @@ impl Chunks {
             outputs = with_it;
             window.push((block.height, *digest));
         }
-        // A stalled log calls up no stand-by.
-        let length = match step.since(self.grown.1) <= MAX_STEP {
-            true => CHUNK_PATIENCE + patience + CHUNK_PATIENCE_PER_OUTPUT * outputs as u32,
-            false => STOPPED,
-        };
-        self.waves.advance(step.now, window.iter().map(|(_, digest)| (*digest, length)));
+        let length = CHUNK_PATIENCE + patience + CHUNK_PATIENCE_PER_OUTPUT * outputs as u32;
+        self.waves.advance(step, window.iter().map(|(_, digest)| (*digest, length)));
         self.posts.retain(|digest, _| self.waves.has_come(digest, 0));
         for (height, digest) in window {
             if self.waves.has_come(&digest, rank)
