@@ -58,7 +58,9 @@ pub enum Error {
     #[error("the ledger's answer is malformed: {0}")]
     Malformed(String),
     /// The node said that it took a transaction, and does not have it.
-    #[error("the ledger accepted it, but its mempool does not hold it, as when -privatebroadcast finds no peer")]
+    #[error(
+        "the ledger accepted it, but its mempool does not hold it, as when -privatebroadcast finds no peer"
+    )]
     NotKept,
     /// The client was given something else than `http://user:password@host:port`.
     #[error("the ledger's URL must look like http://user:password@host:port: {0}")]

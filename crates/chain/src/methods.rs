@@ -117,7 +117,11 @@ impl Client {
     /// The rate that should confirm within `blocks`, or `None` if the node has seen too little to say. The mode is
     /// named because Core's default has changed.
     pub async fn estimate_smart_fee(&self, blocks: u16) -> Result<Option<FeeRate>, Error> {
-        Ok(self.call::<FeeEstimate>("estimatesmartfee", json!([blocks, "economical"])).await?.feerate.filter(|rate| *rate > FeeRate::ZERO))
+        Ok(self
+            .call::<FeeEstimate>("estimatesmartfee", json!([blocks, "economical"]))
+            .await?
+            .feerate
+            .filter(|rate| *rate > FeeRate::ZERO))
     }
 }
 

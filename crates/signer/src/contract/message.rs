@@ -1,7 +1,7 @@
 //! What signers say to one another. No message carries anything to be signed, only its name.
 
 use bitcoin::{Txid, secp256k1::schnorr::Signature};
-use federation::{KeyId, PlanNumber, Planned, Position, planner::MAX_SWEEP_INPUTS};
+use federation::{KeyId, PlanNumber, Planned, Position, transaction::MAX_INPUTS};
 use serde::{Deserialize, Serialize};
 use threshold::signing::{Answer, PublicNonce, Request};
 
@@ -14,7 +14,7 @@ pub(crate) const MAX_CALL: usize = threshold::signing::MAX_MESSAGES;
 pub fn max_order(lane: Lane) -> usize {
     match lane {
         Lane::Urgent => MAX_CALL,
-        Lane::Background => MAX_SWEEP_INPUTS as usize,
+        Lane::Background => MAX_INPUTS,
     }
 }
 

@@ -74,7 +74,8 @@ impl<K: Ord> LogWaves<K> {
             self.grown = (step.state.position(), step.now);
         }
         let is_stalled = step.since(self.grown.1) > MAX_STEP;
-        let waiting = waiting.into_iter().map(|(key, length)| (key, if is_stalled { STOPPED } else { length }));
+        let waiting =
+            waiting.into_iter().map(|(key, length)| (key, if is_stalled { STOPPED } else { length }));
         self.waves.advance(step.now, waiting);
     }
 

@@ -17,7 +17,8 @@ impl Complaints {
     /// If this is to be logged, how often its like has come since the last time, itself included.
     pub fn admit(&mut self, now: Instant, complaint: &str) -> Option<u64> {
         // Amounts and txids differ from one refusal to the next, and make no new reason.
-        let words = complaint.split_whitespace().filter(|word| !word.contains(|it: char| it.is_ascii_digit()));
+        let words =
+            complaint.split_whitespace().filter(|word| !word.contains(|it: char| it.is_ascii_digit()));
         let reason = words.collect::<Vec<_>>().join(" ");
         if let Some((logged_at, count)) = self.0.get_mut(&reason) {
             *count += 1;

@@ -2,7 +2,10 @@
 
 use std::{
     fmt::Display,
-    sync::{Arc, Mutex, PoisonError, atomic::{AtomicU64, Ordering}},
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use bitcoin::{BlockHash, Network, OutPoint, Transaction, consensus::deserialize};
@@ -57,11 +60,15 @@ impl Node {
         match question {
             Question::Tip { known } => {
                 let tip = self.tip(client, block_vbytes, known).await;
-                Answer::Tip(tip.inspect_err(|why| self.complain("the ledger node has stopped answering", why)))
+                Answer::Tip(
+                    tip.inspect_err(|why| self.complain("the ledger node has stopped answering", why)),
+                )
             }
             Question::Block { height, watched } => {
                 let block = self.block(client, height, watched).await;
-                Answer::Block(block.inspect_err(|why| self.complain("the ledger node did not give a block", why)))
+                Answer::Block(
+                    block.inspect_err(|why| self.complain("the ledger node did not give a block", why)),
+                )
             }
             Question::Find(plans) => {
                 let found = find(client, &plans).await;
@@ -70,7 +77,9 @@ impl Node {
             }
             Question::Submit { planned, transaction } => {
                 let verdict = submit(&client.with_timeout(SUBMIT_TIMEOUT), &planned, &transaction).await;
-                if let Some(why) = verdict.as_ref().err().filter(|it| it.code() != Some(code::ALREADY_IN_CHAIN)) {
+                if let Some(why) =
+                    verdict.as_ref().err().filter(|it| it.code() != Some(code::ALREADY_IN_CHAIN))
+                {
                     self.complain(&format!("the ledger node did not take {}", planned.txid), why);
                 }
                 Answer::Submit(planned.number, verdict)
@@ -95,7 +104,8 @@ impl Node {
         };
         // Settlement goes on without an estimate.
         let estimate = self.fee_rate(client, block_vbytes).await;
-        let fee_rate = estimate.inspect_err(|why| self.complain("the ledger node gives no fee estimate", why)).ok();
+        let fee_rate =
+            estimate.inspect_err(|why| self.complain("the ledger node gives no fee estimate", why)).ok();
         Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate })
     }
 
@@ -111,13 +121,20 @@ impl Node {
         };
         let rate = demand.bound(estimate, block_vbytes);
         if rate < estimate {
-            let why = format!("it says {estimate} sat/vB while its mempool and blocks have room, so we report {rate}");
+            let why = format!(
+                "it says {estimate} sat/vB while its mempool and blocks have room, so we report {rate}"
+            );
             self.complain("the ledger node's fee estimate is too high", &why);
         }
         Ok(rate)
     }
 
-    async fn block(&self, client: &Client, height: Height, watched: Vec<Key>) -> Result<(Summary, Vec<Chunk>), Error> {
+    async fn block(
+        &self,
+        client: &Client,
+        height: Height,
+        watched: Vec<Key>,
+    ) -> Result<(Summary, Vec<Chunk>), Error> {
         let malformed = |problem: &dyn ToString| Error::Malformed(problem.to_string());
         let hash = client.get_block_hash(height.0.try_into().map_err(|error| malformed(&error))?).await?;
         let bytes = client.get_block_bytes(hash).await?;
@@ -139,7 +156,10 @@ async fn find(client: &Client, plans: &[Arc<Planned>]) -> Result<Vec<Found>, Err
         [true, _] => Found::Pooled,
         _ => Found::Unclear,
     });
-    Ok(are_unspent.iter().filter_map(|is_unspent| if *is_unspent { Some(Found::Missing) } else { traced.next() }).collect())
+    Ok(are_unspent
+        .iter()
+        .filter_map(|is_unspent| if *is_unspent { Some(Found::Missing) } else { traced.next() })
+        .collect())
 }
 
 /// A node may say yes and keep nothing, as with `-privatebroadcast`. So the same round trip asks whether it has it now.

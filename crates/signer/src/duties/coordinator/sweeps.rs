@@ -95,8 +95,7 @@ impl Sweeps {
         }
         // One that the mempool holds is here because it is stuck, and the log lacks its signatures.
         let is_undone = matches!(flight.standing, Standing::Missing | Standing::Pooled);
-        if !is_undone || backlog.is_there(owner) && !self.waves.has_come(&number, 1)
-        {
+        if !is_undone || backlog.is_there(owner) && !self.waves.has_come(&number, 1) {
             return None;
         }
         let is_before_us = |member: &MemberIndex| {

@@ -11,11 +11,7 @@ use service::Retry;
 
 use crate::{
     Action,
-    duties::{
-        chain::Chain,
-        step::Step,
-        waves::LogWaves,
-    },
+    duties::{chain::Chain, step::Step, waves::LogWaves},
     timing::{CHUNK_PATIENCE, CHUNK_PATIENCE_PER_OUTPUT},
 };
 

@@ -6,11 +6,11 @@
 //! doubles that with each success. A later failure then wastes no more than has been signed since the one before,
 //! plus [`MIN_STAKE`].
 
-use federation::planner::MAX_SWEEP_INPUTS;
+use federation::transaction::MAX_INPUTS;
 
 const MIN_STAKE: usize = 8;
 /// Where nothing fails, a sweep transaction takes one session.
-const MAX_STAKE: usize = MAX_SWEEP_INPUTS as usize;
+const MAX_STAKE: usize = MAX_INPUTS;
 
 pub(super) struct Stake {
     limit: usize,
