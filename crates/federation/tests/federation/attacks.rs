@@ -86,7 +86,7 @@ fn a_rewind_brings_no_forgotten_block_back_and_losing_one_halts_for_good() {
 fn a_sweep_at_high_fees_does_not_spend_the_vault_on_outputs() {
     let mut world = World::unfounded(Params::default(), BTC * 9 / 10);
     world.finish_ceremony();
-    world.market = FeeRate(499);
+    world.market = FeeRate::per_vb(499);
     world.pay(&world.address(0), &[BTC], Some(Memo::Reserve));
     world.rotate(4..8);
     world.advance(40);
@@ -99,7 +99,7 @@ fn late_deposits_cannot_take_the_reserve_below_its_floor() {
     let mut world = World::small();
     world.rotate(4..8);
     world.advance(30);
-    world.market = FeeRate(100);
+    world.market = FeeRate::per_vb(100);
     world.pay(&world.address(0), &[50_000; 100], None);
     world.settle();
     assert!(world.planned().any(|planned| matches!(planned.purpose, Purpose::Move { .. })));

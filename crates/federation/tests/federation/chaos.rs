@@ -120,8 +120,8 @@ fn random_params(rng: &mut ChaCha20Rng) -> Params {
         min_deposit: sats(pick(1_000, 0, BTC)),
         withdrawal_fee: sats(pick(1_000, 0, BTC)),
         reserve_floor: sats(pick(0, 0, BTC)),
-        min_fee_rate: FeeRate(min_fee_rate),
-        max_fee_rate: FeeRate(pick(min_fee_rate.max(500), min_fee_rate, 100_000)),
+        min_fee_rate: FeeRate::per_vb(min_fee_rate),
+        max_fee_rate: FeeRate::per_vb(pick(min_fee_rate.max(500), min_fee_rate, 100_000)),
         batch_interval_ms: pick(100, 0, 30_000),
         phase_deadline_ms: pick(10_000, 400, 60_000),
         liquidity_patience_ms: pick(20_000, 0, 86_400_000),
@@ -230,8 +230,8 @@ impl Chaos {
             34..37 => world.post_reports(),
             37..52 => self.withdraw(),
             52..66 => self.deposit(),
-            66..71 => world.market = FeeRate(1 + magnitude(&mut world.rng, 200_000)),
-            71..73 => world.market = FeeRate(1),
+            66..71 => world.market = FeeRate::per_vb(1 + magnitude(&mut world.rng, 200_000)),
+            71..73 => world.market = FeeRate::per_vb(1),
             73..75 => world.wait(3_000),
             75..87 => self.rotate(),
             87..90 => self.reorganise(),
@@ -330,7 +330,7 @@ impl Chaos {
         let mut returning = Vec::new();
         for transaction in lost {
             if ours.contains(&transaction.compute_txid()) || world.rng.r#gen() {
-                returning.push((transaction, u64::MAX, None));
+                returning.push((transaction, FeeRate::per_kvb(u64::MAX), None));
             } else {
                 self.strays.push(transaction);
             }
@@ -348,21 +348,14 @@ impl Chaos {
         let txids: Vec<Txid> = world.mempool.iter().map(|(tx, ..)| tx.compute_txid()).collect();
         let mut absent: BTreeSet<Txid> = self.strays.iter().map(Transaction::compute_txid).collect();
         absent.extend(&txids);
+        let raised = world.raised();
         let (mut mined, mut waiting) = (Vec::new(), Vec::new());
         for (entry, txid) in std::mem::take(&mut world.mempool).into_iter().zip(txids) {
             let (transaction, rate, signer) = &entry;
             let funded = transaction.input.iter().all(|input| !absent.contains(&input.previous_output.txid));
-            let vault = world.state.vault();
-            let bumped = vault.flight_of(&txid).is_some_and(|Flight { planned, children, .. }| {
-                children.iter().filter_map(|child| vault.flight_of(child)).any(|child| {
-                    let (fee, vbytes) =
-                        (planned.fee + child.planned.fee, planned.vbytes + child.planned.vbytes);
-                    world.signs(child.planned.signer) && fee.to_sat() / vbytes >= world.market.0
-                })
-            });
+            let bumped = raised.contains(&txid);
             let bumped = bumped && !self.crowded.contains(&txid);
-            if funded && signer.is_none_or(|epoch| world.signs(epoch)) && (*rate >= world.market.0 || bumped)
-            {
+            if funded && signer.is_none_or(|epoch| world.signs(epoch)) && (*rate >= world.market || bumped) {
                 absent.remove(&txid);
                 mined.push(entry.0);
             } else {
@@ -391,8 +384,10 @@ impl Chaos {
 
     fn heal(&mut self) {
         self.world.unsigned.clear();
-        self.world.market = FeeRate(1);
-        self.world.mempool.extend(self.strays.drain(..).map(|transaction| (transaction, u64::MAX, None)));
+        self.world.market = FeeRate::per_vb(1);
+        self.world
+            .mempool
+            .extend(self.strays.drain(..).map(|transaction| (transaction, FeeRate::per_kvb(u64::MAX), None)));
         if self.world.state.running_ceremony().is_some() {
             self.world.finish_ceremony();
         }
@@ -434,16 +429,7 @@ impl Chaos {
         let is_idle = world.chain.iter().rev().take(30).all(|block| block.txdata.is_empty());
         let wanted =
             (state.sweep_cost() + params.reserve_floor).to_sat() as i64 - state.books().reserve.to_sat();
-        if params.are_prices_on() {
-            let may_wait = match self.unfinished() {
-                // P4: only an amendment or a rewind can take a payout's own cover, as `World` checks.
-                Some("a withdrawal") => state.reserve().to_sat() < state.promised().to_sat() as i64,
-                cause => matches!(cause, Some("a retirement" | "a flight")),
-            };
-            if world.is_underfunded && may_wait && is_idle && wanted > 0 {
-                self.world.top_up();
-            }
-        } else if self.unfinished() == Some("a retirement") && only_small && is_idle && wanted > 0 {
+        if self.unfinished() == Some("a retirement") && only_small && is_idle && wanted > 0 {
             let address = active.group_key.script();
             self.world.pay(&address, &[wanted as u64], Some(Memo::Reserve));
         }

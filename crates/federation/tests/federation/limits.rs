@@ -107,11 +107,11 @@ fn the_market_is_the_lower_median_of_a_threshold_that_is_present() {
     let mut hear = |after_ms: u64, rates: &[u64]| {
         world.wait(after_ms);
         for (member, rate) in rates.iter().enumerate() {
-            let observation = Observation { fee_rate: FeeRate(*rate), ..world.observation() };
+            let observation = Observation { fee_rate: Some(FeeRate::per_vb(*rate)), ..world.observation() };
             world.say(member, Statement::Report(Report { observation, ..world.honest_report() }));
         }
         world.step_by(250);
-        world.state.market_fee_rate().0
+        world.state.market_fee_rate().whole()
     };
     assert_eq!(hear(0, &[5, 9, 2, 7]), 5);
     assert_eq!(hear(14_750, &[30, 20]), 7, "the last two are just still present");
@@ -245,7 +245,7 @@ fn an_oversized_request_waits_for_a_merge_only_if_it_is_ordinary_and_patient() {
 #[test]
 fn a_deposit_pays_at_most_a_twentieth_for_its_pieces() {
     let mut world = priced(Params::default(), &[150_000; 40]);
-    world.market = FeeRate(500);
+    world.market = FeeRate::per_vb(500);
     world.pay(&world.address(0), &[1_000_000], Some(Memo::Account(federation::Key([9; 32]))));
     world.settle();
     assert_eq!(world.balance(federation::Key([9; 32])), 1_000_000 - 58 * 500 - 50_000);
@@ -260,7 +260,7 @@ fn at_most_64_children_are_planned_in_a_block_of_the_log() {
         world.withdraw(10_000);
         world.wait(1_000);
     }
-    world.market = FeeRate(50);
+    world.market = FeeRate::per_vb(50);
     world.mine_these(Vec::new());
     world.post_reports();
     let mut children = || world.step().iter().filter(|event| matches!(event, Event::Planned { .. })).count();
@@ -291,8 +291,8 @@ fn an_orphan_that_a_payout_descends_from_gets_a_child_as_soon_as_a_payout_would(
     let payout = world.planned().last().unwrap().clone();
     world.report();
     world.vote(Action::Resume { height: Height(fork.0) });
-    world.mempool.extend(lost.drain(..).map(|transaction| (transaction, 2, None)));
-    world.market = FeeRate(50);
+    world.mempool.extend(lost.drain(..).map(|transaction| (transaction, FeeRate::per_vb(2), None)));
+    world.market = FeeRate::per_vb(50);
     world.mine_these(Vec::new());
     world.report();
     let parents: Vec<_> = world.planned().filter_map(|planned| planned.parent()).collect();
@@ -340,14 +340,14 @@ fn members_who_each_name_another_flight_make_none_stuck_and_cannot_relay_the_fut
 #[test]
 fn a_member_whose_state_differs_has_no_say_in_the_market() {
     let mut world = World::small();
-    world.market = FeeRate(9);
+    world.market = FeeRate::per_vb(9);
     let mut report = world.honest_report();
     all_report(&mut world, 0..2, report.clone());
-    assert_eq!(world.state.market_fee_rate(), FeeRate(1));
+    assert_eq!(world.state.market_fee_rate(), FeeRate::per_vb(1));
     report.attestation.fingerprint[0] ^= 1;
-    report.observation.fee_rate = FeeRate(5);
+    report.observation.fee_rate = Some(FeeRate::per_vb(5));
     all_report(&mut world, 2..3, report);
-    assert_eq!(world.state.market_fee_rate(), FeeRate(9));
+    assert_eq!(world.state.market_fee_rate(), FeeRate::per_vb(9));
 }
 
 #[test]

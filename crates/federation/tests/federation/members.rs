@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::Transaction;
 use bitcoin::{ScriptBuf, secp256k1::schnorr::Signature};
 use federation::{
-    Card, Committee, Digest, Height, Key, MemberIndex, MemberSet, Statement,
+    Card, Committee, Digest, Height, Key, MemberIndex, MemberSet, Planned, Statement,
     ceremony::{Ceremony, Findings, Phase},
     governance::{Action, Motion},
     settlement::{Chunk, MAX_REPORT_BLOCKS, Observation, Report, Sighting, Summary, scan},
@@ -36,6 +36,23 @@ impl Member {
         let card = Card::new(&format!("s{index}"), "host:1", &identity, &encryption, &custodian);
         Self { card, identity, encryption, custodian, up: true }
     }
+}
+
+fn sign(
+    key: &GroupKey,
+    shares: &[(MemberIndex, Share)],
+    messages: &[[u8; 32]],
+    rng: &mut ChaCha20Rng,
+) -> Vec<Signature> {
+    let (secret, public): (Vec<_>, Vec<_>) =
+        shares.iter().map(|_| signing::nonces(messages.len(), rng)).unzip();
+    let public = shares.iter().map(|(seat, _)| *seat).zip(public).collect();
+    let mut session = Session::start(key, messages.to_vec(), public).unwrap();
+    for ((seat, share), nonces) in shares.iter().zip(secret) {
+        let answer = signing::sign(share, key, session.request(), messages, nonces);
+        session.receive(*seat, answer.unwrap()).unwrap();
+    }
+    session.finish().unwrap()
 }
 
 impl World {
@@ -248,15 +265,38 @@ impl World {
         let ceremony = self.ceremony();
         let (key, seats) = (ceremony.key().unwrap(), self.seats(&ceremony.committee));
         let seats = seats.get(..ceremony.committee.threshold())?;
-        let (secret, public): (Vec<_>, Vec<_>) =
-            seats.iter().map(|_| signing::nonces(1, &mut self.rng)).unzip();
-        let public = seats.iter().map(|(seat, _)| *seat).zip(public).collect();
-        let mut session = Session::start(key, vec![message], public).unwrap();
-        for (&(seat, member), nonces) in seats.iter().zip(secret) {
-            let answer = signing::sign(&self.share(seat, member), key, session.request(), &[message], nonces);
-            session.receive(seat, answer.unwrap()).unwrap();
+        let shares: Vec<_> = seats.iter().map(|&(seat, member)| (seat, self.share(seat, member))).collect();
+        Some(sign(key, &shares, &[message], &mut self.rng)[0])
+    }
+
+    /// A transaction's signatures, if a threshold of its epoch's members still have their keys.
+    pub fn signatures(&mut self, planned: &Planned) -> Option<Vec<Signature>> {
+        let ceremony = self.state.ceremony(self.state.epoch(planned.signer).unwrap().ceremony).unwrap();
+        let threshold = ceremony.committee.threshold();
+        let shares = self.shares.entry(planned.signer).or_insert_with(|| {
+            let share = |member: &Member| {
+                let seat = ceremony.committee.member(&member.card.identity)?;
+                Some((seat, ceremony.share(seat, &member.encryption).ok()?))
+            };
+            Arc::new(self.members.iter().filter_map(share).take(threshold).collect())
+        });
+        let (messages, mut rng) = (planned.sighashes(0..planned.inputs.len()), self.rng.clone());
+        (shares.len() == threshold).then(|| sign(ceremony.key().unwrap(), shares, &messages, &mut rng))
+    }
+
+    /// Puts the signatures of every payout that can be signed in the next block.
+    pub fn post_signatures(&mut self) {
+        let is_serving = |member: &Member| member.up && self.state.is_serving(&member.card.identity);
+        let Some(poster) = self.members.iter().position(is_serving).filter(|_| self.publishes) else {
+            return;
+        };
+        let payouts = self.state.vault().unsigned_payouts().map(|flight| Arc::clone(&flight.planned));
+        for planned in payouts.take_while(|it| self.signs(it.signer)).collect::<Vec<_>>() {
+            if let Some(signatures) = self.signatures(&planned) {
+                let signed = Statement::Signed { number: planned.number, signatures };
+                self.outbox.insert(0, signed.seal(&self.state, &self.members[poster].identity));
+            }
         }
-        Some(session.finish().unwrap()[0])
     }
 
     /// The address that the running ceremony will have if nobody complains. Anyone can work it out.
@@ -267,7 +307,7 @@ impl World {
     }
 
     pub fn observation(&self) -> Observation {
-        Observation { tip: self.tip(), fee_rate: self.market }
+        Observation { tip: self.tip(), fee_rate: Some(self.market) }
     }
 
     fn scan(&self, height: Height, keys: usize) -> (Summary, Vec<Chunk>) {

@@ -108,7 +108,7 @@ fn chainflip_3222_empty_and_tiny_vaults_rotate() {
 #[test]
 fn coins_worth_less_than_their_fee_are_reported_and_left() {
     let mut world = World::funded(Params::default(), &[150_000, 150_000, 400, 500]);
-    world.market = FeeRate(10);
+    world.market = FeeRate::per_vb(10);
     world.rotate(4..8);
     world.advance(24);
     assert!(world.is_retired(0));
@@ -156,7 +156,7 @@ fn fedimint_5453_a_stuck_payout_gets_a_child_and_is_never_replaced() {
     world.settle();
     // The change of so small a vault is too little for the child, which needs one more coin.
     world.withdraw(149_000);
-    world.market = FeeRate(50);
+    world.market = FeeRate::per_vb(50);
     world.advance(20);
     let planned: Vec<_> = world.planned().collect();
     let [payout, child] = planned[..] else { panic!("{planned:#?}") };
@@ -164,7 +164,7 @@ fn fedimint_5453_a_stuck_payout_gets_a_child_and_is_never_replaced() {
         (&child.purpose, child.inputs.len()),
         (&Purpose::Child { parent: payout.txid, urgent: true }, 2)
     );
-    assert!(payout.fee + child.fee >= FeeRate(50).of(payout.vbytes + child.vbytes));
+    assert!(payout.fee + child.fee >= FeeRate::per_vb(50).of(payout.vbytes + child.vbytes));
     assert_eq!(world.state.vault().flights().count(), 0);
 }
 

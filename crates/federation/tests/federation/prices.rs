@@ -12,7 +12,7 @@ fn priced(coins: &[u64]) -> World {
     let params =
         Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 20, ..Params::default() };
     let mut world = World::funded(params, coins);
-    world.market = FeeRate(10);
+    world.market = FeeRate::per_vb(10);
     come_to_rest(&mut world);
     world
 }
@@ -21,7 +21,7 @@ fn priced(coins: &[u64]) -> World {
 fn with_crumbs(crumb: u64, reserve: u64) -> World {
     let params = priced(&[BTC; 2]).state.params().clone();
     let mut world = World::unfounded(params, 2 * BTC + 1_000 * crumb - reserve);
-    world.market = FeeRate(10);
+    world.market = FeeRate::per_vb(10);
     world.finish_ceremony();
     world.pay(&world.address(0), &[vec![BTC; 2], vec![crumb; 1_000]].concat(), Some(Memo::Reserve));
     come_to_rest(&mut world);
@@ -68,7 +68,7 @@ fn a_request_pays_its_price_if_its_bound_allows_that_and_nothing_otherwise() {
     assert!(
         matches!(ask(&mut world, 50_000, Some(quote.fee)), Event::Accepted { fee, .. } if fee == quote.fee)
     );
-    world.market = FeeRate(100);
+    world.market = FeeRate::per_vb(100);
     come_to_rest(&mut world);
     assert_eq!(world.balance(world.account()), balance - 50_000 - quote.fee.to_sat(), "a charge is final");
 
@@ -162,7 +162,7 @@ fn whatever_an_account_does_in_an_unchanged_market_the_reserve_gains() {
 fn an_owner_of_nearly_the_whole_vault_who_leaves_in_steps_costs_the_reserve_nothing() {
     let params = Params { fee_cover_percent: 125, min_deposit: sats(40_000), ..Params::default() };
     let mut start = World::funded(params, &[BTC / 50; 500]);
-    start.market = FeeRate(10);
+    start.market = FeeRate::per_vb(10);
     come_to_rest(&mut start);
     for kept_percent in [75, 45, 25, 12] {
         let mut world = start.clone();
@@ -193,7 +193,7 @@ fn an_owner_of_the_whole_vault_pays_for_the_splits_that_its_leaving_causes() {
         let mut start = World::unfounded(params, vault / 100 * 99);
         start.finish_ceremony();
         start.pay(&start.address(0), &[vault / 260; 260], Some(Memo::Reserve));
-        start.market = FeeRate(market);
+        start.market = FeeRate::per_vb(market);
         come_to_rest(&mut start);
         for kept_percent in [75, 45, 24, 12] {
             let (mut world, mut left) = (start.clone(), vault);
@@ -222,7 +222,7 @@ fn a_deposit_without_a_memo_pays_when_it_settles_and_not_again() {
     world.settle();
     assert_eq!(reserve(&world) - before, SignedAmount::from_sat(fee as i64));
     assert_eq!(world.state.books().held.amount, sats(60_000 - fee));
-    world.market = FeeRate(100);
+    world.market = FeeRate::per_vb(100);
     world.report();
     world.vote(Action::Release(vec![(deposit, account)]));
     assert_eq!(world.balance(account), 60_000 - fee);
@@ -275,10 +275,10 @@ fn a_quoted_bound_outlasts_a_doubling_of_the_market_and_for_a_moment_any_jump() 
         (10, 100, 3_000, false),
     ] {
         let mut world = priced(&[BTC; 20]);
-        world.market = FeeRate(from);
+        world.market = FeeRate::per_vb(from);
         come_to_rest(&mut world);
         let quote = world.state.quote(sats(50_000), &recipient());
-        world.market = FeeRate(to);
+        world.market = FeeRate::per_vb(to);
         world.advance(1);
         world.wait(wait_ms);
         let (price, answer) =
@@ -291,7 +291,7 @@ fn a_quoted_bound_outlasts_a_doubling_of_the_market_and_for_a_moment_any_jump() 
 #[test]
 fn a_falling_reserve_says_how_long_it_will_last_until_it_is_paid_into_or_stops_falling() {
     let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC / 10; 20]);
-    world.market = FeeRate(100);
+    world.market = FeeRate::per_vb(100);
     come_to_rest(&mut world);
     assert_eq!(world.state.drain(), None);
     let before = reserve(&world);

@@ -175,7 +175,7 @@ fn a_coinbase_that_paid_the_active_address_is_not_left_under_a_retired_key() {
     let (mut coinbase, ..) = world.mempool.pop().unwrap();
     coinbase.input = vec![TxIn::default()];
     let paid = OutPoint::new(coinbase.compute_txid(), 0);
-    world.broadcast(coinbase, u64::MAX, None);
+    world.broadcast(coinbase, FeeRate::per_kvb(u64::MAX), None);
     world.advance(10);
     world.rotate(4..8);
     advance_and_leave(&mut world, 200);
@@ -304,7 +304,7 @@ fn a_retired_keys_sweep_gets_a_child_that_nothing_else_depends_on() {
     advance_to_retirement(&mut world, 1);
     world.unsigned = [Epoch(1)].into();
     world.advance(15);
-    world.market = FeeRate(6);
+    world.market = FeeRate::per_vb(6);
     world.advance(30);
     assert!(world.planned().all(|it| it.parent().is_none()), "nobody may be left to sign its parent");
     world.unsigned.clear();
@@ -326,7 +326,7 @@ fn a_move_to_a_key_that_has_since_retired_gets_a_child() {
         world.advance(15);
         world.rotate(8..12);
         advance_to_retirement(&mut world, 1);
-        world.market = FeeRate(6);
+        world.market = FeeRate::per_vb(6);
         world.advance(30);
         assert!(world.planned().all(|it| it.parent().is_none()), "nobody may be left to sign its parent");
 
@@ -339,7 +339,7 @@ fn a_move_to_a_key_that_has_since_retired_gets_a_child() {
         assert!(child.is_best_effort());
         assert!(child.inputs.iter().all(|it| Some(it.outpoint.txid) == child.parent()));
         if fees_fall_first {
-            world.market = FeeRate(1);
+            world.market = FeeRate::per_vb(1);
             world.advance(30);
             assert!(needs(&world, 0).is_empty());
         }
@@ -362,7 +362,7 @@ fn a_held_deposit_is_followed_through_its_moves_child() {
     world.settle();
     let mut held_back = world.mempool.clone();
     world.rotate(8..12);
-    world.market = FeeRate(20);
+    world.market = FeeRate::per_vb(20);
     for _ in 0..15 {
         world.mine_these(Vec::new());
         world.report();
@@ -371,7 +371,7 @@ fn a_held_deposit_is_followed_through_its_moves_child() {
     assert_eq!((child.signer, child.destination), (Epoch(1), Epoch(2)));
     held_back.extend(world.mempool.iter().filter(|(tx, ..)| tx.compute_txid() == child.txid).cloned());
     world.mempool.retain(|entry| !held_back.contains(entry));
-    world.market = FeeRate(1);
+    world.market = FeeRate::per_vb(1);
     world.rotate(4..8);
     advance_to_retirement(&mut world, 2);
 

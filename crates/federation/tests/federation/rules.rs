@@ -116,13 +116,13 @@ fn a_short_life() -> World {
     // Blocks pass a payout over until it has had both of its children.
     world.withdraw(10_000);
     world.wait(1_000);
-    world.market = FeeRate(40);
+    world.market = FeeRate::per_vb(40);
     for _ in 0..5 {
         world.mine_these(Vec::new());
         world.report();
     }
     world.advance(6);
-    world.market = FeeRate(3);
+    world.market = FeeRate::per_vb(3);
     world.vote(world.rotation(1..6));
     (0..2).for_each(|_| world.play_phase());
     let (ceremony, signature) = (world.ceremony().id, world.depositor.sign(&[0; 32]));

@@ -88,7 +88,7 @@ fn a_transfer_costs_no_less_than_a_withdrawal_and_a_new_account_no_less_than_a_d
         ..Params::default()
     };
     let mut world = World::funded(params, &[BTC / 100; 100]);
-    world.market = FeeRate(20);
+    world.market = FeeRate::per_vb(20);
     world.advance(1);
     world.wait(3_000);
     let (_, payee) = world.stranger();

@@ -19,7 +19,7 @@ use federation::{
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use threshold::Secret;
+use threshold::{MemberIndex, Secret, keygen::Share};
 
 use crate::{history::History, members::Member};
 
@@ -64,14 +64,18 @@ pub struct World {
     /// Block 1 is first.
     pub chain: Vec<Block>,
     /// Transactions with the fee rate that they pay, and the epoch that must sign them.
-    pub mempool: Vec<(Transaction, u64, Option<Epoch>)>,
+    pub mempool: Vec<(Transaction, FeeRate, Option<Epoch>)>,
     pub market: FeeRate,
     /// Epochs whose transactions never get signed.
     pub unsigned: BTreeSet<Epoch>,
     /// Whether a retired epoch's operators switch off, for good.
     pub operators_leave: bool,
-    /// Whether the custodians have voted for more than the reserve covered, and have not made up for that.
-    pub is_underfunded: bool,
+    /// Whether a sponsor raises all that the state lets it.
+    pub sponsored: bool,
+    /// Whether members put each payout's signatures in the next block.
+    pub publishes: bool,
+    /// Each epoch's shares that members sign with, once they have been needed.
+    pub shares: BTreeMap<Epoch, Arc<Vec<(MemberIndex, Share)>>>,
     history: History,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
@@ -122,10 +126,12 @@ impl World {
             log: Vec::new(),
             chain: Vec::new(),
             mempool: Vec::new(),
-            market: FeeRate(1),
+            market: FeeRate::per_vb(1),
             unsigned: BTreeSet::new(),
             operators_leave: false,
-            is_underfunded: false,
+            sponsored: true,
+            publishes: true,
+            shares: BTreeMap::new(),
             history: History::default(),
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
@@ -163,6 +169,7 @@ impl World {
     /// Applies one block of the log, `ms` after the last, and returns its events.
     pub fn step_by(&mut self, ms: u64) -> Vec<Event> {
         self.now = self.now + ms;
+        self.post_signatures();
         let outbox = std::mem::take(&mut self.outbox);
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
@@ -174,7 +181,7 @@ impl World {
             assert_eq!(twin.apply(&hash_at(self.now), self.now, &entries).len(), events.len());
         }
         assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
-        self.check_cover(&before, &events);
+        self.check_reserve(&before, &events);
         for event in &events {
             if let Event::Planned { transaction } = event {
                 self.take(transaction);
@@ -184,43 +191,28 @@ impl World {
         events
     }
 
-    /// With prices on, no cost takes the reserve below zero. With flat fees, no cost of dust does.
-    fn check_cover(&mut self, before: &State, events: &[Event]) {
-        let (state, is_priced) = (&self.state, before.params().are_prices_on());
+    /// No cost takes the reserve below zero, and its events explain all that it does.
+    fn check_reserve(&self, before: &State, events: &[Event]) {
         let mut reserve = before.reserve().to_sat();
         for event in events {
-            let (income, cost, is_for_dust) = match event {
-                Event::Accepted { fee, .. } | Event::Transferred { fee, .. } => (*fee, sats(0), false),
+            let (income, cost) = match event {
+                Event::Accepted { fee, .. } | Event::Transferred { fee, .. } => (*fee, sats(0)),
                 Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
-                    (deposit.fee, sats(0), false)
+                    (deposit.fee, sats(0))
                 }
                 Event::DepositReleased { deposit, .. } => {
                     let paid = before.held_deposit(&deposit.outpoint).unwrap().deposit.fee;
-                    (deposit.fee - paid, sats(0), false)
+                    (deposit.fee - paid, sats(0))
                 }
-                Event::ReserveFunded { deposit } => (deposit.amount, sats(0), false),
-                Event::Planned { transaction } => (sats(0), transaction.fee, transaction.is_best_effort()),
-                Event::CoinLeft { coin, .. } => (sats(0), coin.amount, true),
+                Event::ReserveFunded { deposit } => (deposit.amount, sats(0)),
+                Event::Planned { transaction } => (sats(0), transaction.cost()),
+                Event::CoinLeft { coin, .. } => (sats(0), coin.amount),
                 _ => continue,
             };
             reserve += income.to_sat() as i64 - cost.to_sat() as i64;
-            assert!(reserve >= 0 || cost == sats(0) || !(is_priced || is_for_dust), "overdrawn by {event:?}");
+            assert!(reserve >= 0 || cost == sats(0), "overdrawn by {event:?}");
         }
-        assert_eq!(reserve, state.reserve().to_sat());
-
-        let is_upset =
-            events.iter().any(|it| matches!(it, Event::VolumeOpened { .. } | Event::Resumed { .. }));
-        let keeps_p4 = |state: &State| state.reserve().to_sat() >= state.promised().to_sat() as i64;
-        assert!(
-            !is_priced || is_upset || !keeps_p4(before) || keeps_p4(state),
-            "a payout has lost its cover: {events:?}"
-        );
-        let is_covered = || state.can_afford(state.sweep_cost());
-        if is_upset || events.iter().any(|it| matches!(it, Event::Activated { .. })) {
-            self.is_underfunded |= !is_covered();
-        } else if self.is_underfunded && state.epochs().rev().skip(1).all(|it| it.retired_time.is_some()) {
-            self.is_underfunded = !is_covered();
-        }
+        assert_eq!(reserve, self.state.reserve().to_sat());
     }
 
     /// Pays the reserve what its alarm asks for, in one coin.
@@ -256,13 +248,20 @@ impl World {
         }
         for payment in &planned.payments {
             assert_eq!(payment.sequence, self.next_paid, "P4: payouts keep acceptance order");
-            self.next_paid = payment.sequence + 1;
+            self.next_paid = payment.sequence + planned.part.is_none_or(|it| it.index + 1 == it.count).into();
         }
         assert!(signed.output.iter().all(|output| output.value >= output.script_pubkey.minimal_non_dust()));
-        self.broadcast(signed, planned.fee.to_sat() / planned.vbytes, Some(planned.signer));
+        assert!(signed.version.0 == 3 && signed.input.len() <= 165 && signed.vsize() <= 10_000);
+        assert_eq!(
+            signed.output.last(),
+            Some(&TxOut { value: sats(240), script_pubkey: ScriptBuf::new_p2a() })
+        );
+        let outputs: Amount = signed.output.iter().map(|output| output.value).sum();
+        assert_eq!(planned.inputs.iter().map(|coin| coin.amount).sum::<Amount>(), outputs + planned.fee);
+        self.broadcast(signed, FeeRate::paid(planned.fee, planned.vbytes), Some(planned.signer));
     }
 
-    pub fn broadcast(&mut self, transaction: Transaction, rate: u64, signer: Option<Epoch>) {
+    pub fn broadcast(&mut self, transaction: Transaction, rate: FeeRate, signer: Option<Epoch>) {
         let txid = transaction.compute_txid();
         self.made.extend((0..).map(|vout| OutPoint::new(txid, vout)).zip(transaction.output.iter().cloned()));
         self.mempool.push((transaction, rate, signer));
@@ -275,7 +274,7 @@ impl World {
         let transaction =
             Transaction { version: transaction::Version::TWO, lock_time: LockTime::ZERO, input, output };
         let txid = transaction.compute_txid();
-        self.broadcast(transaction, u64::MAX, None);
+        self.broadcast(transaction, FeeRate::per_kvb(u64::MAX), None);
         txid
     }
 
@@ -290,18 +289,20 @@ impl World {
         Height(self.chain.len() as u64)
     }
 
-    /// Mines all that is signed and pays the market rate, or has a child that does.
+    /// The transactions that a sponsor's child brings up to the market rate.
+    pub fn raised(&self) -> BTreeSet<Txid> {
+        let is_enough = self.sponsored && self.state.payout_fee_rate() >= self.market;
+        self.state.bumpable().iter().filter(|_| is_enough).map(|flight| flight.planned.txid).collect()
+    }
+
+    /// Mines all that is signed and pays the market rate, alone or with a sponsor's child.
     pub fn mine(&mut self) {
-        let ready = |(_, rate, signer): &(_, u64, Option<Epoch>)| {
-            *rate >= self.market.0 && signer.is_none_or(|epoch| !self.unsigned.contains(&epoch))
-        };
-        let spends = self.mempool.iter().filter(|entry| ready(entry)).flat_map(|(tx, ..)| &tx.input);
-        let parents: BTreeSet<Txid> = spends.map(|input| input.previous_output.txid).collect();
-        let (mined, waiting): (Vec<_>, Vec<_>) = self
-            .mempool
-            .iter()
-            .cloned()
-            .partition(|entry| ready(entry) || parents.contains(&entry.0.compute_txid()));
+        let raised = self.raised();
+        let (mined, waiting): (Vec<_>, Vec<_>) =
+            self.mempool.iter().cloned().partition(|(tx, rate, signer)| {
+                (*rate >= self.market || raised.contains(&tx.compute_txid()))
+                    && signer.is_none_or(|epoch| !self.unsigned.contains(&epoch))
+            });
         self.mempool = waiting;
         self.mine_these(mined.into_iter().map(|(transaction, ..)| transaction).collect());
     }
