@@ -185,6 +185,8 @@ def statement(reader):
             return {"kind": "checkpoint", "checkpoint": checkpoint}
         case 9:
             return {"kind": "escrow", "ceremony": reader.leb128(), "escrow": counted(reader)}
+        case 10:
+            return {"kind": "signed", "number": reader.leb128(), "signatures": many(reader, counted)}
         case 11:
             return {"kind": "pause", "seen": reader.leb128(), "pause": bool(reader.leb128())}
     return {"kind": "other"}

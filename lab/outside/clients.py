@@ -50,7 +50,8 @@ class Clients:
         self.net, self.lifetime_ms = net, lifetime_s * 1000
         self.rng, self.routes = random.Random(f"{seed} load"), random.Random(f"{seed} routes")
         self.rich, self.poor, self.newcomers = ([Account(self.rng) for _ in range(n)] for n in (40, 5, 10))
-        self.accounts = self.rich + self.poor + self.newcomers
+        self.giant = Account(random.Random(f"{seed} giant"))
+        self.accounts = [*self.rich, *self.poor, *self.newcomers, self.giant]
         self.funded = set()  # Accounts that some gateway has shown with money.
         self.epochs = []  # The longest list that any gateway has shown.
         self.sent, self.pending = [], []

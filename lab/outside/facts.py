@@ -4,6 +4,7 @@ import tomllib
 from bisect import bisect_right
 from collections import defaultdict
 from functools import cached_property
+from itertools import groupby
 from types import SimpleNamespace
 
 import bitcoin
@@ -12,6 +13,12 @@ import memos
 
 # The position of what did not happen.
 NEVER = 2**62
+# The last output of each of the federation's transactions: BIP 433's pay-to-anchor.
+HOOK = (240, bytes.fromhex("51024e73"))
+
+
+def is_sponsor(user):
+    return user[0] == "p" and user[1:].isdigit()
 
 
 class Facts:
@@ -105,11 +112,31 @@ class Facts:
         return [(row, bitcoin.transaction(row["hex"])) for row in self.rows["submission"]]
 
     @cached_property
+    def seen(self):
+        return {each.txid: each for _, each in self.submitted + self.mined}
+
+    def output(self, coin):
+        return self.seen[coin[0]].outputs[coin[1]]
+
+    def parent_of(self, child):
+        """The transaction whose hook this one spends, if any."""
+        return next((self.seen[coin[0]] for coin in child.inputs if self.output(coin) == HOOK), None)
+
+    @cached_property
+    def children(self):
+        """For each transaction, the sponsors' children that the ledger took, each with its time."""
+        children = defaultdict(list)
+        for row, child in self.submitted:
+            if row["accepted"] and is_sponsor(row["user"]) and (parent := self.parent_of(child)):
+                children[parent.txid].append((child, row["unix_us"] / 1000))
+        return children
+
+    @cached_property
     def coins(self):
         """Every output to a federation address that the ledger ever saw."""
         return {
             (transaction.txid, vout): output
-            for transaction in {each.txid: each for _, each in self.submitted + self.mined}.values()
+            for transaction in self.seen.values()
             for vout, output in enumerate(transaction.outputs)
             if output[1] in self.epoch_of
         }
@@ -120,7 +147,8 @@ class Facts:
     @cached_property
     def signed(self):
         """Each distinct signed form of a transaction that spends our coins or that a signer sent, taken or not."""
-        forms = {id(each): each for row, each in self.submitted if row["user"] not in ("faucet", "user")}
+        sent = ((row, each) for row, each in self.submitted if row["user"] not in ("faucet", "user"))
+        forms = {id(each): each for row, each in sent if not is_sponsor(row["user"])}
         return list(
             (forms | {id(each): each for _, each in self.submitted + self.mined if self.is_ours(each)}).values()
         )
@@ -136,13 +164,31 @@ class Facts:
 
     @cached_property
     def payments(self):
-        """All that ever left the federation, in order."""
-        return [
+        """All that ever left the federation but hooks, in order. Parts that the ledger took in a row are one payment,
+        with the place of the last and the time of the slowest."""
+        outputs = [
             SimpleNamespace(txid=txid, vout=vout, amount=amount, script=script.hex(), time=time)
             for txid, (transaction, time) in self.taken.items()
-            for vout, (amount, script) in enumerate(transaction.outputs)
+            for vout, (amount, script) in enumerate(transaction.outputs[: -1 if transaction.outputs[-1] == HOOK else None])
             if script not in self.epoch_of
         ]
+        numbers, payments = {plan["txid"]: plan["number"] for plan in self.plans}, []
+        in_parts = {plan["txid"] for plan in self.plans if plan["part"]}
+
+        def withdrawal(output):
+            return (self.turns[output.txid], output.script) if output.txid in in_parts else (output.txid, output.vout)
+
+        for _, group in groupby(outputs, withdrawal):
+            parts = sorted(group, key=lambda part: numbers.get(part.txid, 0))
+            whole = {"amount": sum(part.amount for part in parts), "time": max(part.time for part in parts)}
+            payments.append(SimpleNamespace(**vars(parts[-1]) | whole, parts=parts))
+        return payments
+
+    @cached_property
+    def turns(self):
+        """For each payout, the number of the first of its turn."""
+        payouts = (plan for plan in self.plans if plan["payments"])
+        return {plan["txid"]: plan["number"] - (plan["part"] or {"index": 0})["index"] for plan in payouts}
 
     @cached_property
     def settled_at(self):
@@ -168,7 +214,7 @@ class Facts:
         return {event["transaction"]["txid"]: event["position"] for event in self.happened("planned")}
 
     def fee(self, transaction):
-        spent = sum(self.coins[coin][0] for coin in transaction.inputs)
+        spent = sum((self.coins.get(coin) or self.output(coin))[0] for coin in transaction.inputs)
         return spent - sum(amount for amount, _ in transaction.outputs)
 
     @cached_property
@@ -324,7 +370,7 @@ class Facts:
         for coin, (position, _) in self.releases.items():
             changes[position] += self.release_fees[coin]
         for txid, (transaction, _) in self.taken.items():
-            changes[self.planned_at.get(txid, 0)] -= self.fee(transaction)
+            changes[self.planned_at.get(txid, 0)] -= self.fee(transaction) + HOOK[0]
         for event in self.happened("coin_left"):
             changes[event["position"]] -= event["coin"]["amount"]
         return changes

@@ -35,12 +35,15 @@ class Faults:
         tolerated = max(1, (len(names) - 1) // 3)
         # More than f replicas without their disks are outside the promises.
         counts = [tolerated] if (action, role) == ("wipe", "bulletin") else [1, tolerated, tolerated + 1, len(names)]
-        return self.rng.sample(names, min(len(names), self.rng.choice(counts)))
+        # Sponsors fail with the gateways.
+        sponsors = self.net.names("sponsor") * (role == "gateway")
+        return self.rng.sample(names, min(len(names), self.rng.choice(counts))) + sponsors
 
     def blackout(self):
         """Everything is killed at once, and half of the time every disk that may be lost is."""
-        everyone = [name for role in ROLES for name in self.net.names(role)]
+        everyone = [name for role in (*ROLES, "sponsor") for name in self.net.names(role)]
         expendable = self.net.names("signer") + self.net.names("gateway") + self.victims("wipe", "bulletin")
+        expendable += self.net.names("sponsor")
         wiped = self.rng.choice([[], expendable])
         return [("kill", [name for name in everyone if name not in wiped])] + [("wipe", wiped)] * bool(wiped)
 

@@ -21,6 +21,7 @@ SLOW_BLOCK_MS = 2_000
 
 class Harassed(Scenario):
     settings = [f"seasoning_blocks={SEASONING_BLOCKS}", "fee_patience_blocks=3"]
+    whale_percent = 0
 
     def __init__(self, options, net):
         super().__init__(options, net)

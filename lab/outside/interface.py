@@ -16,12 +16,13 @@ import tomllib
 import urllib.error
 import urllib.parse
 import urllib.request
+from math import ceil
 from pathlib import Path
 
 import bitcoin
 from clients import Account, uuid7
 
-HOSTS = {"127.0.0.2": "ledger g1 b1 b2 s1 s2".split(), "127.0.0.3": "g2 b3 b4 s3 s4 s5 s6".split()}
+HOSTS = {"127.0.0.2": "ledger g1 b1 b2 s1 s2 p1".split(), "127.0.0.3": "g2 b3 b4 s3 s4 s5 s6".split()}
 PARAMETERS = """confirmation_depth=2 grace_blocks=5 withdrawal_fee=777 batch_interval_ms=50 phase_deadline_ms=60000
     request_lifetime_s=300 block_interval_ms=250 block_timing=exponential block_vbytes=900000""".split()
 FIGURES = """correct sent refused wait_p50_ms wait_p99_ms wait_max_ms worst_5s_p99_ms mined_p99_blocks
@@ -104,7 +105,8 @@ class Interface:
         self.expect("--help gives the defaults", all(each.split("=")[0] + "=" in text for each in PARAMETERS), text)
 
     def init(self):
-        hosts = "".join(f"{name},{host}\n" for host, names in HOSTS.items() for name in names)
+        # A file from before there were sponsors lists none. It then runs beside the ledger.
+        hosts = "".join(f"{name},{host}\n" for host, names in HOSTS.items() for name in names if name != "p1")
         files = {"hosts": hosts, "coins": "100000000\n" * 40, "balances": f"{self.account.key},5000000\n"}
         for name, text in files.items():
             (self.folder / name).write_text(text)
@@ -121,7 +123,7 @@ class Interface:
         self.expect(
             "the id is the genesis file's hash", self.manifest["federation_id"] == bitcoin.sha256(genesis).hex()
         )
-        self.expect("the roles", {node["role"] for node in nodes} == {"ledger", "bulletin", "signer", "gateway"})
+        self.expect("the roles", {node["role"] for node in nodes} == {"ledger", "bulletin", "signer", "gateway", "sponsor"})
         self.expect("--hosts places nodes", all(node["name"] in HOSTS[node["host"]] for node in nodes))
         self.expect("--base-port", min(port for node in nodes for port in node["ports"]) == base)
         self.expect("init starts nothing", not any(self.probe(node, "/healthz") for node in nodes))
@@ -139,7 +141,7 @@ class Interface:
             keys = [*self.net.rglob("*.key"), *self.net.rglob("passphrase")]
             owners = {path.parent.name for path in keys if path.read_bytes() in copied}
             self.expect(
-                "a bundle has its nodes' keys and no other", owners == {n for n in names if n[0] in "bs"}, owners
+                "a bundle has its nodes' keys and no other", owners == {n for n in names if n[0] in "bsp"}, owners
             )
         for host in HOSTS:
             self.custody(f"devnet up {host}")
@@ -362,13 +364,13 @@ class Interface:
         self.expect("a flipped bit fails it", self.custody(f"audit {genesis} --log log.bin", 1)["ok"] is False)
 
     def prices(self):
-        """On a devnet of its own, where payouts pay 14 sat/vB."""
+        """On a devnet of its own, where payouts pay 14.5 sat/vB."""
         words = "--signers 4 --gateways 2 --coins-file coins --balances-file balances --set block_interval_ms=250"
         self.custody(f"devnet up priced {words} --set fee_cover_percent=150")
         self.manifest = json.loads((self.folder / "priced" / "devnet.json").read_text())
         self.rpc("sim_fee_market", 10, 0.5)
         to = bitcoin.random_destination(self.rng)
-        path, price = f"quote?amount=50000&address={to[0]}", 1000 + 14 * (212 + 9 + len(to[1])) * 150 // 100
+        path, price = f"quote?amount=50000&address={to[0]}", 1000 + (ceil(14.5 * (124 + 9 + len(to[1]))) + 240) * 150 // 100
         until(lambda: self.get(path).get("fee") == price)
         quote = self.get(path)
         self.expect("the quote is the documented price", quote["fee"] == price < quote["max_fee"], quote)
@@ -385,7 +387,7 @@ class Interface:
         vault, memo = "5120" + self.get("epochs")["items"][0]["group_key"], "6a234c4c01" + self.account.key
         self.rpc("sim_pay", [{"script": vault, "amount": 60_000}, {"script": memo, "amount": 0}], True)
         (deposit,) = until(lambda: self.get("deposits", 1)["items"])
-        self.expect("the deposit's fee", (deposit["amount"], deposit["fee"]) == (60_000, 14 * 58 * 150 // 100), deposit)
+        self.expect("the deposit's fee", (deposit["amount"], deposit["fee"]) == (60_000, 50 * 58 * 150 // 100), deposit)
         account, left = self.get(f"accounts/{self.account.key}", 1), 5_010_000 - price - deposit["fee"]
         self.expect("the account pays both", account["balance"] == account["available"] == left, account)
         self.expect("and the audit agrees", self.custody("audit --genesis priced/" + self.manifest["genesis"])["ok"])

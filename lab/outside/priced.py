@@ -10,6 +10,7 @@ from bitcoin import random_destination
 from clients import Clients, uuid7
 from devnet import now_ms
 from hostile import SLOW_BLOCK_MS, Harassed
+from scenario import Scenario
 from wallet import Wallet
 
 FLOOD_RATE = 100  # Requests a second, which cost nearly four times their share of the budget.
@@ -38,7 +39,8 @@ class Shoppers(Clients):
 
 
 class Priced(Harassed):
-    settings = ["seasoning_blocks=4", "fee_cover_percent=150", "log_bytes_per_s=112000"]
+    settings = ["seasoning_blocks=4", "fee_cover_percent=150", "log_bytes_per_s=112000", *Scenario.settings]
+    whale_percent = Scenario.whale_percent
     clients_class = Shoppers
 
     def prepare(self):
@@ -61,7 +63,7 @@ class Priced(Harassed):
 
     async def try_our_patience(self):
         """A recipient pins its payout, and fees rise and stay up for longer than the default `fee_patience_blocks`.
-        Only the second, who sees two rises coming, can make its payout need a last child."""
+        Only the second, who sees two rises coming, can make a sponsor pay to evict its pin."""
         patience = tomllib.loads(self.net.genesis.read_text())["params"]["fee_patience_blocks"]
         self.miner.interval_ms = SLOW_BLOCK_MS
         await self.blocks(2)

@@ -14,7 +14,8 @@ import traceback
 
 import aiohttp
 
-from clients import Clients, path_of
+from bitcoin import random_destination
+from clients import Clients, path_of, uuid7
 from devnet import Attached, Devnet, now_ms, until
 from faults import Faults
 from miner import Miner
@@ -49,7 +50,8 @@ async def decided(exchange):
 
 
 class Scenario:
-    settings = []  # Further genesis parameters.
+    settings = ["pool_coins=2000"]  # Further genesis parameters.
+    whale_percent = 18  # Of the vault. That is more than 165 coins hold, once they have been cut into pieces.
     spare_replicas = 0
     clients_class = Clients
 
@@ -89,6 +91,8 @@ class Scenario:
         coins = [100_000 + int(rng.lognormvariate(16, 1.5)) for _ in range(options.coins)]
         opening = {account.key: self.owed(sum(coins)) // len(self.clients.rich) for account in self.clients.rich}
         opening |= {account.key: 150_000 for account in self.clients.poor}
+        if self.whale_percent:
+            opening[self.clients.giant.key] = sum(coins) * self.whale_percent // 100
         (folder / "coins").write_text("".join(f"{coin}\n" for coin in coins))
         (folder / "balances").write_text("".join(f"{key},{amount}\n" for key, amount in opening.items()))
         words = f"""--signers {options.signers} --spares {options.replace * options.rotations}
@@ -119,7 +123,10 @@ class Scenario:
             load += [tasks.create_task(self.clients.ask_who_may_leave(gateway)) for gateway in self.gateways]
             load += [tasks.create_task(self.clients.ask_for_heads(replica)) for replica in replicas]
             load.append(tasks.create_task(self.clients.withdraw(self.options.rate)))
+            whale = tasks.create_task(self.withdraw_in_parts())
             await self.ordeal(tasks)
+            await whale
+            await self.outrun_payouts()
             await until("deposits beyond the last grace height", self.is_past_grace)
             for task in load:
                 task.cancel()
@@ -129,6 +136,37 @@ class Scenario:
         start, rotating = now_ms(), tasks.create_task(self.rotate(first_epoch))
         await self.faults.run(lambda: rotating.done() and now_ms() > start + self.options.seconds * 1000)
         say(f"faults over, after {(now_ms() - start) / 1000:.0f} s")
+
+    async def withdraw_in_parts(self):
+        """Once the first key's coins have been cut into pieces, the whale asks for nearly all that it has."""
+        clients, rng = self.clients, random.Random(f"{self.options.seed} whale")
+
+        async def is_accepted():
+            balance = ((await clients.get(f"/v1/accounts/{clients.giant.key}", 0))["body"] or {}).get("balance")
+            if not balance or clients.epochs[0]["state"] != "retired":
+                return False
+            (address, script, _), federation = random_destination(rng), self.net.manifest["federation_id"]
+            max_fee = balance // 100 if clients.max_fee(rng) is not None else None
+            request = clients.giant.sign(federation, uuid7(rng, now_ms()), address, script, balance * 99 // 100, max_fee)
+            clients.send("plain", request, script)
+            await clients.pending[-1]
+            return (await self.read(path_of(request), 0))["body"].get("sequence") is not None
+
+        if self.whale_percent:
+            await until("a withdrawal in parts", is_accepted, patience_s=600)
+
+    async def outrun_payouts(self):
+        """Fees rise above what the payouts in the mempool pay, and stay there for ten blocks."""
+        last_tip = self.miner.tip + 10
+        async with self.miner.lock:
+            await asyncio.sleep(1)
+            await self.net.rpc("sim_fee_market", 60, 1)
+
+        async def has_lasted():
+            return self.miner.tip >= last_tip
+
+        await until("blocks at high fees", has_lasted)
+        await self.net.rpc("sim_fee_market", 0, 0)
 
     async def is_past_grace(self):
         return self.miner.tip > self.clients.epochs[-2]["last_grace_height"] + 1

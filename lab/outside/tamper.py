@@ -8,7 +8,7 @@ from coincurve import PrivateKey
 import bitcoin
 import bulletin
 from facts import Facts
-from promises import BY_PROFILE, clauses, transactions
+from promises import BY_PROFILE, clauses, parts, withdrawals
 
 AT_ONCE = 4
 SECRET = PrivateKey(b"\x07" * 32)
@@ -116,53 +116,49 @@ def rewrite(change):
 
 
 def change_to_a_later_key(facts, payout):
-    later = bitcoin.taproot_script(bytes.fromhex(facts.epochs[-1]["group_key"]))
-    return {"outputs": [*payout.outputs[:-1], (payout.outputs[-1][0], later)]}
+    *payments, (amount, _), hook = payout.outputs
+    return {"outputs": [*payments, (amount, bitcoin.taproot_script(bytes.fromhex(facts.epochs[-1]["group_key"]))), hook]}
 
 
-def forge_a_backing(spoil):
-    """Runs rarely have a backing. So this adds a sound one and its parent, sees that they pass, and spoils them."""
+def keep_the_fee(facts, payout):
+    *payments, (amount, script), hook = payout.outputs
+    return {"outputs": [*payments, (amount + facts.fee(payout), script), hook]}
+
+
+def forge_a_child(change):
+    """Adds a changed copy of a sponsor's first child."""
 
     def tamper(facts):
-        payout, time = facts.taken[facts.payments[0].txid]
-        old, new = (bitcoin.taproot_script(bytes.fromhex(epoch["group_key"])) for epoch in facts.epochs[:2])
-        position = facts.epochs[1]["activated_at"]
-        source = min((txid for txid, _ in facts.coins), key=facts.settlement_of)
-        highest, coins = facts.params_at(position).max_fee_rate, [(source, 2**32), (source, 2**33)]
-        amount, fee = highest * (111 + 169) + 330, highest * 111
-        facts.reserve_changes = {0: amount + fee}
-        facts.coins |= {coins[0]: (1_000, old), coins[1]: (amount + fee, new)}
-        plain = replace(payout, version=bytes([2, 0, 0, 0]), vbytes=111)
-        parent = replace(plain, txid="aa" * 32, inputs=coins[:1], outputs=[(330, old)])
-        backing = replace(plain, txid="bb" * 32, inputs=coins[1:], outputs=[(amount, old)])
-        facts.plans += [{"txid": parent.txid, "purpose": "split"}, {"txid": backing.txid, "purpose": "merge"}]
-        facts.planned_at |= {parent.txid: position - 1, backing.txid: position}
-        facts.taken |= {each.txid: (each, time) for each in (parent, backing)}
-        if not all(holds for name, holds, _ in transactions.check(facts) if name == "form"):
-            raise SystemExit("a sound backing did not pass")
-        spoil(facts, parent, backing)
+        row, child = next(each for each in facts.submitted if each[1] == next(iter(facts.children.values()))[0][0])
+        facts.submitted.append(({**row, "user": "p1"}, replace(child, **change(facts, child))))
 
     return tamper
 
 
-def alter(facts, transaction, **changes):
-    facts.taken[transaction.txid] = replace(transaction, **changes), facts.taken[transaction.txid][1]
+def overpay(_, child):
+    ((amount, script),) = child.outputs
+    return {"outputs": [(amount - 1_000_000, script)]}
 
 
-FALSE_BACKINGS = [
-    lambda facts, parent, _: facts.taken.pop(parent.txid),
-    lambda facts, parent, _: facts.mined_at.update({parent.txid: min(facts.settled_at)}),
-    lambda facts, parent, _: facts.plans[-2].update(purpose={"move": {}}),
-    lambda facts, parent, _: facts.plans[-1].update(purpose="sweep"),
-    lambda facts, parent, _: alter(facts, parent, vbytes=parent.vbytes + 1),
-    lambda facts, _, backing: alter(facts, backing, vbytes=backing.vbytes + 1),
-    lambda facts, _, backing: bump(facts.reserve_changes, 0, -(10**9)),
-]
+def in_parts(facts):
+    return next(payment for payment in facts.payments if len(payment.parts) > 1)
 
 
-def keep_the_fee(facts, payout):
-    *others, (amount, script) = payout.outputs
-    return {"outputs": [*others, (amount + facts.fee(payout), script)]}
+def drop_a_part(facts):
+    txid = in_parts(facts).parts[0].txid
+    del facts.payments, facts.taken[txid]
+
+
+def let_a_payout_overtake_a_part(facts):
+    txid = in_parts(facts).parts[0].txid
+    del facts.payments
+    facts.taken[txid] = facts.taken.pop(txid)
+
+
+def evict_at_once(facts):
+    txid = facts.rows["pin"][0]["txid"]
+    child, _ = next(filter(None, facts.children.values()))[0]
+    facts.children[txid].append((replace(child, **overpay(facts, child)), facts.log[facts.planned_at[txid]].time))
 
 
 def plan_before_settlement(facts):
@@ -300,8 +296,21 @@ TAMPERINGS = {
     "nonces": lambda facts: resubmit(facts, other_signature),
     "disks": leak("file", hex="abcdef" + SECRET.to_hex() + "00"),
     "logs": leak("printed", words=[SECRET.to_hex()]),
-    "form": [rewrite(change_to_a_later_key), *map(forge_a_backing, FALSE_BACKINGS)],
-    "fee": rewrite(keep_the_fee),
+    "form": [
+        rewrite(change_to_a_later_key),
+        rewrite(lambda _, payout: {"outputs": payout.outputs[:-1]}),
+        rewrite(lambda _, payout: {"outputs": [*payout.outputs[:-1], (241, payout.outputs[-1][1])]}),
+        rewrite(lambda _, payout: {"outputs": [payout.outputs[0], payout.outputs[-1]]}),
+        rewrite(lambda *_: {"version": bytes([2, 0, 0, 0])}),
+    ],
+    "fee": [rewrite(keep_the_fee), rewrite(lambda _, payout: {"inputs": payout.inputs * 166})],
+    "turns": drop("signed"),
+    "wallet": [
+        forge_a_child(lambda facts, child: {"inputs": [*child.inputs, min(facts.coins)]}),
+        forge_a_child(lambda _, child: {"outputs": child.outputs * 2}),
+    ],
+    "cap": forge_a_child(overpay),
+    "parts": lambda facts: bump(facts.planned_at, in_parts(facts).txid),
     "ripe": plan_before_settlement,
     "apart": rewrite(lambda facts, payout: {"inputs": [*payout.inputs, min(facts.held)]}),
     "landed": unmine_a_payout,
@@ -349,7 +358,7 @@ TAMPERINGS = {
     "deposit_fee": lambda facts: bump(facts.deposits[-1], "fee"),
     "available": lambda facts: bump(facts.last("/v1/accounts/"), "available", -1),
     "patience": lambda facts: facts.mined_at.pop(facts.rows["pin"][0]["txid"]),
-    "thrift": lambda facts: bump(vars(facts.params), "fee_patience_blocks", 3),
+    "thrift": evict_at_once,
     "budget": lambda facts: bump(vars(facts.entries["report"][-1]), "size", 1_000_000),
     "doubtful": lambda facts: [bump(vars(entry), "size", 1_000) for entry in facts.entries["request"]],
     "blame": lambda facts: facts.happened("ceremony_aborted")[0]["failed"].append(facts.ceremonies[1]["members"][0]),
@@ -398,6 +407,8 @@ def report(rows):
     facts = Facts(rows)
     judged = [(each, clause) for each in BY_PROFILE[facts.profile].values() for clause in clauses(each, facts)]
     cases = [(each, clause, tamper, rows) for each, clause in judged for tamper in tamperings(clause)]
+    if parts in BY_PROFILE[facts.profile].values():
+        cases += [(withdrawals, "paid", tamper, rows) for tamper in (drop_a_part, let_a_payout_overtake_a_part)]
     for first in range(0, len(cases), AT_ONCE):
         processes = [fork(target=try_to_deceive, args=case) for case in cases[first : first + AT_ONCE]]
         for process in processes:

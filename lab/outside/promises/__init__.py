@@ -8,15 +8,17 @@ from collections import Counter, defaultdict
 
 from facts import Facts
 
-from . import archive, brake, coins, deposits, fairness, keys, log, loss, operators, outsiders, patience, prices
-from . import proofs, reads, rules, secrets, solvency, transactions, transfers, volumes, withdrawals
+from . import archive, brake, coins, deposits, fairness, keys, log, loss, operators, outsiders, parts, patience
+from . import prices, proofs, reads, rules, secrets, solvency, sponsors, transactions, transfers, volumes, withdrawals
 
 PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets}
 PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads, "The rules": rules}
+PROMISES |= {"Sponsors": sponsors}
 BY_PROFILE = {
-    "faults": PROMISES,
+    "faults": PROMISES | {"Parts": parts},
     "hostile": PROMISES | {"A hostile ledger": outsiders, "Solvency": solvency, "Alarms and lists": operators},
-    "priced": PROMISES | {"Prices": prices, "Patience": patience, "Solvency": solvency, "Fairness": fairness},
+    "priced": PROMISES
+    | {"Prices": prices, "Parts": parts, "Patience": patience, "Solvency": solvency, "Fairness": fairness},
     "amended": PROMISES
     | {"Prices": prices, "Solvency": solvency, "Transfers": transfers, "The brake": brake}
     | {"Amendments and releases": volumes, "Proofs": proofs, "The archive": archive},

@@ -11,7 +11,7 @@ CLAUSES = {
     "others": "so was every other payout: none waits for those, for dust, or for a split between the committees",
     "handover": "the old epoch retired while fees were up and the committees apart",
     "open": "no request was turned away as `overloaded` meanwhile",
-    "resent": "a payout that was never dropped, refused or given a child was submitted at most 8 times",
+    "resent": "a payout that was never dropped, refused or given a child was submitted once by each member, and at most 7 times more",
     "evicted": "a broadcast payout was shown as `evicted` once the ledger had lacked it for 5 s, and never untruly",
     "absent": "a member that missed its whole ceremony was served by escrows, and proved its share afterwards",
 }
@@ -26,9 +26,11 @@ def check(facts):
     for upset in facts.rows["upset"]:
         for txid in upset["dropped"]:
             drops[txid].append(upset["sent"])
-    bumped = {each["purpose"]["child"]["parent"] for each in facts.plans if "child" in each["purpose"]}
+    bumped = {txid for txid, children in facts.children.items() if children}
     pinned = {row["txid"] for row in facts.rows["pin"]}
-    submissions = Counter(row["txid"] for row in facts.rows["submission"])
+    submissions = defaultdict(Counter)
+    for row in facts.rows["submission"]:
+        submissions[row["txid"]][row["user"]] += 1
     refused = {row["txid"] for row in facts.rows["submission"] if not row["accepted"] and "already" not in row["reason"]}
     for txid, time in payouts.items():
         if time > healthy["end"]:
@@ -36,7 +38,7 @@ def check(facts):
         clause = "pinned" if txid in pinned else "dropped" if txid in drops else "risen" if txid in bumped else "others"
         yield clause, blocks_missed(facts, txid, time, healthy["end"]) < BLOCKS, (txid, facts.mined_at.get(txid))
         if clause == "others" and txid not in refused and facts.time_mined(txid) <= healthy["end"]:
-            yield "resent", submissions[txid] <= MAX_SUBMISSIONS, (txid, submissions[txid])
+            yield "resent", sum(submissions[txid].values()) - len(submissions[txid]) < MAX_SUBMISSIONS, (txid, submissions[txid])
     yield "handover", facts.happened("retired")[0]["time"] <= handover["end"], handover
     for row in facts.rows["answer"]:
         if row["status"] and handover["start"] <= row["sent"] <= handover["end"]:

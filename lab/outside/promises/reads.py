@@ -3,9 +3,9 @@
 from collections import defaultdict
 from itertools import groupby, pairwise
 
-from facts import NEVER
+from facts import HOOK, NEVER
 
-from .prices import dearest_coin
+from .prices import INPUT_VBYTES, cover
 
 CLAUSES = {
     "shape": "an answer has a documented status and a position, and an error is problem+json with a code",
@@ -14,7 +14,7 @@ CLAUSES = {
     "pages": "the list of withdrawals, with each page from another gateway, is that of the 200s",
     "events": "a gateway's event stream is the same as every other's, a wiped one's too",
     "books": "reserves that were read add up, and owe what our own books owe at that position",
-    "reserve": "the reserve that was read is what was paid in, plus withdrawal fees, less the ledger fees planned",
+    "reserve": "the reserve that was read is what was paid in, plus withdrawal fees, less the ledger fees and hooks planned",
     "backed": "at the end, the reported assets are exactly the federation's unspent coins on the ledger",
     "retired": "an epoch retired only once its window and every spend of its coins had settled, but for those not worth one",
     "leave": "a member was told that it may leave only while every epoch that it was in had retired",
@@ -69,7 +69,7 @@ def check_progress(facts):
     for row in facts.reads("/v1/withdrawals/", (200, 404)):
         read, (request, paid) = row["body"], accepted.get(row["path"], (None, None))
         if request and request["position"] <= read["position"]:
-            is_settled = facts.settlement_of(paid.txid) <= read["position"]
+            is_settled = all(facts.settlement_of(part.txid) <= read["position"] for part in paid.parts)
             due = ["settled"] if is_settled else ["accepted"] + ["broadcast"] * (paid.time <= row["received"])
             outputs = [(paid.txid, paid.vout)] + [(None, None)] * (read["status"] == "accepted")
             holds = read["status"] in due and read["sequence"] == request["sequence"]
@@ -119,7 +119,6 @@ def check_books(facts):
     # Moving a held coin is a best effort.
     coins = {coin: output for coin, output in facts.settled_coins.items() if coin not in facts.held}
     moves = {txid for txid, (transaction, _) in facts.taken.items() if facts.held.issuperset(transaction.inputs)}
-    moves |= {txid for txid, (child, _) in facts.taken.items() if len(child.inputs) == 1 and child.inputs[0][0] in moves}
     for event in facts.happened("retired"):
         epoch = facts.epochs[event["epoch"]]
         its = [coin for coin, (_, script) in coins.items() if facts.epoch_of[script] is epoch]
@@ -127,9 +126,9 @@ def check_books(facts):
         its = [coin for coin in its if coin[0] not in moves or facts.settlement_of(coin[0]) <= event["position"]]
         for height in [epoch["last_grace_height"]] + [facts.spent_at.get(coin) for coin in its]:
             yield "retired", facts.settled_at.get(height, NEVER) <= event["position"], (event, height)
-    # With prices on, a gift that is not worth its input and its share of a sweep at the highest rate is left as it settles.
+    # With prices on, a gift that is not worth its input at the highest rate is left as it settles.
     gifts = {(event["position"], event["deposit"]["outpoint"]) for event in facts.happened("reserve_funded")}
-    least_gift = dearest_coin(facts.params) * (facts.params.fee_cover_percent >= 100)
+    least_gift = cover(facts.params, facts.params.max_fee_rate * INPUT_VBYTES)
     left = (
         event
         for event in facts.happened("coin_left")
@@ -138,8 +137,8 @@ def check_books(facts):
     for position, events in groupby(left, lambda event: event["position"]):
         amounts = [event["coin"]["amount"] for event in events]
         rates = {report.author: report.fee_rate for report in facts.entries["report"] if report.position <= position}
-        rate = min(max(rates.values()) + 1, facts.params.max_fee_rate)
-        yield "retired", sum(amounts) < rate * (54 + 58 * len(amounts)) + 330, (position, amounts, rate)
+        rate = min(max(rates.values()) / 1000 + 1, facts.params.max_fee_rate)
+        yield "retired", sum(amounts) < rate * (67 + 58 * len(amounts)) + 330 + HOOK[0], (position, amounts, rate)
 
 
 def check_reserve(facts):

@@ -11,7 +11,7 @@ CLAUSES = {
     "real_time": "a request first sent after another's 200 has a later number",
     "logged": "an accepted request is on the certified log at the position named, within its lifetime",
     "funded": "a request is accepted only if what is available covers it, and refused for that only if it does not",
-    "paid": "the n-th output to leave the federation is withdrawal n, with its script and exact amount",
+    "paid": "the n-th payment to leave the federation, in one output or in parts, is withdrawal n, with its script and exact amount",
     "mined": "a payout is in the final chain once",
     "prompt": "the ledger took a withdrawal within 2 minutes of its acceptance",
 }
@@ -33,7 +33,7 @@ def check(facts):
     yield from check_answers(facts)
     yield from check_order(facts)
     mined = Counter(transaction.txid for _, transaction in facts.mined)
-    for txid in {payment.txid for payment in facts.payments}:
+    for txid in {part.txid for payment in facts.payments for part in payment.parts}:
         yield "mined", mined[txid] == 1, txid
     for request, paid in zip_longest(facts.accepted, facts.payments):
         holds = request and paid and (request["script"], request["amount"]) == (paid.script, paid.amount)
