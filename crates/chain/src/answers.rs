@@ -94,6 +94,9 @@ pub struct MempoolEntry {
     pub vsize: u64,
     /// Its own fee, and its descendants'.
     pub fees: EntryFees,
+    /// Its vbytes with its ancestors'.
+    #[serde(rename = "ancestorsize")]
+    pub ancestor_vsize: u64,
     /// How many descendants it has.
     #[serde(rename = "descendantcount")]
     pub descendant_count: u64,
@@ -108,6 +111,9 @@ pub struct EntryFees {
     /// Its own.
     #[serde(with = "as_btc")]
     pub base: Amount,
+    /// With its ancestors'.
+    #[serde(with = "as_btc")]
+    pub ancestor: Amount,
     /// With its descendants'.
     #[serde(with = "as_btc")]
     pub descendant: Amount,

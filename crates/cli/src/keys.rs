@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use federation::Key;
 use gateway::api::AccountName;
-use keys::{AccountKey, AnyKeys, CustodianKey, KeyFile, Passphrase, ReplicaKey, SignerKeys, WorkFactor};
+use keys::{
+    AccountKey, AnyKeys, CustodianKey, KeyFile, Passphrase, ReplicaKey, SignerKeys, SponsorKey, WorkFactor,
+};
 use operator::renewal::Renewal;
 use serde_json::json;
 
@@ -82,6 +84,8 @@ enum Kind {
     Custodian,
     /// A bulletin replica's key.
     Replica,
+    /// The key of a sponsor's hot wallet.
+    Sponsor,
 }
 
 #[derive(clap::Args)]
@@ -118,6 +122,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
         Command::New { kind: Kind::Signer, file } => AnyKeys::Signer(file.create(passphrase.path())?),
         Command::New { kind: Kind::Custodian, file } => AnyKeys::Custodian(file.create(passphrase.path())?),
         Command::New { kind: Kind::Replica, file } => AnyKeys::Replica(file.create(passphrase.path())?),
+        Command::New { kind: Kind::Sponsor, file } => AnyKeys::Sponsor(file.create(passphrase.path())?),
         Command::Show { file } => AnyKeys::open(&file, &Passphrase::find(passphrase.path(), &file)?)?,
         Command::AddEncryption { file } => {
             let keys = SignerKeys::add_encryption_key(&file, &Passphrase::find(passphrase.path(), &file)?)?;
@@ -147,6 +152,7 @@ pub fn print_public(keys: &AnyKeys, format: Format) -> anyhow::Result<()> {
     let single = |kind, key: Key| format.print_as(&json!({ "kind": kind, "key": key }), key);
     match keys {
         AnyKeys::Custodian(key) => single(CustodianKey::KIND, key.0.public().into()),
+        AnyKeys::Sponsor(key) => single(SponsorKey::KIND, key.0.public().into()),
         AnyKeys::Account(key) => {
             let account = AccountName(key.0.public().into());
             format

@@ -21,6 +21,7 @@ pub mod print;
 mod rehearse;
 mod release;
 pub mod runtime;
+mod sponsor;
 mod status;
 mod watch;
 
@@ -49,6 +50,8 @@ pub enum Command {
     Gateway(node::Args),
     /// Run one member's signer.
     Signer(node::Args),
+    /// Run a sponsor, which raises the fees of stuck transactions, or work with its wallet.
+    Sponsor(sponsor::Args),
     /// Make key files, and show their public keys.
     Keys(keys::Args),
     /// Make a member's or a replica's public card.
@@ -90,6 +93,7 @@ impl Command {
             Self::Bulletin(args) => node::run(args, node::bulletin),
             Self::Gateway(args) => node::run(args, node::gateway),
             Self::Signer(args) => node::run(args, node::signer),
+            Self::Sponsor(args) => sponsor::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Card(args) => card::run(args),
             Self::Genesis(args) => genesis::run(args),

@@ -12,7 +12,7 @@ use crate::runtime::block_on;
 pub struct Args {
     /// The node's TOML configuration.
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub(crate) config: PathBuf,
 }
 
 /// Prepares the process as every node needs it, and runs `node` on its configuration.

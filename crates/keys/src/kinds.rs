@@ -1,4 +1,4 @@
-//! The four kinds of key file.
+//! The five kinds of key file.
 
 use std::fmt;
 use std::path::Path;
@@ -94,6 +94,11 @@ single_key! {
     AccountKey, "account"
 }
 
+single_key! {
+    /// The key of a sponsor's hot wallet.
+    SponsorKey, "sponsor"
+}
+
 /// The seed of a bulletin replica's key.
 pub struct ReplicaKey(pub RawSecret);
 
@@ -130,6 +135,7 @@ pub enum AnyKeys {
     Custodian(CustodianKey),
     Account(AccountKey),
     Replica(ReplicaKey),
+    Sponsor(SponsorKey),
 }
 
 impl AnyKeys {
@@ -142,6 +148,7 @@ impl AnyKeys {
                 CustodianKey::KIND => KeyFile::from_secrets(&secrets).map(Self::Custodian),
                 AccountKey::KIND => KeyFile::from_secrets(&secrets).map(Self::Account),
                 ReplicaKey::KIND => KeyFile::from_secrets(&secrets).map(Self::Replica),
+                SponsorKey::KIND => KeyFile::from_secrets(&secrets).map(Self::Sponsor),
                 _ => None,
             };
             keys.ok_or(Problem::Damaged)

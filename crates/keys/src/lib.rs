@@ -24,7 +24,7 @@ mod sealing;
 
 pub use crate::error::{Error, Problem};
 pub use crate::file::{KeyFile, change_passphrase};
-pub use crate::kinds::{AccountKey, AnyKeys, CustodianKey, ReplicaKey, SignerKeys};
+pub use crate::kinds::{AccountKey, AnyKeys, CustodianKey, ReplicaKey, SignerKeys, SponsorKey};
 pub use crate::passphrase::Passphrase;
 pub use crate::sealing::{RawSecret, WorkFactor};
 

@@ -9,7 +9,7 @@ use bulletin::Sighting;
 use federation::{Committee, Key, Position};
 use follower::Federation;
 use futures::future::join_all;
-use keys::{KeyFile, ReplicaKey, SignerKeys};
+use keys::{KeyFile, ReplicaKey, SignerKeys, SponsorKey};
 use service::DataDir;
 use service::config::{load, resolve};
 use tokio::time::timeout;
@@ -70,6 +70,21 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
             checker.genesis(&federation)?;
             checker.folder_and_ports(&config.data_dir, &federation, &[("listen", config.listen)]);
+            checker.bulletin(&federation).await?;
+        }
+        Role::Sponsor => {
+            let config: sponsor::process::Config = load(file)?;
+            let mut federation = checker.load(&config.follower)?;
+            federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
+            checker.genesis(&federation)?;
+            let key: Result<SponsorKey> = checker.unlock(&config.key_file, &config.passphrase_file);
+            let address = key.and_then(|key| {
+                let (key, network) = (sponsor::HotKey::new(&key.0), federation.genesis.charter.network);
+                Ok(format!("the wallet {}", bitcoin::Address::from_script(key.script(), network)?))
+            });
+            checker.checks.require("key_file", address);
+            checker.folder_and_ports(&config.data_dir, &federation, &[("metrics", config.metrics)]);
+            checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
             checker.bulletin(&federation).await?;
         }
     }

@@ -15,6 +15,8 @@ pub enum Role {
     Bulletin,
     /// Serves the API.
     Gateway,
+    /// Raises the fees of stuck transactions, from a wallet of its own.
+    Sponsor,
 }
 
 impl Role {
@@ -25,6 +27,7 @@ impl Role {
             Self::Signer => [HEADING, &keys("signer"), include_str!("signer.toml"), follower].concat(),
             Self::Bulletin => [HEADING, &keys("replica"), include_str!("bulletin.toml"), follower].concat(),
             Self::Gateway => [HEADING, include_str!("gateway.toml"), follower].concat(),
+            Self::Sponsor => [HEADING, &keys("sponsor"), include_str!("sponsor.toml"), follower].concat(),
         }
     }
 
@@ -34,6 +37,7 @@ impl Role {
             Self::Signer => toml::from_str::<signer::Config>(text).map(drop),
             Self::Bulletin => toml::from_str::<follower::replica::Config>(text).map(drop),
             Self::Gateway => toml::from_str::<gateway::Config>(text).map(drop),
+            Self::Sponsor => toml::from_str::<sponsor::process::Config>(text).map(drop),
         }
     }
 }

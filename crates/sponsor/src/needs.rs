@@ -1,0 +1,69 @@
+//! Which transactions a child could help now, and what the mempool has of them.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, Txid};
+use chain::{Error, MempoolEntry};
+use federation::{Planned, State, vault::Flight};
+
+use crate::Node;
+
+/// A stuck transaction, or the undone ancestor of one, that is in no block although its inputs are.
+pub(crate) struct Need<'a> {
+    pub flight: &'a Flight,
+    pub hook: OutPoint,
+    /// Whether a withdrawal waits for it.
+    pub is_urgent: bool,
+    pub is_pooled: bool,
+    /// More than one only after a reorganisation.
+    pub children: Vec<(Txid, MempoolEntry)>,
+}
+
+/// The needs, the most pressing first.
+pub(crate) fn find<'a>(state: &'a State, node: &mut impl Node) -> Result<Vec<Need<'a>>, Error> {
+    let mut flights = with_ancestors(state);
+    flights.retain(|(flight, _)| flight.planned.hook().is_some());
+
+    // Version 3 allows one unconfirmed generation. Nothing else spends our inputs, so they are gone once it is mined.
+    let inputs: Vec<_> = flights.iter().map(|(flight, _)| telling_inputs(state, &flight.planned)).collect();
+    let mut outputs = node.outputs(&inputs.concat(), false)?.into_iter();
+    let mut is_next =
+        inputs.iter().map(|own| outputs.by_ref().take(own.len()).flatten().count() == own.len());
+    flights.retain(|_| is_next.next().unwrap_or_default());
+
+    let entries = node.entries(&flights.iter().map(|(flight, _)| flight.planned.txid).collect::<Vec<_>>())?;
+    let txids: Vec<Txid> = entries.iter().flatten().flat_map(|entry| entry.spent_by.clone()).collect();
+    let mut children = node.entries(&txids)?.into_iter().zip(txids).map(|(entry, txid)| Some((txid, entry?)));
+    let need = |((flight, is_urgent), entry): ((&'a Flight, bool), Option<MempoolEntry>)| {
+        let count = entry.as_ref().map_or(0, |entry| entry.spent_by.len());
+        let children = children.by_ref().take(count).flatten().collect();
+        Some(Need { flight, hook: flight.planned.hook()?, is_urgent, is_pooled: entry.is_some(), children })
+    };
+    Ok(flights.into_iter().zip(entries).filter_map(need).collect())
+}
+
+/// What may be bumped, with its ancestors that are in flight again, and whether a withdrawal waits for each.
+fn with_ancestors(state: &State) -> Vec<(&Flight, bool)> {
+    let (payouts, reshapes): (Vec<_>, Vec<_>) =
+        state.bumpable().into_iter().partition(|flight| flight.planned.is_payout());
+    let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
+    for (mut open, is_urgent) in [(payouts, true), (reshapes, false)] {
+        while let Some(flight) = open.pop() {
+            if seen.insert(flight.planned.number) {
+                all.push((flight, is_urgent));
+                let parents = flight.planned.inputs.iter().map(|coin| &coin.outpoint.txid);
+                open.extend(parents.filter_map(|txid| state.vault().flight_of(txid)));
+            }
+        }
+    }
+    all.sort_by_key(|(flight, is_urgent)| (!is_urgent, flight.planned.number));
+    all
+}
+
+/// The first input, and those that come from a transaction in flight. The others have settled.
+fn telling_inputs(state: &State, planned: &Planned) -> Vec<OutPoint> {
+    let inputs = planned.inputs.iter().map(|coin| coin.outpoint).enumerate();
+    let telling =
+        inputs.filter(|(index, input)| *index == 0 || state.vault().flight_of(&input.txid).is_some());
+    telling.map(|(_, input)| input).collect()
+}

@@ -1,0 +1,49 @@
+//! A sponsor's metrics. The alarms in `deploy/` are made of them.
+
+use bitcoin::Amount;
+use metrics::{counter, describe_counter, describe_gauge, gauge};
+
+use crate::{Report, Wallet};
+
+pub(super) fn describe() {
+    describe_gauge!("sponsor_ready", "1 while it follows both the log and the ledger, and so can act.");
+    describe_gauge!("sponsor_wallet_height", "The last block of the ledger that the wallet has read.");
+    describe_gauge!("sponsor_balance_satoshis", "The wallet's confirmed coins.");
+    describe_gauge!("sponsor_low_balance_satoshis", "The balance below which the wallet is low.");
+    describe_gauge!("sponsor_coins", "How many confirmed coins the wallet has.");
+    describe_gauge!("sponsor_spent_satoshis", "What mined children and upkeep have cost the wallet.");
+    describe_gauge!("sponsor_unhelped_transactions", "Stuck transactions that need a child and got none.");
+    describe_counter!("sponsor_children_total", "Children that the ledger node took, replacements included.");
+    describe_counter!("sponsor_upkeep_total", "Splits and merges of the wallet that the ledger node took.");
+    ready(false);
+    report(&Report::default());
+}
+
+pub(super) fn ready(is_ready: bool) {
+    gauge!("sponsor_ready").set(u8::from(is_ready));
+}
+
+pub(super) fn height(height: u32) {
+    gauge!("sponsor_wallet_height").set(height);
+}
+
+/// Only for a wallet that has reached the tip, so that one which is still reading is not called low.
+pub(super) fn wallet(wallet: &Wallet) {
+    let statement = wallet.statement(0);
+    gauge!("sponsor_balance_satoshis").set(statement.balance.to_sat() as f64);
+    gauge!("sponsor_spent_satoshis").set(statement.spent.to_sat() as f64);
+    gauge!("sponsor_coins").set(wallet.coins().count() as f64);
+}
+
+pub(super) fn low_balance(amount: Amount) {
+    gauge!("sponsor_low_balance_satoshis").set(amount.to_sat() as f64);
+}
+
+pub(super) fn report(report: &Report) {
+    counter!("sponsor_children_total").increment(report.children.len() as u64);
+    counter!("sponsor_upkeep_total").increment(report.upkeep.is_some().into());
+    let reshapes = report.unhelped.len() - report.unhelped_payouts;
+    for (kind, count) in [("payout", report.unhelped_payouts), ("reshape", reshapes)] {
+        gauge!("sponsor_unhelped_transactions", "kind" => kind).set(count as f64);
+    }
+}

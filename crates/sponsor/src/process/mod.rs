@@ -1,0 +1,49 @@
+//! `custody sponsor`: a [`Sponsor`] with a configuration, a key file, a follower of the log and a real ledger node.
+
+mod config;
+mod drain;
+mod gauges;
+mod rpc;
+mod setup;
+mod worker;
+
+use std::{path::Path, thread};
+
+use anyhow::Result;
+use follower::{Follower, Options};
+use service::{DataDir, Probes};
+use tokio::sync::watch;
+
+pub use self::{config::Config, drain::drain, rpc::Rpc, setup::Setup};
+use crate::Sponsor;
+
+/// Runs the sponsor that this file configures, until SIGINT or SIGTERM.
+pub async fn run(file: &Path) -> Result<()> {
+    let shutdown = service::shutdown();
+    let setup = Setup::load(file)?;
+    let (node, key) = (setup.node()?, setup.unlock()?);
+    let data = DataDir::lock(setup.data_dir())?;
+    setup.federation.claim(data.path()).await?;
+    let probes = Probes::install();
+    gauges::describe();
+    tokio::spawn(probes.clone().serve(service::bind(setup.config.metrics)?));
+    tracing::info!(address = %setup.address(key.script()), "sponsor started");
+
+    let options = Options { data_dir: Some(data.path().into()), ..Options::default() };
+    let follow = async {
+        let mut follower = Follower::start(&setup.federation, options).await?;
+        let (announce, states) = watch::channel(follower.state());
+        let wallet = setup.wallet(key.script());
+        let sponsor = Sponsor::new(key, wallet, setup.config.coins.get().into());
+        let worker = worker::Worker::new(sponsor, node, &setup, probes, follower.progress());
+        // It may be stopped at any moment, so nobody waits for it.
+        thread::Builder::new().name("sponsor".into()).spawn(move || worker.run(&states))?;
+        loop {
+            announce.send_replace(follower.next().await?.state);
+        }
+    };
+    tokio::select! {
+        failed = follow => failed,
+        () = shutdown => Ok(()),
+    }
+}

@@ -1,0 +1,157 @@
+//! The thread that steps the sponsor, saves its wallet, and tells the operator how it fares.
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bitcoin::{Amount, BlockHash};
+use federation::{State, transaction::MAX_VBYTES};
+use follower::Progress;
+use service::Probes;
+use tokio::sync::watch;
+use tracing::{info, warn};
+
+use super::{Rpc, Setup, gauges, setup};
+use crate::{Problem, Report, Sponsor, cap};
+
+const STEPS_PER_BLOCK: u64 = 8;
+const MIN_PAUSE: Duration = Duration::from_millis(20);
+/// This bounds how long a child that a stranger has pushed out stays out.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// By default a wallet is low once it cannot pay the cap for this many of the largest transactions.
+const LOW_BALANCE_CAPS: u64 = 3;
+
+pub(super) struct Worker {
+    sponsor: Sponsor,
+    node: Rpc,
+    probes: Probes,
+    progress: Progress,
+    wallet_file: PathBuf,
+    low_balance: Option<Amount>,
+    /// The blocks that the saved wallet and the gauges reflect.
+    saved: Option<(u32, BlockHash)>,
+    measured: Option<(u32, BlockHash)>,
+    saves: Pace,
+    failures: Pace,
+    unhelped: Pace,
+    low: Pace,
+}
+
+/// Lets something happen at once, and then at most once in an interval.
+#[derive(Default)]
+struct Pace(Option<Instant>);
+
+impl Pace {
+    fn is_due(&mut self, interval: Duration) -> bool {
+        self.0.take_if(|last| last.elapsed() >= interval);
+        let is_due = self.0.is_none();
+        self.0.get_or_insert_with(Instant::now);
+        is_due
+    }
+}
+
+impl Worker {
+    pub fn new(sponsor: Sponsor, node: Rpc, setup: &Setup, probes: Probes, progress: Progress) -> Self {
+        Self {
+            saved: sponsor.wallet().last_block(),
+            sponsor,
+            node,
+            probes,
+            progress,
+            wallet_file: setup.wallet_file(),
+            low_balance: setup.config.low_balance,
+            measured: None,
+            saves: Pace::default(),
+            failures: Pace::default(),
+            unhelped: Pace::default(),
+            low: Pace::default(),
+        }
+    }
+
+    /// Works until the follower stops.
+    pub fn run(mut self, states: &watch::Receiver<Arc<State>>) {
+        while states.has_changed().is_ok() {
+            let why_not = self.round(states).unwrap_or_else(|error| {
+                if self.failures.is_due(WARNING_INTERVAL) {
+                    warn!("cannot work: {error:#}");
+                }
+                Some(format!("{error:#}"))
+            });
+            if self.probes.is_ready() != why_not.is_none() {
+                info!(ready = why_not.is_none(), "readiness changed");
+            }
+            gauges::ready(why_not.is_none());
+            self.probes.set_ready(why_not.is_none());
+            self.probes.explain(why_not.unwrap_or_default() + "\n");
+            self.save();
+            let pause = Duration::from_millis(states.borrow().params().block_interval_ms / STEPS_PER_BLOCK);
+            thread::sleep(pause.clamp(MIN_PAUSE, MAX_PAUSE));
+        }
+    }
+
+    /// Says why it could not act, if so.
+    fn round(&mut self, states: &watch::Receiver<Arc<State>>) -> Result<Option<String>> {
+        self.node.check()?;
+        let is_read = self.sponsor.read(&mut self.node)?;
+        let wallet = self.sponsor.wallet();
+        let height = wallet.last_block().map_or(0, |(height, _)| height);
+        gauges::height(height);
+        if !is_read {
+            return Ok(Some(format!("the wallet is reading the ledger, at block {height}")));
+        }
+        if std::mem::replace(&mut self.measured, wallet.last_block()) != wallet.last_block() {
+            gauges::wallet(wallet);
+        }
+        // An old state has old fee rates.
+        if !self.progress.is_caught_up() {
+            return Ok(Some("it has not caught up with the log".into()));
+        }
+        let state = Arc::clone(&states.borrow());
+        let report = self.sponsor.step(&state, &mut self.node)?;
+        self.tell(&report, &state);
+        Ok(None)
+    }
+
+    fn tell(&mut self, report: &Report, state: &State) {
+        gauges::report(report);
+        for (parent, child, fee) in &report.children {
+            info!(%parent, %child, fee = fee.to_sat(), "raised a transaction's fee");
+        }
+        if let Some((txid, fee)) = report.upkeep {
+            info!(%txid, fee = fee.to_sat(), "split or merged the wallet's coins");
+        }
+        if let Some((txid, problem)) = report.unhelped.first()
+            && self.unhelped.is_due(WARNING_INTERVAL)
+        {
+            let why = match problem {
+                Problem::NoCoins => "the wallet's free, confirmed coins do not cover the fee".into(),
+                Problem::Unsigned => "the mempool lacks it, and the log lacks its signatures".into(),
+                Problem::Refused(reason) => format!("the ledger node refuses the child: {reason}"),
+            };
+            warn!(%txid, in_all = report.unhelped.len(), "a stuck transaction has no child: {why}");
+        }
+        let low = self.low_balance.unwrap_or(cap(state.params().max_fee_rate, MAX_VBYTES) * LOW_BALANCE_CAPS);
+        gauges::low_balance(low);
+        let balance = self.sponsor.wallet().balance();
+        if balance < low && self.low.is_due(WARNING_INTERVAL) {
+            warn!(balance = balance.to_sat(), low = low.to_sat(), "the wallet is low: pay its address");
+        }
+    }
+
+    /// A failure costs only time at the next start, so the sponsor carries on.
+    fn save(&mut self) {
+        let wallet = self.sponsor.wallet();
+        if wallet.last_block() != self.saved && self.saves.is_due(SAVE_INTERVAL) {
+            match setup::save(wallet, &self.wallet_file) {
+                Ok(()) => self.saved = wallet.last_block(),
+                Err(error) => warn!("{error}"),
+            }
+        }
+    }
+}

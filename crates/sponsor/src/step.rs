@@ -1,0 +1,320 @@
+//! One round of a sponsor's work.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Amount, OutPoint, Txid};
+use chain::Error;
+use federation::{
+    State,
+    coin::Coin,
+    transaction::{HOOK, MAX_VBYTES},
+};
+
+use crate::{
+    HotKey, Node, Wallet,
+    bid::{Bid, Market},
+    key::total,
+    needs::{self, Need},
+    purse::{Purse, value_needed},
+    upkeep::{Limits, Upkeep},
+};
+
+/// How many transactions a sponsor is ready to help in one block, unless its operator says otherwise.
+pub const DEFAULT_COINS: u64 = 600;
+/// A wallet that is far behind reads this many blocks in a step, and does nothing else.
+const BLOCKS_PER_STEP: u32 = 200;
+/// A child that was refused is offered again after a block, at another fee, or after at most this many steps.
+const STEPS_TO_RETRY: u64 = 16;
+
+/// A key, its wallet, and notes that only save work.
+#[derive(Debug)]
+pub struct Sponsor {
+    key: HotKey,
+    wallet: Wallet,
+    wanted_coins: u64,
+    steps: u64,
+    /// The coins of our children in the mempool.
+    children: BTreeMap<Txid, Vec<Coin>>,
+    /// By parent: the fee that was refused, and why.
+    refused: BTreeMap<Txid, (Amount, String)>,
+    last_upkeep: Option<Txid>,
+    /// The block since which children have lacked coins.
+    short_since: Option<u32>,
+}
+
+/// What a step found and did.
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    /// Whether the wallet has blocks to read before it can act. Step again at once.
+    pub is_reading: bool,
+    /// The children that the node took: each one's parent, its id and its fee.
+    pub children: Vec<(Txid, Txid, Amount)>,
+    /// The split or merge that the node took, and its fee.
+    pub upkeep: Option<(Txid, Amount)>,
+    /// The transactions that pay too little and got no child.
+    pub unhelped: Vec<(Txid, Problem)>,
+    /// How many of those are payouts, or hold one up.
+    pub unhelped_payouts: usize,
+}
+
+/// Why a transaction got no child.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Problem {
+    /// The wallet's free, confirmed coins do not cover the fee.
+    NoCoins,
+    /// The mempool lacks the transaction, and the log lacks its signatures.
+    Unsigned,
+    /// The ledger node refused the child, in these words.
+    Refused(String),
+}
+
+/// A child that is about to be made.
+struct Job<'a> {
+    need: &'a Need<'a>,
+    bid: Bid,
+    /// The coins of our own child that it replaces.
+    replaced: Vec<Coin>,
+}
+
+impl Report {
+    fn give_up(&mut self, need: &Need, problem: Problem) {
+        self.unhelped.push((need.flight.planned.txid, problem));
+        self.unhelped_payouts += usize::from(need.is_urgent);
+    }
+}
+
+impl Sponsor {
+    /// A sponsor that keeps about `wanted_coins` coins ready.
+    ///
+    /// # Panics
+    /// If the wallet is another key's.
+    pub fn new(key: HotKey, wallet: Wallet, wanted_coins: u64) -> Self {
+        assert_eq!(key.script(), wallet.script());
+        Self {
+            key,
+            wallet,
+            wanted_coins: wanted_coins.max(1),
+            steps: 0,
+            children: BTreeMap::new(),
+            refused: BTreeMap::new(),
+            last_upkeep: None,
+            short_since: None,
+        }
+    }
+
+    /// Its coins and its history.
+    pub fn wallet(&self) -> &Wallet {
+        &self.wallet
+    }
+
+    /// Reads new blocks, and says whether it has reached the tip. [`Self::step`] does this too.
+    pub fn read(&mut self, node: &mut impl Node) -> Result<bool, Error> {
+        self.wallet.read(node, BLOCKS_PER_STEP)
+    }
+
+    /// Gives a child to each transaction that `state` calls stuck and that needs one. Call it after each block of the
+    /// ledger, and now and then while anything is stuck. An error is the node's, and the next step makes up for it.
+    pub fn step(&mut self, state: &State, node: &mut impl Node) -> Result<Report, Error> {
+        let before = self.wallet.last_block();
+        let mut report = Report { is_reading: !self.read(node)?, ..Report::default() };
+        self.steps += 1;
+        let is_fresh = self.wallet.last_block() != before || self.steps % STEPS_TO_RETRY == 1;
+        if is_fresh {
+            self.refused.clear();
+        }
+        if report.is_reading {
+            return Ok(report);
+        }
+        let market = Market::of(state);
+        let limits = Limits { rate: market.bid, max_vbytes: MAX_VBYTES.min(state.params().block_vbytes / 2) };
+        let needs = needs::find(state, node)?;
+        let waiting: BTreeSet<Txid> =
+            needs.iter().flat_map(|need| &need.children).map(|(txid, _)| *txid).collect();
+        self.children.retain(|txid, _| waiting.contains(txid));
+        if needs.iter().all(|need| market.is_met_by(need)) {
+            self.short_since = None;
+            if needs.is_empty() && is_fresh {
+                report.upkeep = self.restock(limits, node)?;
+            }
+            return Ok(report);
+        }
+
+        let mut purse = Purse::survey(&self.wallet, node)?;
+        self.recognise_children(&needs, &mut purse, node)?;
+        let jobs = self.jobs(&needs, &market, &mut report);
+        report.upkeep = self.provide(&jobs, &mut purse, &market, limits, node)?;
+        for job in &jobs {
+            self.bump(job, &mut purse, node, &mut report)?;
+        }
+        Ok(report)
+    }
+
+    /// Works out which children are ours and what they spend, also after a restart. Whoever merely pays our address
+    /// does not pass for us.
+    fn recognise_children(
+        &mut self,
+        needs: &[Need],
+        purse: &mut Purse,
+        node: &mut impl Node,
+    ) -> Result<(), Error> {
+        self.children.values().flatten().for_each(|coin| _ = purse.busy.remove(coin));
+        let all =
+            needs.iter().flat_map(|need| need.children.iter().map(|(txid, entry)| (need.hook, *txid, entry)));
+        let unknown: Vec<_> = all.filter(|(_, txid, _)| !self.children.contains_key(txid)).collect();
+        let changes: Vec<_> = unknown.iter().map(|(_, txid, _)| OutPoint::new(*txid, 0)).collect();
+        for ((hook, txid, entry), change) in unknown.into_iter().zip(node.outputs(&changes, true)?) {
+            if let Some(change) = change.filter(|change| change.script_pubkey == *self.key.script())
+                && let Some(value) = (change.value + entry.fees.base).checked_sub(HOOK)
+                && let Some(coins) = purse.recognise(value, |coins| {
+                    self.key.draft_child(hook, coins, change.value).compute_txid() == txid
+                })
+            {
+                coins.iter().for_each(|coin| _ = purse.busy.remove(coin));
+                self.children.insert(txid, coins);
+            }
+        }
+        Ok(())
+    }
+
+    fn jobs<'a>(&self, needs: &'a [Need], market: &Market, report: &mut Report) -> Vec<Job<'a>> {
+        let mut jobs = Vec::new();
+        for need in needs.iter().filter(|need| !market.is_met_by(need)) {
+            let own = need.children.iter().find_map(|(txid, _)| self.children.get(txid));
+            let Some(bid) = market.bid_for(need, own.is_some()) else { continue };
+            match self.refused.get(&need.flight.planned.txid) {
+                _ if !need.is_pooled && need.flight.signatures().is_none() => {
+                    report.give_up(need, Problem::Unsigned)
+                }
+                Some((fee, reason)) if *fee == bid.fee(1) => {
+                    report.give_up(need, Problem::Refused(reason.clone()))
+                }
+                _ => jobs.push(Job { need, bid, replaced: own.cloned().unwrap_or_default() }),
+            }
+        }
+        jobs
+    }
+
+    fn bump(
+        &mut self,
+        job: &Job,
+        purse: &mut Purse,
+        node: &mut impl Node,
+        report: &mut Report,
+    ) -> Result<(), Error> {
+        let (need, planned) = (job.need, &job.need.flight.planned);
+        let Some(coins) = purse.take(&job.bid, &job.replaced) else {
+            report.give_up(need, Problem::NoCoins);
+            return Ok(());
+        };
+        let fee = job.bid.fee(coins.len());
+        let child = self.key.child(need.hook, &coins, fee);
+        let txid = child.compute_txid();
+        let parent = if need.is_pooled { None } else { need.flight.signed() };
+        // A block may have come since the step began. The child of a mined parent would be taken, and be wasted.
+        let is_mined = node.outputs(&[planned.inputs[0].outpoint], false)?.iter().all(Option::is_none);
+        let verdict = if is_mined {
+            None
+        } else {
+            Some(node.submit(&Vec::from_iter(parent.into_iter().chain([child])))?)
+        };
+        match verdict {
+            Some(Ok(())) => {
+                purse.free.extend(job.replaced.iter().filter(|coin| !coins.contains(coin)));
+                self.children.insert(txid, coins);
+                report.children.push((planned.txid, txid, fee));
+                return Ok(());
+            }
+            Some(Err(reason)) => {
+                self.refused.insert(planned.txid, (job.bid.fee(1), reason.clone()));
+                report.give_up(need, Problem::Refused(reason));
+            }
+            None => {}
+        }
+        purse.free.extend(coins.iter().filter(|coin| !job.replaced.contains(coin)));
+        Ok(())
+    }
+
+    /// Makes pieces ahead, one transaction at a time.
+    fn restock(&mut self, limits: Limits, node: &mut impl Node) -> Result<Option<(Txid, Amount)>, Error> {
+        let Some(upkeep) = limits.restock(&self.wallet.coins().collect(), self.wanted_coins) else {
+            return Ok(None);
+        };
+        if !Purse::survey(&self.wallet, node)?.busy.is_empty() {
+            return Ok(None);
+        }
+        self.submit_upkeep(&upkeep, limits.rate.of(upkeep.vbytes()), node)
+    }
+
+    /// If the coins do not go round, makes more from those that no child can use and those that have much to spare.
+    fn provide(
+        &mut self,
+        jobs: &[Job],
+        purse: &mut Purse,
+        market: &Market,
+        limits: Limits,
+        node: &mut impl Node,
+    ) -> Result<Option<(Txid, Amount)>, Error> {
+        let (mut trial, mut lacking, mut promised) = (purse.clone(), Vec::new(), Vec::new());
+        for job in jobs {
+            match trial.take(&job.bid, &job.replaced).as_deref() {
+                None => lacking.push(value_needed(&job.bid, 1)),
+                Some(&[coin]) if job.replaced.is_empty() => promised.push((coin, value_needed(&job.bid, 1))),
+                Some(_) => {}
+            }
+        }
+        let Some(least) = lacking.iter().min().copied() else {
+            self.short_since = None;
+            return Ok(None);
+        };
+        let height = self.wallet.last_block().map_or(0, |(height, _)| height);
+        let is_passed_over = height > *self.short_since.get_or_insert(height);
+        let last = node.entries(self.last_upkeep.as_slice())?.pop().flatten();
+        if last.as_ref().is_some_and(|last| market.is_met(last.fees.base, last.vsize)) {
+            return Ok(None);
+        }
+        promised.retain(|(coin, needed)| coin.amount >= (*needed + least) * 2);
+        promised.sort_by(|left, right| right.cmp(left));
+        let sources: Vec<_> = (trial.free.iter().rev().map(|coin| (*coin, None)))
+            .chain(promised.into_iter().map(|(coin, needed)| (coin, Some(needed))))
+            .collect();
+        let (upkeep, most) = match limits.provide(&lacking, &sources) {
+            Some(upkeep) => (upkeep, Amount::ZERO),
+            // The other busy coins are in upkeep that fees have overtaken. Its fee may be forgotten, but has this bound.
+            None if last.is_some() || is_passed_over => {
+                let busy: Vec<_> = purse.busy.iter().rev().map(|coin| (*coin, None)).collect();
+                let Some(upkeep) = limits.provide(&lacking, &busy) else { return Ok(None) };
+                let most = limits.rate.of(2 * limits.max_vbytes).min(total(&upkeep.coins) / 4);
+                (upkeep, most)
+            }
+            None => return Ok(None),
+        };
+        let mut fee = limits.rate.of(upkeep.vbytes());
+        loop {
+            if let Some(taken) = self.submit_upkeep(&upkeep, fee, node)? {
+                upkeep.coins.iter().for_each(|coin| _ = purse.free.remove(coin));
+                return Ok(Some(taken));
+            }
+            fee *= 2;
+            if fee > most {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn submit_upkeep(
+        &mut self,
+        upkeep: &Upkeep,
+        fee: Amount,
+        node: &mut impl Node,
+    ) -> Result<Option<(Txid, Amount)>, Error> {
+        let Some(outputs) = upkeep.outputs(fee) else { return Ok(None) };
+        let outputs = outputs.into_iter().map(|value| self.key.output(value)).collect();
+        let transaction = self.key.spend(&upkeep.coins, outputs);
+        let txid = transaction.compute_txid();
+        if node.submit(&[transaction])?.is_err() {
+            return Ok(None);
+        }
+        self.last_upkeep = Some(txid);
+        Ok(Some((txid, fee)))
+    }
+}
