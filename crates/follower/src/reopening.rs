@@ -126,7 +126,7 @@ impl Reopening {
         let identity = match AnyKeys::open(&self.key_file, &passphrase)? {
             AnyKeys::Signer(keys) => Some(Key::from(keys.identity.public()).0),
             AnyKeys::Replica(key) => Some(bulletin::ReplicaKey::from_bytes(*key.0).public()),
-            AnyKeys::Custodian(_) | AnyKeys::Account(_) => None,
+            AnyKeys::Custodian(_) | AnyKeys::Account(_) | AnyKeys::Sponsor(_) => None,
         };
         if identity == Some(self.identity) { Ok(()) } else { Err("the key file now holds other keys".into()) }
     }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use super::{
     Node,
+    funding::SPONSOR_COINS,
     layout::{DATA, GENESIS, KEY_FILE, PASSPHRASE},
     placement::listen,
 };
@@ -39,6 +40,20 @@ pub(super) fn signer_config(node: &Node, follower: &follower::Config, ledger: St
             listen(node, 1),
             ledger,
         )
+    }
+}
+
+pub(super) fn sponsor_config(
+    node: &Node,
+    follower: &follower::Config,
+    ledger: String,
+) -> sponsor::process::Config {
+    use sponsor::process::Config;
+    Config {
+        passphrase_file: Some(PASSPHRASE.into()),
+        coins: SPONSOR_COINS,
+        follower: follower.clone(),
+        ..Config::new(genesis_file(), KEY_FILE.into(), DATA.into(), listen(node, 0), ledger)
     }
 }
 

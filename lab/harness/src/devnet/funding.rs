@@ -3,6 +3,7 @@
 use std::{
     collections::HashSet,
     fs,
+    num::NonZero,
     time::{Duration, Instant},
 };
 
@@ -22,14 +23,17 @@ use crate::{eventually, patiently};
 /// The faucet's transactions, saved before any is sent: an interrupted funding resends the same ones.
 const TRANSACTIONS: &str = "funding.bin";
 const FUNDED: &str = "funded";
+/// A sponsor gets as many coins as it keeps, so that it sends nothing until something is stuck.
+pub(super) const SPONSOR_COINS: NonZero<u16> = NonZero::new(200).expect("it is not zero");
+const SPONSOR_COIN: Amount = Amount::from_sat(50_000_000);
 const OUTPUT_VBYTES: u64 = 43;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(20);
 const FOUNDERS_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
 impl Devnet {
-    /// Pays the coins to epoch 0 under the reserve memo, and waits until they and the planner's splits of them
-    /// have settled and seasoned. It does nothing if that has been done.
+    /// Fills the sponsors' wallets, pays the coins to epoch 0 under the reserve memo, and waits until those and the
+    /// planner's splits of them have settled and seasoned. It does nothing if that has been done.
     pub async fn fund(&self) -> Result<()> {
         let one_at_a_time = fs::File::create(self.dir.join(".funding.lock"))?;
         ensure!(one_at_a_time.try_lock().is_ok(), "another command is funding this devnet");
@@ -68,7 +72,14 @@ impl Devnet {
         let block_vbytes = self.federation.genesis.charter.params.block_vbytes;
         let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Reserve.script() };
         let mut transactions = Vec::new();
-        for coins in coins.chunks((block_vbytes / 2 / OUTPUT_VBYTES).min(2_000) as usize) {
+        let at_once = (block_vbytes / 2 / OUTPUT_VBYTES).min(2_000) as usize;
+        for script_pubkey in self.sponsor_scripts()? {
+            let wallet = vec![TxOut { value: SPONSOR_COIN, script_pubkey }; SPONSOR_COINS.get().into()];
+            for outputs in wallet.chunks(at_once) {
+                transactions.push(self.ledger.pay(outputs, false).await?);
+            }
+        }
+        for coins in coins.chunks(at_once) {
             let outputs = coins.iter().map(|&value| TxOut { value, script_pubkey: key.script() });
             let outputs: Vec<TxOut> = outputs.chain([memo.clone()]).collect();
             transactions.push(self.ledger.pay(&outputs, false).await?);

@@ -8,14 +8,15 @@ use federation::{
     genesis::{BalancesFile, Charter, Replica},
 };
 use follower::Recovery;
-use keys::{CustodianKey, KeyFile, Passphrase, ReplicaKey, SignerKeys, WorkFactor};
+use keys::{CustodianKey, KeyFile, Passphrase, ReplicaKey, SignerKeys, SponsorKey, WorkFactor};
 use rayon::prelude::*;
 use serde::Serialize;
 use service::Ports;
+use sponsor::HotKey;
 
 use super::{
     Manifest, Node, Options, Role, Usage,
-    configs::{gateway_config, genesis_file, replica_config, signer_config},
+    configs::{gateway_config, genesis_file, replica_config, signer_config, sponsor_config},
     layout::{
         BALANCES, CARDS, COINS, CONFIG, CUSTODIANS, DATA, DEPOSITORS, GENESIS, KEY_FILE, MANIFEST,
         PASSPHRASE, REPLICA_CARDS,
@@ -35,6 +36,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     let of = |role| nodes.iter().filter(move |node| node.role == role);
     let signers: Vec<Member> = of(Role::Signer).map(Member::generate).collect();
     let replicas: Vec<_> = of(Role::Bulletin).map(|node| (node, ReplicaKey::generate())).collect();
+    let sponsors: Vec<_> = of(Role::Sponsor).map(|node| (node, SponsorKey::generate())).collect();
     let cards: Vec<Card> = signers.iter().map(Member::card).collect();
     let replica_cards: Vec<Replica> =
         replicas.iter().map(|(node, key)| describe_replica(node, key)).collect();
@@ -65,6 +67,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     let custodians = new_passphrase(&dir.join(CUSTODIANS))?;
     signers.par_iter().try_for_each(|member| member.save(dir, &custodians))?;
     replicas.par_iter().try_for_each(|(node, key)| save_key(dir, node, key))?;
+    sponsors.par_iter().try_for_each(|(node, key)| save_key(dir, node, key))?;
 
     let ledger_url = |user: &str| format!("http://{user}:{password}@{}", nodes[0].address(nodes[0].ports[0]));
     let follower = follower::Config {
@@ -77,6 +80,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
             Role::Bulletin => save_config(dir, node, &replica_config(node, &follower, options.regions)),
             Role::Signer => save_config(dir, node, &signer_config(node, &follower, ledger_url(&node.name))),
             Role::Gateway => save_config(dir, node, &gateway_config(node, &follower)),
+            Role::Sponsor => save_config(dir, node, &sponsor_config(node, &follower, ledger_url(&node.name))),
         }?;
     }
     let manifest = Manifest {
@@ -84,6 +88,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
         genesis: GENESIS.into(),
         ledger: ledger_url("user"),
         gateways: of(Role::Gateway).map(Node::url).collect(),
+        sponsors: sponsors.iter().map(|(_, key)| wallet_address(key)).collect(),
         nodes: nodes.clone(),
     };
     manifest.save(dir)?;
@@ -127,6 +132,11 @@ fn describe_replica(node: &Node, key: &ReplicaKey) -> Replica {
         peer_address: node.address(node.ports[0]),
         client_address: node.address(node.ports[1]),
     }
+}
+
+fn wallet_address(key: &SponsorKey) -> String {
+    let address = bitcoin::Address::from_script(HotKey::new(&key.0).script(), bitcoin::Network::Regtest);
+    address.expect("it is a taproot script").to_string()
 }
 
 fn new_passphrase(folder: &Path) -> Result<Passphrase> {

@@ -19,6 +19,9 @@ pub struct Manifest {
     pub ledger: String,
     /// The gateways' URLs.
     pub gateways: Vec<String>,
+    /// The addresses of the sponsors' wallets, from `p1` on.
+    #[serde(default)]
+    pub sponsors: Vec<String>,
     /// Every node, in the order in which they are started.
     pub nodes: Vec<Node>,
 }
@@ -35,12 +38,14 @@ pub enum Role {
     Signer,
     /// The HTTP API.
     Gateway,
+    /// Raises the fees of stuck transactions.
+    Sponsor,
 }
 
 /// One process. Its config, keys and log lie in the folder that has its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
-    /// `ledger`, or a number after `b`, `g` or `s`.
+    /// `ledger`, or a number after `b`, `g`, `p` or `s`.
     pub name: String,
     /// What it does.
     pub role: Role,

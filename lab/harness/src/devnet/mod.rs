@@ -27,6 +27,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bitcoin::{Address, ScriptBuf};
 use federation::{Card, genesis::Replica};
 use follower::{Federation, Recovery};
 use ledger::sim::Sim;
@@ -186,6 +187,12 @@ impl Devnet {
     /// A client of the gateway at this index: 0 is `g1`.
     pub fn gateway(&self, index: usize) -> gateway::Client {
         gateway::Client::new([&self.manifest.gateways[index]])
+    }
+
+    /// The scripts of the sponsors' wallets, from `p1` on.
+    pub fn sponsor_scripts(&self) -> Result<Vec<ScriptBuf>> {
+        let script = |text: &String| Ok(text.parse::<Address<_>>()?.assume_checked().script_pubkey());
+        self.manifest.sponsors.iter().map(script).collect()
     }
 
     /// The generated depositors.

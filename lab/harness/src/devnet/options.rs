@@ -13,6 +13,8 @@ use toml::{Table, Value};
 /// one would now and then hold a batch over for a whole block more.
 const REGIONS_BATCH_INTERVAL_MS: u64 = 25;
 
+const SHORT_SEASONING_BLOCKS: u64 = 4;
+
 /// The ledger's config fields that the devnet chooses itself.
 const NOT_PARAMETERS: [&str; 3] = ["listen", "password", "data_dir"];
 
@@ -44,6 +46,9 @@ pub struct Options {
     /// Gateways, named g1 to gN.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=64))]
     pub gateways: u16,
+    /// Sponsors, named p1 to pN. With none, nothing raises the fee of a stuck transaction.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(..=64))]
+    pub sponsors: u16,
     /// Coins to generate, with heavy-tailed amounts.
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=10_000_000))]
     pub coins: u64,
@@ -56,7 +61,8 @@ pub struct Options {
     /// The opening balances, as `account,amount` lines, instead of generated ones.
     #[arg(long, value_name = "FILE", conflicts_with = "depositors")]
     pub balances_file: Option<PathBuf>,
-    /// Where nodes run, as `node,host` lines [default: all on loopback]. The ledger's name is `ledger`.
+    /// Where nodes run, as `node,host` lines [default: all on loopback]. The ledger's name is `ledger`, and a
+    /// sponsor without a line runs beside it.
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
     /// The first of the consecutive ports that nodes listen on [default: free ones].
@@ -94,6 +100,15 @@ impl Options {
             .with("pool_coins", 200)
     }
 
+    /// The same with prices and seasoning, as for real coins but with a short memory. What has been set stays.
+    pub fn priced(mut self) -> Self {
+        let cover = Params::recommended(&[]).expect("no setting can be wrong").fee_cover_percent;
+        let first =
+            [format!("fee_cover_percent={cover}"), format!("seasoning_blocks={SHORT_SEASONING_BLOCKS}")];
+        self.set.splice(..0, first);
+        self
+    }
+
     /// The same with one more `--set`. The last value of a parameter counts.
     pub fn with(mut self, name: &str, value: impl Display) -> Self {
         self.set.push(format!("{name}={value}"));
@@ -117,6 +132,12 @@ impl Options {
                 paced.batch_interval_ms
             },
             min_deposit: set.min_deposit.max(set.least_min_deposit()),
+            // No rewind then undoes a deposit that has been spent. Without seasoning there is no such depth.
+            reorg_memory_blocks: if set.seasoning_blocks > 0 {
+                set.seasoning_blocks
+            } else {
+                set.reorg_memory_blocks
+            },
             // The coins that were asked for are not merged.
             max_coins: set.max_coins.max(coins as u64 * 5 / 4),
             ..paced
@@ -129,7 +150,7 @@ impl Options {
 
     fn link_settings(&self) -> Vec<String> {
         let (members, replicas) = (self.signers.into(), self.replicas.into());
-        let readers = usize::from(self.signers + self.spares + self.gateways);
+        let readers = usize::from(self.signers + self.spares + self.gateways + self.sponsors);
         let settings = self.link_mbit.map(|mbit| Links { mbit, members, readers, replicas }.settings());
         settings.into_iter().flatten().map(|(name, value)| format!("{name}={value}")).collect()
     }
@@ -212,6 +233,18 @@ mod tests {
         let options = Options::quick().with("block_interval_ms", 70).with("block_timing", "exponential");
         let (params, ledger) = parameters(options).unwrap();
         assert_eq!((params.block_interval_ms, ledger.block_interval_ms), (70, 70));
+    }
+
+    #[test]
+    fn a_plain_devnet_has_no_prices_and_the_memory_follows_the_seasoning() {
+        let chosen = |options| {
+            let (params, _) = parameters(options).unwrap();
+            (params.fee_cover_percent, params.seasoning_blocks, params.reorg_memory_blocks)
+        };
+        assert_eq!(chosen(Options::default()), (0, 0, Params::default().reorg_memory_blocks));
+        assert_eq!(chosen(Options::default().priced()), (125, 4, 4));
+        assert_eq!(chosen(Options::default().with("seasoning_blocks", 9).priced()), (125, 9, 9));
+        assert_eq!(chosen(Options::default().with("reorg_memory_blocks", 2).priced()), (125, 4, 2));
     }
 
     #[test]

@@ -28,6 +28,7 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
     kinds.extend(
         numbered("s", options.signers + options.spares).map(|name| (name, Role::Signer, "signer", 2)),
     );
+    kinds.extend(numbered("p", options.sponsors).map(|name| (name, Role::Sponsor, "sponsor", 1)));
 
     let needed: usize = kinds.iter().map(|(.., ports)| ports).sum();
     let reserved = options.base_port.is_none().then(|| service::free_ports(needed)).transpose()?;
@@ -36,7 +37,11 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
     if free.len() < needed {
         return Err(Usage(format!("--base-port {base} leaves no room for {needed} ports")).into());
     }
-    let hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
+    let mut hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
+    if let Some(beside_ledger) = hosts.get(LEDGER).cloned() {
+        numbered("p", options.sponsors)
+            .for_each(|name| _ = hosts.entry(name).or_insert(beside_ledger.clone()));
+    }
     if let Some((name, ..)) = kinds.iter().find(|(name, ..)| !hosts.contains_key(name))
         && !hosts.values().all(|host| is_loopback(host))
     {

@@ -97,9 +97,11 @@ impl Wires<'_> {
             Role::Bulletin => {
                 config.insert("peers".into(), self.routes_to(role, 0, |node| node.name.clone())?.into());
             }
-            Role::Signer => {
-                let endpoints = self.routes_to(role, 0, |node| node.address(node.ports[0]))?;
-                config.insert("endpoints".into(), endpoints.into());
+            Role::Signer | Role::Sponsor => {
+                if role == Role::Signer {
+                    let endpoints = self.routes_to(role, 0, |node| node.address(node.ports[0]))?;
+                    config.insert("endpoints".into(), endpoints.into());
+                }
                 let (login, _) =
                     config["ledger"].as_str().and_then(|url| url.split_once('@')).context("no ledger")?;
                 config["ledger"] = format!("{login}@{}", self.to(self.devnet.node(LEDGER)?, 0)?).into();
