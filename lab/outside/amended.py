@@ -75,6 +75,7 @@ class Traders(Shoppers):
 class Amended(Priced):
     settings = ["seasoning_blocks=4", "fee_cover_percent=125", f"min_deposit={MIN_DEPOSIT}"]
     settings += [f"outflow_limit={LIMIT}", "outflow_window_s=6"]
+    whale_percent = 0
     spare_replicas = 2  # With 3f + 1 replicas, that leaves f as it is.
     clients_class = Traders
 

@@ -36,7 +36,7 @@ pub fn run(args: Args) -> Result<()> {
         let (interrupted, start) = (service::shutdown(), Instant::now());
         let say = |what: String| tell(&format!("{:5.1} s  {what}", start.elapsed().as_secs_f64()));
         let options = Options { signers: 7, spares: REPLACED, coins: 1_000, ..Options::default() };
-        let options = options.with("block_interval_ms", 500).with("pool_coins", 500);
+        let options = options.with("block_interval_ms", 500).with("pool_coins", 500).priced();
         let devnet = Devnet::scratch(std::env::current_exe()?, &options)?;
         let mut interrupted = std::pin::pin!(interrupted);
         let result = tokio::select! {
@@ -66,7 +66,9 @@ fn profile() -> Profile {
 async fn show(devnet: &Devnet, say: &dyn Fn(String)) -> Result<Value> {
     let count = |role| devnet.with_role(role).count();
     let (signers, replicas) = (count(Role::Signer), count(Role::Bulletin));
-    say(format!("starting {signers} signers, {replicas} bulletin replicas, a gateway and a stand-in ledger"));
+    say(format!(
+        "starting {signers} signers, {replicas} bulletin replicas, a gateway, a sponsor and a stand-in ledger"
+    ));
     say(format!("dashboard: {}/", devnet.manifest().gateways[0]));
     devnet.up().await?;
     let recorder = Recorder::start(devnet).await?;
@@ -105,9 +107,9 @@ async fn story(devnet: &Devnet, recorder: &Recorder, say: &dyn Fn(String)) -> Re
     say(format!("a new depositor pays in {amount}, in transaction {:.8}…", deposit.txid.to_string()));
     let load = recorder.load(profile()).await?;
     say(format!("others withdraw, about {RATE} times a second, from now to the end"));
-    recorder.wait_for("the deposit", |state| state.accounts().balance(&account) == Some(amount)).await?;
+    recorder.wait_for("the deposit", |state| state.accounts().balance(&account).is_some()).await?;
     say(format!(
-        "the deposit is credited, after {} confirmations",
+        "the deposit is credited, less its fee, after {} confirmations",
         recorder.state().params().confirmation_depth
     ));
     sleep(Duration::from_secs(1)).await;

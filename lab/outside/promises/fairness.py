@@ -6,7 +6,7 @@ CLAUSES = {
     "budget": "in every span of time, the log grew by no more than its budget and what its leaders may save",
     "doubtful": "a flood of overdrafts got only a sixteenth of the budget",
     "blame": "an abort names members who had failed to act, enough to have caused it, and all who slept through it",
-    "moved": "a held deposit was moved once at most, and a move spends nothing else, or as a child only the outputs of a move or of a retired key's transaction",
+    "moved": "a held deposit was moved once at most, and a move spends nothing else",
     "rejoined": "after the faults every replica was voting again, the wiped ones too",
     "through": "`account withdraw` was accepted through one honest gateway, whatever the others said",
 }
@@ -22,9 +22,7 @@ def check(facts):
         yield "moved", count == 1, deposit
     for plan in facts.plans:
         if "move" in plan["purpose"] and plan["txid"] in facts.taken:
-            inputs, parent = facts.taken[plan["txid"]][0].inputs, plan["purpose"]["move"].get("parent")
-            is_child = parent and all(txid == parent for txid, _ in inputs) and is_unawaited(facts, parent, plan)
-            yield "moved", is_child if parent else facts.held.issuperset(inputs), plan
+            yield "moved", facts.held.issuperset(facts.taken[plan["txid"]][0].inputs), plan
     for replica in facts.last("/v1/replicas")["items"]:
         yield "rejoined", replica["voting"], replica
     for row in facts.rows["wallet"]:
@@ -78,11 +76,3 @@ def is_true(facts, abort):
         unproven = {card["name"] for card in cards if not said("share_proof", card)}
         return named == (unproven if size - len(unproven) < committee["min_ready"] else set())
     return len(named) > size - committee["threshold"] and named <= {card["name"] for card in cards if is_lacking(card)}
-
-
-def is_unawaited(facts, parent, child):
-    """Whether this parent is a move, or its key had retired when the child was planned."""
-    position = facts.planned_at[child["txid"]]
-    retired = {event["epoch"] for event in facts.happened("retired") if event["position"] <= position}
-    plans = (plan for plan in facts.plans if plan["txid"] == parent)
-    return any("move" in plan["purpose"] or plan["signer"] in retired for plan in plans)

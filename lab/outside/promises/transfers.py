@@ -4,15 +4,14 @@ from itertools import pairwise, zip_longest
 
 from coincurve import PublicKeyXOnly
 
-from .prices import BATCH_VBYTES, cover, rates
+from .prices import price as price_of
+from .prices import rates
 
 CLAUSES = {
     "decided": "a transfer got the answer and the price that the documented table gives, at its place on the log",
     "counted": "transfers are numbered apart, with no gap or repeat, in the order of the log",
     "shown": "a transfer that was read is as decided, and their list is that of the 200s",
 }
-
-OUTPUT_VBYTES = 9 + 37
 
 
 def check(facts):
@@ -53,7 +52,7 @@ def decide(facts, request, position, rate):
         return "bad_destination", None
     if request["amount"] < (params.min_deposit if opens else 1):
         return "dust", None
-    price = params.withdrawal_fee + cover(params, rate * (OUTPUT_VBYTES + BATCH_VBYTES * opens))
+    price = price_of(params, rate, request["script"], opens, 2 * opens)
     if price > request.get("max_fee", params.withdrawal_fee):
         return "fee_too_low", price
     left = facts.balance_before(account, place) - request["amount"] - price

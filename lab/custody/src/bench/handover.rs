@@ -74,7 +74,7 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
         Some(dir) => open(dir)?,
         None => Devnet::scratch(
             &binary,
-            &Options { spares, regions, link_mbit: plan.shape.link_mbit, ..options.clone() },
+            &Options { spares, regions, link_mbit: plan.shape.link_mbit, ..options.clone().priced() },
         )?,
     };
     plan.check(&devnet)?;
@@ -113,6 +113,9 @@ fn print(report: &Report, json: bool) -> Result<()> {
     }
     for (kind, bytes) in &report.log_rate.log_bytes_per_s_of {
         println!("{:<31} {bytes}", format!("log_bytes_per_s_of.{kind}"));
+    }
+    for (code, count) in &report.refusals {
+        println!("{:<32}{count}", format!("refusals.{code}"));
     }
     for (role, cpu_us) in &report.cpu_us_per_request {
         println!("{:<32}{cpu_us}", format!("cpu_us_per_request.{role}"));

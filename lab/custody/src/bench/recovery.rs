@@ -30,7 +30,7 @@ pub fn run(args: Args) -> Result<()> {
     let say = timed_progress();
     let measure = async {
         say(format!("starting and funding a federation of {} signers", args.devnet.signers));
-        let devnet = Devnet::temporary(std::env::current_exe()?, &args.devnet).await?;
+        let devnet = Devnet::temporary(std::env::current_exe()?, &args.devnet.clone().priced()).await?;
         recovery::run(&devnet, args.withdrawals, &say).await
     };
     let report = drive_devnet(Runtime::new()?, unless_interrupted(measure))?;

@@ -37,7 +37,7 @@ use crate::{
     Devnet, Options, Recorder, Role,
     devnet::Usage,
     evidence, hostile,
-    load::Profile,
+    load::{Habits, Profile},
     lock,
     network::{Network, Places, Shape},
 };
@@ -179,14 +179,13 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
     }
     let is_patient = plan.profile == FaultProfile::PatientLedger;
     let patience = if is_patient { federation::Params::default().fee_patience_blocks } else { 3 };
-    let mut hostile = Options { set: Vec::new(), ..options.clone() }
+    let mut hostile = Options { set: Vec::new(), sponsors: options.sponsors.max(2), ..options.clone() }
         .with("block_interval_ms", 2_000)
         .with("block_vbytes", hostile::BLOCK_VBYTES)
         .with("confirmation_depth", 2)
         .with("grace_blocks", 3)
         .with("fee_patience_blocks", patience)
         .with("seasoning_blocks", plan.seed % 4)
-        .with("fee_cover_percent", if plan.profile == FaultProfile::Priced { 125 } else { 0 })
         .with("pool_coins", 200);
     hostile.set.extend(options.set.iter().cloned());
     (hostile, Plan { replace: options.signers, lies: Vec::new(), ..plan })
@@ -205,6 +204,7 @@ fn with_defaults(options: &Options, plan: &Plan) -> Options {
         set: [&[snapshots], &options.set[..]].concat(),
         ..options.clone()
     }
+    .priced()
 }
 
 impl World {
@@ -213,7 +213,9 @@ impl World {
             self.fund_pinner().await?;
         }
         let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
-        let load = self.recorder.load(profile).await?;
+        // Where fees jump, only the clients of one profile may be outpriced.
+        let pay_any_price = plan.profile.is_hostile_ledger() && plan.profile != FaultProfile::Priced;
+        let load = self.recorder.load_with(profile, Habits { pay_any_price, ..Habits::default() }).await?;
         tokio::time::sleep(WARM_UP).await;
         for old in (0..plan.handovers.into()).map(Epoch) {
             Handover::run(self, old, script.handover(), plan).await?;
@@ -239,7 +241,7 @@ impl World {
             report.greedy = Some(findings);
             report.failures.extend(failures);
         }
-        report.judge(&history);
+        report.judge(&history, plan.profile == FaultProfile::Priced);
         report.failures.extend(report.too_few_accepted());
         if plan.profile == FaultProfile::Braked {
             report.failures.extend(brake::missed(&history));

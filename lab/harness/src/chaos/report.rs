@@ -72,9 +72,9 @@ pub struct Report {
 }
 
 impl Report {
-    pub(super) fn judge(&mut self, history: &History) {
+    pub(super) fn judge(&mut self, history: &History, may_be_outpriced: bool) {
         self.violations = crate::check(history);
-        self.count(history);
+        self.count(history, may_be_outpriced);
         let undecided =
             history.exchanges.iter().filter(|it| !it.answers.last().is_some_and(Answer::is_final));
         if let count @ 1.. = undecided.count() {
@@ -94,7 +94,7 @@ impl Report {
             .then(|| format!("only {accepted} of {sent} requests were accepted: {:?}", self.turned_down))
     }
 
-    fn count(&mut self, history: &History) {
+    fn count(&mut self, history: &History, may_be_outpriced: bool) {
         let count = |test: fn(&Event) -> bool| history.events().filter(|(_, event)| test(event)).count();
         self.handovers = count(|event| matches!(event, Event::Retired { .. }));
         self.amendments = count(|event| matches!(event, Event::VolumeOpened { .. }));
@@ -109,7 +109,7 @@ impl Report {
         }
         let params = &history.genesis.charter.params;
         let outpriced = history.events().filter_map(|(_, event)| match event {
-            Event::Refused { request, reason, .. } if is_outpriced(*reason, params) => {
+            Event::Refused { request, reason, .. } if may_be_outpriced && is_outpriced(*reason, params) => {
                 Some((request.account, request.id))
             }
             _ => None,
@@ -127,7 +127,7 @@ impl Report {
     }
 }
 
-/// The only excuse for a refusal. The load signs for a quote, and sets aside the price at its start. The market may then
+/// The only excuse for a refusal, and only in the profile `priced`. The load signs for a quote, and sets aside the price at its start. The market may then
 /// rise twentyfold.
 fn is_outpriced(reason: Refusal, params: &Params) -> bool {
     params.fee_cover_percent > 0

@@ -75,7 +75,7 @@ pub enum FaultProfile {
     PatientLedger,
     /// The classic faults, where every node's link has so little capacity that a handover fills it.
     ThinLinks,
-    /// The faults of `hostile-ledger`, while each user pays for what it adds.
+    /// The faults of `hostile-ledger`, while users sign for a quote, and not for any price.
     Priced,
     /// One member, replica, gateway, account and outsider each take all that they can, in four regions at 100 Mbit/s.
     Greedy,
@@ -126,7 +126,7 @@ pub enum Kind {
     FeeRise,
     /// The same, and the mempool's floor rises with them.
     Eviction,
-    /// A recipient spends its outputs so as to keep our children out, and fees rise.
+    /// A recipient spends its outputs so as to keep a sponsor's child out, and fees rise.
     Pin,
     /// Hundreds of small coins are paid in.
     Dust,
@@ -195,6 +195,9 @@ impl Fault {
 /// Draws a run's faults.
 pub(super) struct Script {
     rng: ChaCha8Rng,
+    /// Sponsors' faults have a generator of their own, so that a seed gives the others with any number of sponsors.
+    sponsors_rng: ChaCha8Rng,
+    sponsors: Vec<String>,
     kinds: Vec<Kind>,
     signers: Vec<String>,
     /// The signers that faults of the network may strike.
@@ -211,7 +214,11 @@ impl Script {
     pub(super) fn new(devnet: &Devnet, mut rng: ChaCha8Rng, kinds: &[Kind]) -> Self {
         let (replicas, charter) = (devnet.names(Role::Bulletin), &devnet.federation().genesis.charter);
         let (signers, may_fail) = (devnet.names(Role::Signer), (charter.replicas.len() - 1) / 3);
+        let mut sponsors_rng = rng.clone();
+        sponsors_rng.set_stream(1);
         Self {
+            sponsors_rng,
+            sponsors: devnet.names(Role::Sponsor),
             exposed: signers.choose_multiple(&mut rng, MAX_EXPOSED_SIGNERS).cloned().collect(),
             unreliable: replicas.choose_multiple(&mut rng, may_fail).cloned().collect(),
             kinds: kinds.to_vec(),
@@ -242,11 +249,22 @@ impl Script {
 
     /// The faults of one handover, in the order of their phases.
     pub(super) fn handover(&mut self) -> Vec<Fault> {
-        Phase::ALL
-            .iter()
-            .flat_map(|phase| [*phase; FAULTS_PER_PHASE])
-            .map(|phase| self.fault(phase))
-            .collect()
+        let phases = Phase::ALL.iter().flat_map(|phase| [*phase; FAULTS_PER_PHASE]);
+        let mut faults: Vec<Fault> = phases.map(|phase| self.fault(phase)).collect();
+        faults.extend(self.sponsors_faults());
+        faults.sort_by_key(|fault| fault.aimed_at);
+        faults
+    }
+
+    /// The first sponsor is killed while the coins move, and then wiped. Any other keeps the payouts in time.
+    fn sponsors_faults(&mut self) -> Vec<Fault> {
+        let Some(first) = self.sponsors.first() else { return Vec::new() };
+        let fault = |(kind, aimed_at)| {
+            let (delay_ms, duration_ms) =
+                (self.sponsors_rng.gen_range(0..3_000), self.sponsors_rng.gen_range(500..6_000));
+            Fault { kind, nodes: vec![first.clone()], aimed_at, delay_ms, duration_ms, size: 0, lossy: false }
+        };
+        [(Kind::Kill, Phase::Grace), (Kind::Wipe, Phase::Sweeping)].map(fault).into()
     }
 
     fn fault(&mut self, aimed_at: Phase) -> Fault {
@@ -274,7 +292,9 @@ impl Script {
     fn victims(&mut self, kind: Kind) -> Vec<String> {
         let (rng, ledger) = (&mut self.rng, vec![LEDGER.to_string()]);
         let replicas = match kind {
-            Kind::KillAll => return [&ledger[..], &self.gateways, &self.replicas, &self.signers].concat(),
+            Kind::KillAll => {
+                return [&ledger[..], &self.gateways, &self.replicas, &self.signers, &self.sponsors].concat();
+            }
             Kind::Reorganisation | Kind::LostMempool => return ledger,
             Kind::Split => return self.signers.clone(),
             kind if kind.is_outsiders() => return ledger,

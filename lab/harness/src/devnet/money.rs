@@ -31,7 +31,8 @@ impl Money {
         let vault = total(coins.iter().copied())?;
         let count = if listed.is_none() && vault > Amount::ZERO { options.depositors } else { 0 };
         let depositors = Depositors { seed: Digest(rand::random()), count };
-        let balances = listed.unwrap_or_else(|| generate_balances(&depositors, vault / 10 * 9));
+        let balances = listed
+            .unwrap_or_else(|| generate_balances(&depositors, vault / 100 * (100 - options.reserve_percent)));
         Ok(Self { coins, balances, depositors })
     }
 }

@@ -52,9 +52,12 @@ pub struct Options {
     /// Coins to generate, with heavy-tailed amounts.
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=10_000_000))]
     pub coins: u64,
-    /// Depositors to generate. They share nine tenths of the coins, and the rest is the reserve.
+    /// Depositors to generate. They share all the coins but the reserve.
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u64).range(..=100_000_000))]
     pub depositors: u64,
+    /// The reserve's share of the coins, if the depositors are generated.
+    #[arg(long, value_name = "PERCENT", default_value_t = 10, conflicts_with = "balances_file", value_parser = value_parser!(u64).range(1..=99))]
+    pub reserve_percent: u64,
     /// The coins, one amount a line, instead of generated ones.
     #[arg(long, value_name = "FILE", conflicts_with = "coins")]
     pub coins_file: Option<PathBuf>,

@@ -29,6 +29,8 @@ pub struct Habits {
     pub choice: GatewayChoice,
     /// What they do when no gateway decides.
     pub on_503: On503,
+    /// Whether they sign for any price, and keep enough in their accounts for the highest. Otherwise they sign a quote.
+    pub pay_any_price: bool,
 }
 
 /// Whose client sends a request to the gateways.

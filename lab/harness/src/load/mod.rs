@@ -10,7 +10,7 @@ use std::{
 };
 
 pub use client::{GatewayChoice, Habits, On503};
-pub use schedule::{Order, Pen, Profile, Schedule, quoted};
+pub use schedule::{Order, Pen, Profile, RUN_TIME, Schedule, quoted};
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 
@@ -26,6 +26,7 @@ pub struct Load {
 enum Change {
     Rate(f64),
     Burst(u32),
+    Run(u8),
     Stop,
 }
 
@@ -55,6 +56,11 @@ impl Load {
     /// Adds this many withdrawals, spread evenly over the coming second.
     pub fn burst(&self, count: u32) {
         let _run_dry = self.changes.send((service::now_us(), Change::Burst(count)));
+    }
+
+    /// Adds withdrawals of this share of all balances, spread evenly over the coming minute.
+    pub fn run_on_the_vault(&self, percent: u8) {
+        let _run_dry = self.changes.send((service::now_us(), Change::Run(percent)));
     }
 
     /// How many requests and deposits have fallen due, and are not yet decided or given up.
@@ -87,6 +93,7 @@ fn keep_to(
                 Ok((at_us, change)) if at_us > time_us => break coming = Some((at_us, change)),
                 Ok((_, Change::Rate(rate))) => schedule.set_rate(rate),
                 Ok((_, Change::Burst(count))) => schedule.add_burst(time_us, count),
+                Ok((_, Change::Run(percent))) => schedule.add_run(time_us, percent),
                 Ok((_, Change::Stop)) | Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) => break,
             }

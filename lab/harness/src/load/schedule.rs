@@ -4,6 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use bitcoin::{Address, Network, PubkeyHash, ScriptBuf, ScriptHash, WPubkeyHash, WScriptHash, hashes::Hash};
@@ -21,6 +22,12 @@ const BUSY_SHARE: f64 = 0.3;
 const BURST: Spell = Spell { mean_s: 0.5, rate: 4.6 };
 const CALM: Spell = Spell { mean_s: 4.5, rate: 0.6 };
 const MIN_AMOUNT: Amount = Amount::from_sat(1_000);
+/// More than a withdrawal pays for that starts a payout of one input, with the hook counted in.
+const DEAREST_VBYTES: u64 = 170;
+/// A run on the vault is this many equal withdrawals.
+const RUN_REQUESTS: u64 = 1_000;
+/// How long a run on the vault takes.
+pub const RUN_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
 struct Spell {
@@ -78,7 +85,7 @@ pub struct Pen {
     secret: Arc<Secret>,
 }
 
-/// The request with the bound that an honest client would sign now. With a flat fee it needs none.
+/// The request with the bound that an honest client would sign now. On a plain devnet it needs none.
 pub fn quoted(request: Request, state: &State) -> Request {
     let is_priced = state.params().fee_cover_percent > 0;
     Request { max_fee: is_priced.then(|| state.quote(request.amount, &request.script).max_fee), ..request }
@@ -123,8 +130,8 @@ pub struct Schedule {
     spell_ends: f64,
     next_withdrawal: f64,
     next_deposit: f64,
-    /// The times of withdrawals on top of the profile's.
-    extra_us: BinaryHeap<Reverse<u64>>,
+    /// The times of withdrawals on top of the profile's, and the amounts of those that belong to a run.
+    extra_us: BinaryHeap<Reverse<(u64, Option<Amount>)>>,
 }
 
 impl Schedule {
@@ -158,7 +165,22 @@ impl Schedule {
     /// Adds this many withdrawals, spread evenly over the second from `from_us` on.
     pub fn add_burst(&mut self, from_us: u64, count: u32) {
         let count = u64::from(count);
-        self.extra_us.extend((0..count).map(|index| Reverse(from_us + index * 1_000_000 / count)));
+        self.extra_us.extend((0..count).map(|index| Reverse((from_us + index * 1_000_000 / count, None))));
+    }
+
+    /// Has the busy accounts, which hold half of all balances, ask for this share of them in the minute from `from_us` on.
+    pub fn add_run(&mut self, from_us: u64, percent: u8) {
+        let amount = self.state.accounts().total() / RUN_REQUESTS * percent.into() / 100;
+        let times_us =
+            (0..RUN_REQUESTS).map(|index| from_us + index * RUN_TIME.as_micros() as u64 / RUN_REQUESTS);
+        self.extra_us.extend(times_us.map(|time_us| Reverse((time_us, Some(amount)))));
+    }
+
+    /// Sets aside for each withdrawal its price at `max_fee_rate`, where the default is the bound of today's quote.
+    pub fn allow_for_the_highest_price(&mut self) {
+        let params = self.state.params();
+        self.fee =
+            params.withdrawal_fee + params.max_fee_rate.of(DEAREST_VBYTES) * params.fee_cover_percent / 100;
     }
 
     fn advance_withdrawals(&mut self) {
@@ -198,12 +220,13 @@ impl Schedule {
         }
     }
 
-    fn withdrawal(&mut self, time_us: u64) -> Option<Order> {
+    fn withdrawal(&mut self, time_us: u64, of_run: Option<Amount>) -> Option<Order> {
         let (secret, amount) = (0..1_000).find_map(|_| {
             let (index, wanted) = (self.depositor(), self.amount(50_000.0));
             let (secret, spent) = (self.depositors.secret(index), self.spent.entry(index).or_default());
             let left = self.state.available(&secret.public().into()).checked_sub(*spent + self.fee)?;
-            let amount = Some(wanted.min(left / 4).max(MIN_AMOUNT)).filter(|amount| *amount <= left)?;
+            let amount = Some(of_run.unwrap_or(wanted.min(left / 4)).max(MIN_AMOUNT))
+                .filter(|amount| *amount <= left)?;
             *spent += amount + self.fee;
             Some((secret, amount))
         })?;
@@ -227,15 +250,15 @@ impl Iterator for Schedule {
 
     fn next(&mut self) -> Option<Self::Item> {
         let time_us = self.start_us + (self.next_deposit.min(self.next_withdrawal) * 1e6) as u64;
-        if let Some(&Reverse(extra_us)) = self.extra_us.peek().filter(|extra_us| extra_us.0 < time_us) {
+        if let Some(&Reverse((extra_us, of_run))) = self.extra_us.peek().filter(|extra| extra.0.0 < time_us) {
             self.extra_us.pop();
-            return Some((extra_us, self.withdrawal(extra_us)?));
+            return Some((extra_us, self.withdrawal(extra_us, of_run)?));
         }
         if self.next_deposit < self.next_withdrawal {
             self.next_deposit += self.rng.sample::<f64, _>(Exp1) / self.profile.deposit_rate;
             return Some((time_us, self.deposit()));
         }
         self.advance_withdrawals();
-        Some((time_us, self.withdrawal(time_us)?))
+        Some((time_us, self.withdrawal(time_us, None)?))
     }
 }

@@ -29,7 +29,10 @@ impl Depositor {
     pub(super) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, habits: Habits) {
         match order {
             Order::Withdraw { request, pen, repeat } => {
-                let request = quoted(request, &self.state.borrow());
+                let request = match habits.pay_any_price {
+                    true => Request { max_fee: Some(Amount::MAX_MONEY), ..request },
+                    false => quoted(request, &self.state.borrow()),
+                };
                 let signed = pen.sign(&request);
                 let lag_us = service::now_us().saturating_sub(scheduled_us);
                 lock(&self.schedule_lags_ms).push(lag_us as f64 / 1e3);

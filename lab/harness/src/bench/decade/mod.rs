@@ -81,11 +81,12 @@ pub struct Report {
 pub async fn run(binary: &Path, options: &Options, plan: &Plan, say: &dyn Fn(String)) -> Result<Report> {
     let (signers, script) = (plan.sizes[0], script::draw(plan, options.replicas, options.gateways));
     let (spares, spare_replicas) = (script.signers - signers, script.replicas - options.replicas);
-    let devnet = Devnet::scratch(binary, &Options { signers, spares, spare_replicas, ..options.clone() })?;
+    let devnet =
+        Devnet::scratch(binary, &Options { signers, spares, spare_replicas, ..options.clone().priced() })?;
     devnet.up_with(&founding_nodes(&devnet)).await?;
     let recorder = Recorder::start(&devnet).await?;
     let profile = Profile { rate: plan.rate, seed: plan.seed, ..Profile::default() };
-    let habits = Habits { choice: GatewayChoice::Nearest, on_503: On503::Retry };
+    let habits = Habits { choice: GatewayChoice::Nearest, on_503: On503::Retry, ..Habits::default() };
     let load = recorder.load_with(profile, habits).await?;
 
     let mut years = Years { devnet: &devnet, recorder: &recorder, archive: Vec::new() };
@@ -140,7 +141,7 @@ fn founding_nodes(devnet: &Devnet) -> Vec<String> {
     let charter = &devnet.federation().genesis.charter;
     let members = charter.committee.members.iter().map(|card| card.name.clone());
     let replicas = charter.replicas.iter().map(|replica| replica.name.clone());
-    [Role::Ledger, Role::Gateway]
+    [Role::Ledger, Role::Gateway, Role::Sponsor]
         .into_iter()
         .flat_map(|role| devnet.names(role))
         .chain(replicas)

@@ -131,7 +131,7 @@ impl Greed {
     async fn carry_on(&self, world: &World, plan: &Plan) -> Result<()> {
         let World { recorder, machines, say, .. } = world;
         let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
-        let habits = Habits { choice: GatewayChoice::Nearest, on_503: On503::Retry };
+        let habits = Habits { choice: GatewayChoice::Nearest, on_503: On503::Retry, ..Habits::default() };
         let load = recorder.load_with(profile, habits).await?;
         sleep(WARM_UP).await;
         ensure!(self.is_control || !self.attacks.so_far().is_empty(), Usage("--only names no attack".into()));
