@@ -53,10 +53,12 @@ enum Command {
         #[arg(long, value_name = "N")]
         min_ready: Option<u16>,
         /// The speed of the slowest node's link, in Mbit/s each way. The log's budget follows from it.
-        #[arg(long, value_name = "N", default_value_t = 100)]
+        #[arg(long, value_name = "N", default_value_t = operator::founding::USUAL_LINK_MBIT)]
         link_mbit: u32,
-        /// The most signers and gateways that will follow the log at once [default: 68, or four more than the members].
-        #[arg(long, value_name = "N")]
+        #[arg(long, value_name = "N", help = format!(
+            "The most signers and gateways that will follow the log at once [default: {}]",
+            operator::founding::usual_readers()
+        ))]
         readers: Option<usize>,
         /// Set a parameter.
         #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]

@@ -10,7 +10,7 @@ use federation::governance::Action;
 use federation::{Digest, Height, Key, Rules};
 use follower::Federation;
 use operator::log::Log;
-use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation};
+use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation, Standing};
 use operator::{card, files};
 use serde_json::json;
 
@@ -249,6 +249,10 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
         }
         Command::Fetch { id, out } => {
             let log = Log::open_at_present(federation).await?;
+            ensure!(
+                !log.state().is_carried(&id),
+                "that motion was carried, and the log's state keeps only open ones"
+            );
             let (_, open) =
                 log.state().open_motions().find(|open| *open.0 == id).context("no such motion is open")?;
             save(&log, Proposal::of(log.state(), open.motion.clone()), &out)
@@ -262,10 +266,13 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
             proposal.check_basis(log.state())?;
             let mut checks = motion::preflight(&log, &proposal.motion).await;
-            if let Action::Abandon { txid } = proposal.motion.action {
+            let is_pending = Standing::of(log.state(), &proposal.motion) != Standing::Carried;
+            if is_pending && let Action::Abandon { txid } = proposal.motion.action {
                 checks.require("deposit", motion::check_lost(log.state(), txid, ledger.as_deref()).await);
             }
-            if let (Action::Resume { height }, Some(ledger)) = (&proposal.motion.action, &ledger) {
+            if is_pending
+                && let (Action::Resume { height }, Some(ledger)) = (&proposal.motion.action, &ledger)
+            {
                 checks.require("block", motion::check_fork(log.state(), *height, ledger).await);
             }
             format.print(&checks)?;

@@ -30,7 +30,7 @@ impl Mark {
         }
     }
 
-    fn time(&self) -> Timestamp {
+    pub(crate) fn time(&self) -> Timestamp {
         Timestamp(self.time.iter().fold(0, |ms, byte| ms << 8 | u64::from(*byte)))
     }
 }
@@ -47,7 +47,10 @@ pub(crate) fn mark(request: &Request) -> Mark {
 
 impl Decided {
     pub(crate) fn contains(&self, request: &Request) -> bool {
-        let mark = mark(request);
+        self.has(mark(request))
+    }
+
+    pub(crate) fn has(&self, mark: Mark) -> bool {
         self.accepted.contains(&mark) || self.refused.contains(&mark)
     }
 

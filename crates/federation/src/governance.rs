@@ -18,6 +18,8 @@ pub const MAX_MOTION_LIFETIME_MS: u64 = 30 * 86_400_000;
 /// The most deposits that one motion releases, which keeps it about as long as the largest rotation.
 pub const MAX_RELEASES: usize = 500;
 const MAX_OPEN_PER_CUSTODIAN: usize = 16;
+/// How long a carried motion is remembered. Only a threshold of custodians can add one.
+const FOR_EVER: Timestamp = Timestamp(u64::MAX);
 
 /// A motion that is collecting approvals.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,7 +104,7 @@ pub enum Objection {
 pub(crate) struct Motions {
     #[serde(deserialize_with = "crate::decode_map")]
     open: OrdMap<Digest, Arc<OpenMotion>>,
-    /// Closed motions with their expiry, until which their approvals could be replayed from the log.
+    /// Closed motions with their expiry, until which their approvals could be replayed from the log. Carried ones stay [`FOR_EVER`].
     #[serde(deserialize_with = "crate::decode_map")]
     closed: OrdMap<Digest, Timestamp>,
     /// Every rotation that was carried. They are kept for ever, since each [proof](crate::proof) starts with them.
@@ -135,6 +137,17 @@ impl State {
     /// The motions that are collecting approvals, by id.
     pub fn open_motions(&self) -> impl Iterator<Item = (&Digest, &OpenMotion)> {
         self.motions.open.iter().map(|(id, open)| (id, &**open))
+    }
+
+    /// Whether the motion with this id is known to have been carried. Rules 2 kept that only of rotations.
+    pub fn is_carried(&self, id: &Digest) -> bool {
+        self.motions.closed.get(id) == Some(&FOR_EVER)
+            || self.motions.rotations.iter().any(|vote| vote.motion.id() == *id)
+    }
+
+    /// Whether the vote on this motion is over, however it ended.
+    pub fn is_closed(&self, id: &Digest) -> bool {
+        self.motions.closed.contains_key(id)
     }
 
     /// Says why a motion could not be carried now.
@@ -264,6 +277,7 @@ impl State {
             return self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
         }
         self.emit(Event::MotionCarried { motion: id });
+        self.motions.closed.insert(id, FOR_EVER);
         if motion.action.committee().is_some() {
             self.motions.rotations.push_back(Arc::new(Vote { motion: motion.clone(), signed }));
         }

@@ -26,6 +26,13 @@ pub enum Refusal {
     OverLimit,
 }
 
+impl Refusal {
+    /// Whether the amount or the recipient is at fault, so that it is no use to ask for the same again later.
+    pub fn is_lasting(self) -> bool {
+        matches!(self, Self::BadDestination | Self::Dust | Self::OverLimit)
+    }
+}
+
 /// Why a request is left undecided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]

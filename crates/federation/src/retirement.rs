@@ -13,6 +13,7 @@ use bitcoin::{Amount, OutPoint, Txid};
 use crate::{
     Epoch, Event, Height, Planned, State,
     coin::Coin,
+    deposits::Held,
     epochs::{EpochRecord, EpochState},
     vault::Flight,
 };
@@ -140,6 +141,16 @@ impl State {
             }
         }
         by_source.into_values().sum()
+    }
+
+    /// The held money that only a retired key can spend, or one that was never activated.
+    pub(crate) fn frozen_held(&self) -> Amount {
+        let is_stranded = |held: &&Held| {
+            self.epoch_of(held.key).is_none_or(|record| self.is_retired(record.epoch))
+                && !self.vault.is_orphan(&held.deposit.outpoint.txid)
+        };
+        let apart = self.held_deposits().filter(is_stranded).filter_map(Held::coin);
+        apart.chain(self.frozen_coins()).map(|coin| coin.amount).sum::<Amount>() - self.frozen()
     }
 
     /// Whether this carries ordinary coins although the key that it pays may not have waited for it.

@@ -135,9 +135,12 @@ impl Page {
         match self.decided.iter().find(|(decided, ..)| *decided == mark) {
             Some((_, message, fate)) if *message == request.message(federation) => Some(*fate),
             Some(_) => Some(Fate::Displaced),
-            None => (self.expired.contains(&request.id.time()) && !self.forgotten.contains(&mark))
-                .then_some(Fate::Expired),
+            None => self.shows_lapsed(mark).then_some(Fate::Expired),
         }
+    }
+
+    fn shows_lapsed(&self, mark: Mark) -> bool {
+        self.expired.contains(&mark.time()) && !self.forgotten.contains(&mark)
     }
 }
 
@@ -177,10 +180,20 @@ impl Contents {
         self.outline.hash() == sheet.contents && self.outline.0.iter().any(|(_, listed)| *listed == page)
     }
 
-    /// The fate of a request, if the page shows it. Any page but the request's own would show it as expired.
+    /// The fate of a request, if the page shows it.
     pub(crate) fn fate(&self, federation: &Digest, request: &Request) -> Option<Fate> {
-        let (_, due) = self.outline.0.get(self.outline.page_of(mark(request)))?;
-        self.page.fate(federation, request).filter(|_| *due == self.page.hash())
+        self.page_for(mark(request))?.fate(federation, request)
+    }
+
+    /// Whether the page shows that the request with this mark has expired without being accepted.
+    pub fn show_lapsed(&self, mark: Mark) -> bool {
+        self.page_for(mark).is_some_and(|page| page.shows_lapsed(mark))
+    }
+
+    /// Any page but a request's own would show it as expired.
+    fn page_for(&self, mark: Mark) -> Option<&Page> {
+        let (_, due) = self.outline.0.get(self.outline.page_of(mark))?;
+        (*due == self.page.hash()).then_some(&self.page)
     }
 }
 
@@ -226,6 +239,16 @@ impl State {
     /// The sheet that the last block closed, if it closed one. The state keeps no older ones: gateways do.
     pub fn closed_sheet(&self) -> Option<&Sheet> {
         self.sheets.last.as_deref().filter(|sheet| sheet.header.position == self.position)
+    }
+
+    /// Whether the open sheet shows that the request with this mark has expired without being accepted.
+    pub fn open_sheet_shows_lapsed(&self, mark: Mark) -> bool {
+        self.sheets.expired.contains(&mark.time()) && !self.sheets.forgotten.contains(&mark)
+    }
+
+    /// Whether the request with this mark has been decided. That is forgotten once it has expired.
+    pub fn is_mark_decided(&self, mark: Mark) -> bool {
+        self.withdrawals.decided.has(mark)
     }
 
     /// The sheet that a member's next report should name, if there is one.

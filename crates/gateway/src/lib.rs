@@ -35,6 +35,7 @@ mod view;
 mod waiters;
 mod waits;
 
+pub use answers::funds::reserves;
 pub use answers::replicas::spare_beside;
 pub use client::Client;
 pub use config::Config;

@@ -38,6 +38,9 @@ pub(crate) enum Fault {
     Conflict,
     #[error(transparent)]
     Refused(Refusal),
+    /// What a quote says of a request that would be refused.
+    #[error("such a request would be refused: {0}")]
+    WouldRefuse(Refusal),
     #[error("the request expired before it was decided")]
     Expired,
     #[error(transparent)]
@@ -50,6 +53,10 @@ pub(crate) enum Fault {
     SlowBody,
     #[error("the request was passed on, and has no decision yet")]
     Undecided,
+    #[error(
+        "this gateway has lost its record of the request, which may have been accepted; ask another gateway"
+    )]
+    Unrecorded,
     #[error(
         "this gateway's history begins after position {0}; ask an older gateway, or the archive with `custody log find`"
     )]
@@ -68,11 +75,12 @@ impl Fault {
             Self::Method => (405, "method_not_allowed".into()),
             Self::Conflict => (409, "id_conflict".into()),
             Self::Refused(reason) => (422, name_of(reason)),
+            Self::WouldRefuse(reason) => (if reason.is_lasting() { 400 } else { 422 }, name_of(reason)),
             Self::Expired => (422, "expired".into()),
             Self::Deferred(reason) => (503, name_of(reason)),
             Self::CatchingUp => (503, "catching_up".into()),
             Self::Busy | Self::SlowBody => (503, "busy".into()),
-            Self::Undecided => (503, "undecided".into()),
+            Self::Undecided | Self::Unrecorded => (503, "undecided".into()),
             Self::Archived(_) => (503, "archived".into()),
         };
         let title = status_code(status).canonical_reason().unwrap_or_default().into();

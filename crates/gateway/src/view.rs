@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use federation::{Position, RequestId, State};
+use federation::{Key, Position, RequestId, State, sheets::Mark};
 
 use crate::{
     api::{List, Page, Problem},
@@ -43,12 +43,31 @@ impl View {
         Fault::Archived(self.index.start().position).at(self.state.position())
     }
 
-    /// Why the index has no decision on this id.
-    pub fn missing(&self, what: &'static str, id: RequestId) -> Problem {
+    /// Why the index has no decision of this kind on this id.
+    pub fn missing(&self, what: &'static str, account: &Key, id: RequestId) -> Problem {
+        let is_of_another_kind = self.index.decision(account, id).is_some();
+        let doubt = self.check_never_accepted(account, id).err().filter(|_| !is_of_another_kind);
+        doubt.unwrap_or_else(|| Fault::NotFound(what).at(self.state.position()))
+    }
+
+    /// For an id on which the index has no decision: fails unless the state or a sheet bears that out. A missing record
+    /// proves nothing, and whoever is told that an accepted request has expired will pay again.
+    pub fn check_never_accepted(&self, account: &Key, id: RequestId) -> Result<(), Problem> {
+        let (state, mark) = (&self.state, Mark::new(account, id));
         if self.index.start().may_lack(id) {
-            return self.archived();
+            return Err(self.archived());
         }
-        Fault::NotFound(what).at(self.state.position())
+        let is_shown = if id.expired(state.now(), state.params()) {
+            let sheet = || self.index.sheet_contents(self.index.sheet_expiring(id.time())?, mark);
+            state.open_sheet_shows_lapsed(mark) || sheet().is_some_and(|contents| contents.show_lapsed(mark))
+        } else {
+            !state.is_mark_decided(mark)
+        };
+        if !is_shown {
+            tracing::error!(%account, %id, "the index has lost a record; delete it, and the gateway rebuilds it");
+            return Err(Fault::Unrecorded.at(state.position()));
+        }
+        Ok(())
     }
 
     /// These items of a long list. It claims to be the present only once its caller says so.

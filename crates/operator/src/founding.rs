@@ -12,6 +12,7 @@ use gateway::api::AccountName;
 use serde::Serialize;
 
 use crate::card::{self, Summary};
+use crate::defaults::{self, Listed};
 use crate::files::{self, Readers};
 use crate::links::{Links, least_phase_ms};
 use crate::words::sat;
@@ -27,6 +28,8 @@ const CHOSEN_OFF_REGTEST: [&str; 7] = [
     "outflow_limit",
 ];
 
+/// The slowest link's speed in Mbit/s, unless the founders know better.
+pub const USUAL_LINK_MBIT: u32 = 100;
 /// The log's budget leaves room for the committee to grow to this size, and for this many gateways and spares.
 const PLANNED_MEMBERS: usize = 64;
 const PLANNED_OTHER_READERS: usize = 4;
@@ -101,18 +104,22 @@ impl Founding {
                 unset.join(", ")
             );
         }
-        let members = self.members.len().max(PLANNED_MEMBERS);
-        let readers = self.readers.unwrap_or(members + PLANNED_OTHER_READERS).max(self.members.len());
-        let links = Links {
-            mbit: self.link_mbit,
-            members: members.min(readers),
-            readers,
-            replicas: self.replicas.len(),
-        };
-        let params = Params::recommended(&[&links.settings()[..], &self.settings].concat())?;
+        let links = plan_links(self.link_mbit, self.members.len(), self.readers, self.replicas.len());
+        let params = recommended(links, &self.settings)?;
         check_for_real_coins(self.network, &params, links.members)?;
         Ok(params)
     }
+}
+
+fn plan_links(mbit: u32, founders: usize, readers: Option<usize>, replicas: usize) -> Links {
+    let members = founders.max(PLANNED_MEMBERS);
+    let readers = readers.unwrap_or(members + PLANNED_OTHER_READERS).max(founders);
+    Links { mbit, members: members.min(readers), readers, replicas }
+}
+
+/// The one source of what is written, and of what the help lists.
+fn recommended(links: Links, settings: &[(String, String)]) -> Result<Params> {
+    Ok(Params::recommended(&[&links.settings()[..], settings].concat())?)
 }
 
 /// Fails for parameters that only a test can afford, with a committee of so many members.
@@ -132,11 +139,31 @@ pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: u
     Ok(())
 }
 
+/// The help's words for the default number of readers.
+pub fn usual_readers() -> String {
+    format!(
+        "{PLANNED_OTHER_READERS} more than the members, and at least {}",
+        PLANNED_MEMBERS + PLANNED_OTHER_READERS
+    )
+}
+
 /// Every parameter with its default, one a line.
 pub fn defaults() -> String {
-    let text = toml::to_string(&Params::default()).expect("the parameters are plain numbers");
-    text.replace("seasoning_blocks = 0", "seasoning_blocks = the value of reorg_memory_blocks")
-        .replace("log_bytes_per_s = ", "log_bytes_per_s = what --link-mbit allows, and at most ")
+    let links = plan_links(USUAL_LINK_MBIT, 0, None, MIN_REPLICAS);
+    let by_links = links.settings().map(|(name, _)| name);
+    let line = |Listed { name, value, mut follows }| {
+        if by_links.contains(&name) {
+            follows = vec![format!(
+                "--link-mbit, --readers and the replicas, of which this assumes {MIN_REPLICAS}"
+            )];
+        }
+        let note =
+            if follows.is_empty() { String::new() } else { format!("  (follows {})", follows.join(", ")) };
+        format!("{name} = {value}{note}\n")
+    };
+    let lines: String =
+        defaults::list(|settings| recommended(links, settings).ok()).into_iter().map(line).collect();
+    format!("{lines}\nOff regtest these have no default: {}.", CHOSEN_OFF_REGTEST.join(", "))
 }
 
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {

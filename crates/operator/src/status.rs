@@ -88,7 +88,7 @@ impl fmt::Display for Status {
             let (count, sum) = (reserves.young.count, sat(reserves.young.amount.to_sat()));
             writeln!(f, "Young\t{sum} in {count} coins, credited but not yet spendable")?;
         }
-        writeln!(f, "Covered\t{}", cover(reserves.missing, reserves.shortfall))?;
+        writeln!(f, "Covered\t{}", cover(reserves))?;
         for KeyMargin { epoch, state, threshold, members, margin, .. } in &self.keys {
             let margin = outlook(*margin, "CANNOT SIGN");
             writeln!(f, "Epoch {epoch}\t{}, {threshold}-of-{members}, {margin}", word(state))?;

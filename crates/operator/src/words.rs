@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bitcoin::Amount;
 use federation::Timestamp;
+use gateway::api::Reserves;
 use serde::Serialize;
 
 /// Lists at most this many names in a sentence.
@@ -17,17 +18,26 @@ pub(crate) fn sat(amount: impl Into<i128>) -> String {
     format!("{}{} sat", if amount < 0 { "-" } else { "" }, groups.join(","))
 }
 
-/// Whether the coins cover all that is owed, from the two figures of the books that tell.
-pub fn cover(missing: Amount, shortfall: Option<Amount>) -> String {
+/// Whether the coins cover all that is owed, and what stands against that.
+pub fn cover(reserves: &Reserves) -> String {
+    let &Reserves { missing, frozen, frozen_held, unattended, shortfall, .. } = reserves;
     let answer = match shortfall {
         None => "UNKNOWN until the halt has ended".into(),
+        Some(Amount::ZERO) if unattended > Amount::ZERO => "NOT NOW".into(),
+        Some(Amount::ZERO) if frozen_held > Amount::ZERO => {
+            "NOT IN FULL, though the reserve could make it up".into()
+        }
         Some(Amount::ZERO) => "yes".into(),
         Some(shortfall) => format!("NO, short by {}", sat(shortfall.to_sat())),
     };
-    match missing {
-        Amount::ZERO => answer,
-        _ => format!("{answer}; {} missing after a deep reorganisation", sat(missing.to_sat())),
-    }
+    let doubts = [
+        (missing, "missing after a deep reorganisation"),
+        (frozen, "can be spent only by a retired key"),
+        (frozen_held, "of held deposits can be spent only by a retired key, or one that was never activated"),
+        (unattended, "cannot be spent until more signers are back"),
+    ];
+    let doubts = doubts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
+    doubts.fold(answer, |text, (amount, what)| format!("{text}; {} {what}", sat(amount.to_sat())))
 }
 
 /// `2m 5s`.

@@ -280,11 +280,7 @@ fn a_held_deposit_is_followed_beyond_its_move() {
     world.unsigned = [Epoch(2)].into();
     world.advance(15);
     assert!(!needs(&world, 2).is_empty());
-    assert_eq!(
-        world.state.books().shortfall,
-        Some(Amount::ZERO),
-        "a stranger's held deposit has made us short"
-    );
+    assert_only_held_money_is_frozen(&world);
     assert!(!is_releasable(&world, &late));
     world.unsigned.clear();
     world.advance(15);
@@ -344,7 +340,7 @@ fn a_move_to_a_key_that_has_since_retired_gets_a_child() {
             assert!(needs(&world, 0).is_empty());
         }
         assert!(!is_releasable(&world, &late) && !needs(&world, 1).is_empty());
-        assert_eq!(world.state.books().shortfall, Some(Amount::ZERO));
+        assert_only_held_money_is_frozen(&world);
 
         world.unsigned.clear();
         world.advance(30);
@@ -381,4 +377,13 @@ fn a_held_deposit_is_followed_through_its_moves_child() {
     assert!(needs(&world, 1).is_empty() && !needs(&world, 2).is_empty());
     assert_eq!(world.state.books().frozen, Amount::ZERO);
     assert!(!is_releasable(&world, &late));
+}
+
+/// It is not called covered, and yet the stranger who paid it has stopped no withdrawal.
+fn assert_only_held_money_is_frozen(world: &World) {
+    let books = world.state.books();
+    assert!(books.frozen == Amount::ZERO && books.frozen_held > Amount::ZERO, "{books:#?}");
+    let reserve = books.reserve.to_unsigned().unwrap();
+    assert_eq!(books.shortfall, Some(books.frozen_held.checked_sub(reserve).unwrap_or_default()));
+    assert_eq!(world.state.deferral(), None, "a stranger's held deposit has made us short");
 }

@@ -92,7 +92,8 @@ pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: Dep
     }
 }
 
-pub(crate) fn reserves(state: &State, caught_up: bool) -> Reserves {
+/// What `/v1/reserves` says of this state.
+pub fn reserves(state: &State, caught_up: bool) -> Reserves {
     let books = state.books();
     let coins = books.coins.iter().map(|(&epoch, &holdings)| EpochCoins {
         epoch,
@@ -115,6 +116,8 @@ pub(crate) fn reserves(state: &State, caught_up: bool) -> Reserves {
         balanced: books.is_balanced(),
         missing: books.missing,
         frozen: books.frozen,
+        frozen_held: books.frozen_held,
+        unattended: state.unattended(&books),
         shortfall: books.shortfall,
     }
 }

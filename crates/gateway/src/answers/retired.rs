@@ -11,12 +11,13 @@ pub(super) fn still_needed(state: &State, needs: &[(Epoch, Need)], identity: &Ke
     in_words(needs.chunk_by(|a, b| a.0 == b.0).filter(|of_one| is_its(of_one[0].0)).flatten())
 }
 
-/// The message of the alarm `coins_frozen`.
+/// The message of the alarm `coins_frozen`. Anyone can pay an old address, so held money counts only beyond the reserve.
 pub(super) fn frozen(books: &Books) -> Option<String> {
-    (books.frozen > Amount::ZERO).then(|| {
+    let held = if books.shortfall > Some(Amount::ZERO) { books.frozen_held } else { Amount::ZERO };
+    (books.frozen + held > Amount::ZERO).then(|| {
         format!(
             "{} sat can be spent only by a retired key, and cover no debt. Its operators must run their signers.",
-            books.frozen.to_sat()
+            (books.frozen + books.frozen_held).to_sat()
         )
     })
 }

@@ -91,8 +91,8 @@ pub struct DepositQuery {
     pub allow_old: Option<bool>,
 }
 
-/// What the federation has against what it owes: `assets = liabilities + reserve`. It is covered only if
-/// `shortfall` is 0.
+/// What the federation has against what it owes: `assets = liabilities + reserve`. It is covered in full only if
+/// `shortfall`, `frozen_held` and `unattended` are 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Reserves {
     /// The log position that this answer reflects.
@@ -137,8 +137,14 @@ pub struct Reserves {
     /// What the figures above count on that only a retired key can spend, apart from held deposits.
     #[schema(value_type = u64)]
     pub frozen: Amount,
-    /// What must be paid in to cover all that is owed: `missing` and `frozen` less `reserve`, or 0. Null while the federation is
-    /// halted, as it does not know yet what is lost.
+    /// The held deposits that only a retired key can spend, or one that was never activated. They turn no request away.
+    #[schema(value_type = u64)]
+    pub frozen_held: Amount,
+    /// The coins under keys that are in service, but lack a threshold of members who can sign now.
+    #[schema(value_type = u64)]
+    pub unattended: Amount,
+    /// What must be paid in to cover all that is owed: `missing`, `frozen` and `frozen_held` less `reserve`, or 0. Null while
+    /// the federation is halted, as it does not know yet what is lost.
     #[schema(value_type = Option<u64>)]
     pub shortfall: Option<Amount>,
 }

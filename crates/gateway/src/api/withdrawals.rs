@@ -6,8 +6,9 @@ use bitcoin::{
     Address, Amount, Network, ScriptBuf, Txid, address::NetworkUnchecked, secp256k1::schnorr::Signature,
 };
 use federation::{
-    Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp, settlement::Memo,
-    withdrawals::Refusal,
+    Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
+    settlement::Memo,
+    withdrawals::{Deferral, Refusal},
 };
 use serde::{Deserialize, Serialize};
 use threshold::Secret;
@@ -129,6 +130,8 @@ pub struct Quote {
     /// A bound to sign, which leaves room for the market to double. The account pays the price, and not the bound.
     #[schema(value_type = u64)]
     pub max_fee: Amount,
+    /// Why the request would get a 503 just now, if it would.
+    pub deferral: Option<Deferral>,
 }
 
 /// A request is accepted, for good.

@@ -11,6 +11,7 @@ mod approval;
 mod preflight;
 mod proposal;
 mod review;
+mod standing;
 mod submit;
 
 pub use self::actions::{Rotation, abandon, check_fork, check_lost, last_common_block, release, release_all};
@@ -19,4 +20,5 @@ pub use self::approval::{Approval, Vote};
 pub use self::preflight::preflight;
 pub use self::proposal::Proposal;
 pub use self::review::Review;
+pub use self::standing::Standing;
 pub use self::submit::{Submitted, submit};

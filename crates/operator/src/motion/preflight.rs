@@ -9,6 +9,7 @@ use federation::{Amendment, Card, Rules, State, genesis::Replica};
 use follower::replica::{Clock, Health, check_clock};
 use futures::future::join_all;
 
+use super::Standing;
 use crate::checks::Checks;
 use crate::log::Log;
 use crate::words::sat;
@@ -22,13 +23,21 @@ const LAG_BLOCKS: u64 = 100;
 /// sign those after it.
 pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
     let (state, mut checks) = (log.state(), Checks::new());
-    let applies = state.check_motion(motion);
-    checks.require("motion", applies.clone().map(|()| "it can be carried".into()).map_err(Into::into));
+    let standing = Standing::of(state, motion);
+    let verdict = match &standing {
+        Standing::Open => Ok("it can be carried"),
+        Standing::Carried => Ok("it was carried, so nothing is left to approve"),
+        Standing::Void(objection) => Err(anyhow!("{objection}")),
+    };
+    checks.require("motion", verdict.map(Into::into));
+    if standing == Standing::Carried {
+        return checks;
+    }
     let rules = if let Action::Amend(amendment) = &motion.action { amendment.rules } else { state.rules() };
     // The sweep of an amendment that also rotates is paid for under the new parameters.
     let mut amended = None;
     match &motion.action {
-        Action::Amend(amendment) if applies.is_ok() => {
+        Action::Amend(amendment) if standing == Standing::Open => {
             check_amendment(log, amendment, amended.insert(state.amended(amendment)), &mut checks).await
         }
         // While nobody can sign, to pass a payout only lets in more requests that cannot be paid.

@@ -14,7 +14,7 @@ use gateway::api::AccountName;
 use keys::CustodianKey;
 use serde::{Deserialize, Serialize};
 
-use super::Approval;
+use super::{Approval, Standing};
 use crate::card::{Summary, replica_line};
 use crate::files::{self, check_federation};
 use crate::words::date;
@@ -58,6 +58,10 @@ impl Proposal {
 
     /// Fails if it is from before an activation or a halt, or names another log than this state's, on which its approvals would count instead.
     pub fn check_basis(&self, state: &State) -> Result<()> {
+        // Its own effect may have overtaken it.
+        if Standing::of(state, &self.motion) == Standing::Carried {
+            return Ok(());
+        }
         check_not_overtaken(state, &self.motion, &self.basis)?;
         let is_ours = Self::of(state, self.motion.clone()).basis == self.basis;
         ensure!(

@@ -8,6 +8,7 @@ use federation::{Basis, Card, Committee, Digest, Key, State, Timestamp};
 use gateway::api::AccountName;
 use serde::Serialize;
 
+use super::Standing;
 use super::proposal::{Proposal, describe};
 use crate::card::Summary;
 use crate::words::{date, names, sat, word};
@@ -19,7 +20,8 @@ pub struct Review {
     basis: Basis,
     description: String,
     expires: Timestamp,
-    /// Why it can no longer be carried.
+    carried: bool,
+    /// Why it has not been carried, and cannot be now.
     objection: Option<String>,
     difference: Option<Difference>,
     /// What the log says of the volume, deposit, block or payout that it names.
@@ -58,17 +60,24 @@ impl Review {
             let seats = today.iter().filter(|(member, _)| has_approved(*member) == approved);
             seats.map(|(_, card)| card.name.clone()).collect()
         };
+        let standing = Standing::of(state, motion);
+        // What it would change is told against today's state, which already has the change.
+        let (carried, change) = (standing == Standing::Carried, Some(&motion.action));
+        let change = change.filter(|_| !carried);
         Self {
             id,
+            carried,
             basis: Proposal::of(state, motion.clone()).basis,
             description: describe(motion),
             expires: motion.expires,
-            objection: state.check_motion(motion).err().map(|objection| objection.to_string()),
-            difference: motion.action.committee().map(|committee| Difference::between(today, committee)),
-            facts: facts(state, &motion.action).unwrap_or_default(),
+            objection: if let Standing::Void(objection) = standing { Some(objection) } else { None },
+            difference: change
+                .and_then(Action::committee)
+                .map(|committee| Difference::between(today, committee)),
+            facts: change.and_then(|action| facts(state, action)).unwrap_or_default(),
             approvals_needed: today.threshold,
             approved_by: voters(true),
-            awaited: voters(false),
+            awaited: if carried { Vec::new() } else { voters(false) },
         }
     }
 }
@@ -170,6 +179,7 @@ impl fmt::Display for Review {
         self.facts.iter().try_for_each(|fact| writeln!(f, "  {fact}"))?;
         match &self.objection {
             Some(objection) => writeln!(f, "Void\t{objection}")?,
+            None if self.carried => writeln!(f, "Outcome\tcarried")?,
             None => {
                 let (count, needed) = (self.approved_by.len(), self.approvals_needed);
                 writeln!(f, "Approvals\t{count} of {needed}; not yet from {}", names(&self.awaited))?;

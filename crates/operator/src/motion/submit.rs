@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use federation::{Digest, Event, State};
 use serde::Serialize;
 
-use super::{Proposal, Review, Vote, proposal::check_not_overtaken};
+use super::{Proposal, Review, Standing, Vote, proposal::check_not_overtaken};
 use crate::log::Log;
 use crate::words::names;
 
@@ -23,8 +23,12 @@ pub struct Submitted {
 pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
     let motion = &votes.first().context("there is no approval to submit")?.motion;
     ensure!(votes.iter().all(|vote| vote.motion == *motion), "these approvals are for different motions");
-    votes.iter().try_for_each(|vote| check(log.state(), vote))?;
     let (id, mut approvals) = (motion.id(), Review::of(log.state(), motion).approved_by.len());
+    if Standing::of(log.state(), motion) == Standing::Carried {
+        let approvals = log.state().active().map_or(0, |active| active.committee.threshold());
+        return Ok(Submitted { motion: id, carried: true, approvals, awaited: Vec::new() });
+    }
+    votes.iter().try_for_each(|vote| check(log.state(), vote))?;
     for vote in votes {
         if log.state().is_stale(&vote.entry) {
             continue;
@@ -59,13 +63,13 @@ pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
 
 /// Says why the log would ignore a vote, since the log itself would not.
 fn check(state: &State, Vote { custodian, motion, entry, .. }: &Vote) -> Result<()> {
-    let advice = "`custody status` shows whether it was carried; if not, make a new one";
-    state.check_motion(motion).map_err(|objection| anyhow!("{objection}. {advice}"))?;
+    if let Standing::Void(objection) = Standing::of(state, motion) {
+        check_not_overtaken(state, motion, entry.basis())?;
+        bail!("{objection}. Make a new one");
+    }
     check_not_overtaken(state, motion, entry.basis())?;
     let is_for_this_log = Proposal::of(state, motion.clone()).basis == *entry.basis();
     ensure!(is_for_this_log, "the motion was made on another log with the same genesis file: make a new one");
-    let is_open = state.open_motions().any(|(id, _)| *id == motion.id());
-    ensure!(is_open || !state.is_stale(entry), "the motion is stale: its vote is closed. {advice}");
     let may_vote = state.active().is_some_and(|active| active.committee.custodian(custodian).is_some());
     ensure!(may_vote, "{custodian} is not a custodian of the active committee");
     Ok(())

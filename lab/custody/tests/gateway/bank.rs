@@ -36,7 +36,13 @@ impl Bank {
         self.sign(depositor, id_at(service::now_ms()), &somebody(), sats)
     }
 
-    pub fn sign(&self, depositor: u64, id: RequestId, to: &impl Recipient, sats: u64) -> SignedRequest {
+    pub fn sign(
+        &self,
+        depositor: u64,
+        id: RequestId,
+        to: &(impl Recipient + ?Sized),
+        sats: u64,
+    ) -> SignedRequest {
         let secret = self.devnet.depositors().expect("the devnet has depositors").secret(depositor);
         SignedRequest::with_id(
             &self.devnet.federation().genesis.id,

@@ -14,3 +14,4 @@ mod reads;
 mod reorganisation;
 mod reserves;
 mod transfers;
+mod truthful;

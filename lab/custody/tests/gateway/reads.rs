@@ -220,12 +220,14 @@ async fn a_leaving_member_is_told_when(bank: &Bank) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn operators_are_told_of_a_move_that_lacks_its_signers_and_can_watch_the_shortfall() -> Result<()> {
+async fn operators_are_told_of_a_move_that_lacks_its_signers_and_its_coin_is_never_called_covered()
+-> Result<()> {
     let bank = Bank::open(Options { spares: 4, ..Options::quick().with("grace_blocks", 2) }).await?;
     let script_pubkey = bank.recorder.state().active().context("no key")?.group_key.script();
     bank.recorder.await_handover(&bank.devnet.rotate(&Rotation::to("s5-s8")?).await?).await?;
     bank.devnet.kill_together(&["s1", "s2", "s3", "s4"].map(String::from))?;
-    bank.devnet.ledger().pay(&[TxOut { value: Amount::from_sat(5_000_000), script_pubkey }], true).await?;
+    let late = TxOut { value: Amount::from_sat(5_000_000), script_pubkey: script_pubkey.clone() };
+    bank.devnet.ledger().pay(&[late], true).await?;
     let is_told = |alarm: &Alarm| {
         alarm.code == "deposits_held" && alarm.message.contains("needs its operators: epoch 0")
     };
@@ -235,6 +237,30 @@ async fn operators_are_told_of_a_move_that_lacks_its_signers_and_can_watch_the_s
     let http = reqwest::Client::builder().no_proxy().build()?;
     let metrics = http.get(format!("{}/metrics", bank.devnet.manifest().gateways[0])).send().await?;
     assert!(metrics.text().await?.contains("\nfederation_shortfall_sats 0"));
+
+    let custody = async |arguments: &str| {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_custody"));
+        command.args(arguments.split(' ')).current_dir(bank.devnet.dir());
+        let output = command.env("CUSTODY_GATEWAY", &bank.devnet.manifest().gateways[0]).output().await?;
+        anyhow::Ok((output.status.success(), String::from_utf8(output.stdout)?))
+    };
+    for command in ["status", "audit --genesis genesis.toml"] {
+        let (passed, said) = custody(command).await?;
+        assert!(passed && said.contains("NOT IN FULL") && said.contains("5,000,000 sat of held"), "{said}");
+    }
+
+    let fortune = TxOut { value: Amount::from_int_btc(1_000), script_pubkey };
+    bank.devnet.ledger().pay(&[fortune], true).await?;
+    let is_frozen = |alarm: &Alarm| alarm.code == "coins_frozen";
+    eventually("the alarm", async || bank.gateways[0].alarms().await.ok()?.items.into_iter().find(is_frozen))
+        .await?;
+    let reserves = bank.gateways[0].reserves().await?;
+    assert_eq!(reserves.frozen_held, Amount::from_sat(100_005_000_000));
+    assert_eq!(reserves.shortfall, Some(reserves.frozen_held - reserves.reserve.to_unsigned()?));
+    assert!(custody("status").await?.1.contains("NO, short by"));
+    let (passed, said) = custody("audit --genesis genesis.toml").await?;
+    assert!(!passed && said.contains("NO, short by"), "{said}");
+    assert_eq!(verdict(&bank.ask(0, &bank.request(0, 10_000)).await), "200", "a stranger stops nothing");
     Ok(())
 }
 

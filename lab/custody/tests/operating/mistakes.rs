@@ -151,6 +151,27 @@ async fn a_stale_swapped_or_foreign_motion_is_refused() {
 }
 
 #[tokio::test]
+async fn every_command_says_that_a_carried_motion_was_carried() {
+    let mut founders = Founders::found().await;
+    for (action, epoch) in [("amend --set withdrawal_fee=2000", 0), ("rotate", 1)] {
+        founders.alice().run(&format!("custody motion new {action}")).await;
+        founders.approve(0).await;
+        founders.alice().run("cp new.motion kept; mv alice.approval kept-approval").await;
+        founders.operators[0].cold.discard(".approval");
+        founders.vote_unchecked([0, 1, 2]).await;
+        let alice = founders.alice();
+        alice.run(&format!("custody watch --epoch {epoch} --until active")).await;
+        let shown = alice.run("custody motion show kept").await;
+        assert!(labelled(&shown, "Outcome") == "carried" && !shown.contains("Void"), "{shown}");
+        assert_eq!(alice.json("motion show kept").await["carried"], true);
+        assert!(alice.run("custody motion check kept").await.contains("it was carried"));
+        assert!(alice.run("custody motion submit kept-approval").await.contains("is carried"));
+        let fetch = format!("custody motion fetch {} --out again", labelled(&shown, "Motion id"));
+        alice.assert_fails(&fetch, "was carried").await;
+    }
+}
+
+#[tokio::test]
 async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances() {
     let root = tempfile::tempdir().unwrap();
     let mut machine = Machine::new(root.path().join("all-in-one"));
@@ -184,6 +205,12 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
         .run(&format!("{assemble} --network regtest --members alice.card --balances-file balances"))
         .await;
     assert!(overview.contains("Opening balances: 700 sat"), "{overview}");
+    let help = machine.run("custody genesis assemble --help").await;
+    for (name, value) in machine.json("genesis check").await["params"].as_object().unwrap() {
+        let listed = help.lines().find_map(|line| line.strip_prefix(&format!("{name} = "))).unwrap();
+        let is_right = listed.split(' ').next() == Some(&value.to_string());
+        assert!(is_right || listed.contains("the replicas"), "{name} is {value}, and is listed as {listed}");
+    }
     machine
         .run("custody config new gateway --set listen=127.0.0.1:0 --out gateway.toml; echo > balances.bin")
         .await;
