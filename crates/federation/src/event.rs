@@ -100,10 +100,12 @@ pub enum Event {
     Unpaused { votes: usize },
 
     /// A withdrawal is accepted, for good, and its account has paid `fee` on top of the amount. It is paid by `parts`
-    /// payouts. If those are several, they are planned next.
+    /// payouts. If those are several, they are planned next. If it is one, `parts` is left out.
     Accepted {
         request: Request,
         sequence: Sequence,
+        #[serde(skip_serializing_if = "is_one")]
+        #[schema(required = false)]
         parts: u64,
         #[schema(value_type = u64)]
         fee: Amount,
@@ -182,12 +184,16 @@ struct Outline {
     payments: Vec<Payment>,
     part: Option<Part>,
     change_outputs: usize,
-    /// What its hook holds, which the reserve pays beside the fee.
-    #[schema(value_type = u64)]
+    /// What its hook holds, which the reserve pays beside the fee. Events of rules 2 lack this.
+    #[schema(value_type = u64, required = false)]
     hook: Amount,
     #[schema(value_type = u64)]
     fee: Amount,
     vbytes: u64,
+}
+
+fn is_one(count: &u64) -> bool {
+    *count == 1
 }
 
 fn outline<S: Serializer>(planned: &Planned, to: S) -> Result<S::Ok, S::Error> {

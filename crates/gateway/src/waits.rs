@@ -40,8 +40,9 @@ impl WaitHistory {
         for event in events {
             match event {
                 Event::Accepted { sequence, .. } => drop(self.waiting.insert(*sequence, now)),
-                // A payout can settle before most members have reported it.
-                Event::Broadcast { transaction } | Event::Settled { transaction, .. } => {
+                // A payout can settle before most members have reported it. A withdrawal in parts waits for its last.
+                Event::Broadcast { transaction } | Event::Settled { transaction, .. }
+ if transaction.part.is_none_or(|part| part.index + 1 == part.count) => {
                     let ended = transaction.payments.iter().filter_map(|p| self.waiting.remove(&p.sequence));
                     for wait_ms in ended.map(|accepted| now.since(accepted)) {
                         self.ended_ms.push(wait_ms);

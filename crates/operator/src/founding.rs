@@ -127,14 +127,13 @@ pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: u
     if network == Network::Regtest {
         return Ok(());
     }
+    params.check_for(network).with_context(|| {
+        format!("on {network} no depositor may be able to drain the reserve, and no rewind to undo a deposit that is spent")
+    })?;
     let least_ms = least_phase_ms(members, params.log_bytes_per_s);
     ensure!(
         params.phase_deadline_ms >= least_ms,
         "with this `log_bytes_per_s`, `phase_deadline_ms` must be at least {least_ms}, or a busy log could abort a ceremony"
-    );
-    ensure!(
-        params.are_prices_on(),
-        "`fee_cover_percent` must be at least 100, or any depositor could drain the reserve"
     );
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
-use federation::Epoch;
+use federation::{Epoch, FeeRate};
 use gateway::Client;
 use gateway::api::{self, Alarm, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff};
 use serde::Serialize;
@@ -62,7 +62,7 @@ impl fmt::Display for Status {
         writeln!(
             f,
             "Ledger\ttip {}, settled {}, {} sat/vB",
-            status.tip, status.settled_height, status.fee_rate
+            status.tip, status.settled_height, FeeRate::per_kvb(status.fee_rate_kvb)
         )?;
         let none = if status.caught_up { "no address yet" } else { "address unknown" };
         let address = status.deposit_address.as_deref().unwrap_or(none);

@@ -7,7 +7,7 @@ use federation::{FeeRate, Purpose, Sequence, State, vault::Flight, withdrawals::
 
 use crate::{
     api::*,
-    index::{Decision, DepositRecord, Outcome},
+    index::{Decision, DepositRecord, Outcome, PartRecord},
     view::View,
 };
 
@@ -50,8 +50,9 @@ pub(crate) fn transfer(
 
 pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
     let (status, sequence, fee, reason) = fields_of(outcome);
-    let payout = sequence.and_then(|sequence| view.index.payout(sequence));
-    let settled = payout.and_then(|payout| Some((payout.txid, payout.height?)));
+    let parts = sequence.map_or(Vec::new(), |sequence| parts(view, sequence, request.amount));
+    let (last, all) = (parts.last(), || parts.iter());
+    let any_is = |doubt: &Orphaned| all().any(|part| part.orphaned == *doubt);
     Withdrawal {
         position: view.state.position(),
         account: request.account,
@@ -59,18 +60,35 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
         address: Address::from_script(&request.script, view.state.network()).ok().map(|to| to.to_string()),
         amount: request.amount,
         fee,
-        status: payout.map_or(status, |payout| payout.status),
+        status: all().map(|part| part.status).min().unwrap_or(status),
         sequence,
         reason,
-        txid: payout.map(|payout| payout.txid),
-        vout: payout.zip(sequence).map(|(payout, sequence)| sequence.since(payout.first) as u32),
-        height: settled.map(|(txid, first)| view.index.last_height(&txid, first)),
-        orphaned: settled.map_or(Orphaned::NO, |(txid, _)| orphaned(&view.state, &txid)),
-        evicted: payout
-            .and_then(|payout| view.state.vault().flight_of(&payout.txid))
-            .is_some_and(|flight| view.state.is_evicted(flight)),
+        txid: last.map(|part| part.txid),
+        vout: last.map(|part| part.vout),
+        height: all().map(|part| part.height).reduce(|a, b| Some(a?.max(b?))).flatten(),
+        orphaned: [Orphaned::YES, Orphaned::UNKNOWN].into_iter().find(any_is).unwrap_or(Orphaned::NO),
+        evicted: all().any(|part| part.evicted),
         decided_at: position,
         decided_time: time,
+        parts: if parts.len() > 1 { parts } else { Vec::new() },
+    }
+}
+
+/// The outputs that pay a withdrawal: none until it is planned, and then usually one.
+fn parts(view: &View, sequence: Sequence, amount: Amount) -> Vec<WithdrawalPart> {
+    let View { state, index, .. } = view;
+    let show = |PartRecord { payout, amount }| WithdrawalPart {
+        txid: payout.txid,
+        vout: sequence.since(payout.first) as u32,
+        amount,
+        status: payout.status,
+        height: payout.height.map(|first| index.last_height(&payout.txid, first)),
+        orphaned: payout.height.map_or(Orphaned::NO, |_| orphaned(state, &payout.txid)),
+        evicted: state.vault().flight_of(&payout.txid).is_some_and(|flight| state.is_evicted(flight)),
+    };
+    match index.payout(sequence) {
+        Some(payout) => vec![show(PartRecord { payout, amount })],
+        None => index.parts(sequence).map(show).collect(),
     }
 }
 
@@ -141,13 +159,16 @@ pub(crate) fn transaction(state: &State, flight: &Flight, lost: &BTreeSet<Txid>)
         inputs: planned.inputs.len() as u64,
         payments: planned.payments.iter().map(|payment| payment.amount).collect(),
         fee: planned.fee,
-        fee_rate: FeeRate(planned.fee.to_sat() / planned.vbytes),
+        fee_rate: planned.fee.to_sat() / planned.vbytes,
+        fee_rate_kvb: FeeRate::paid(planned.fee, planned.vbytes).kvb(),
         vbytes: planned.vbytes,
         age_ms: state.uptime().since(planned.planned_at),
         broadcast: flight.holds_back_payouts() && planned.number < state.relayed(),
         passed: flight.passed,
         stranded: lost.contains(&planned.txid),
-        child: flight.children.last().copied(),
+        hook: planned.hook().map(|hook| hook.vout),
+        part: planned.part,
+        signed: flight.signatures().is_some(),
         stuck: state.is_stuck(flight),
         evicted: state.is_evicted(flight),
     }

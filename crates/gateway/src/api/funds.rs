@@ -2,10 +2,11 @@
 
 use bitcoin::{Amount, SignedAmount, Txid};
 use federation::{
-    Epoch, FeeRate, Height, Key, PlanNumber, Position,
+    Epoch, Height, Key, PlanNumber, Position,
     books::{Holdings, Tally},
     deposits::HoldReason,
     epochs::EpochState,
+    transaction::Part,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -120,11 +121,10 @@ pub struct Reserves {
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     #[schema(value_type = i64)]
     pub reserve: SignedAmount,
-    /// Withdrawals are prepaid, or with flat fees refused, rather than take the reserve below this.
+    /// No sweep, disbursement or withdrawal that costs more than it pays may take the reserve below this.
     #[schema(value_type = u64)]
     pub reserve_floor: Amount,
-    /// What the reserve needs above its floor to sweep every coin to a new key. With prices on that is at any fee rate,
-    /// and with the children of all that is in flight. With flat fees it is at about today's.
+    /// What the reserve needs above its floor to sweep every coin to a new key, at today's fee rate.
     #[schema(value_type = u64)]
     pub sweep_cost: Amount,
     /// Whether the equation holds. Its two sides are kept apart.
@@ -169,7 +169,7 @@ pub struct Transaction {
     pub txid: Txid,
     /// Its place in planning order.
     pub number: PlanNumber,
-    /// `payout`, `sweep`, `split`, `merge`, `child` or `move`.
+    /// `payout`, `sweep`, `split`, `merge` or `move`; or `child`, if it was planned under rules 2.
     pub purpose: String,
     /// The epoch whose coins it spends.
     pub signer: Epoch,
@@ -183,7 +183,9 @@ pub struct Transaction {
     #[schema(value_type = u64)]
     pub fee: Amount,
     /// The same for each virtual byte, rounded down.
-    pub fee_rate: FeeRate,
+    pub fee_rate: u64,
+    /// The same for each 1,000 virtual bytes.
+    pub fee_rate_kvb: u64,
     /// Its size once signed.
     pub vbytes: u64,
     /// How long ago it was planned.
@@ -193,13 +195,16 @@ pub struct Transaction {
     /// Whether the custodians have let later payouts pass it.
     pub passed: bool,
     /// Whether it descends from a deposit that a deep reorganisation took away, and cannot be mined without it.
+    /// That takes a `seasoning_blocks` below `reorg_memory_blocks`, which only regtest allows.
     pub stranded: bool,
-    /// Whether most members see it in no block, although it pays less than the market, is an overdue payout, or is
-    /// such a payout's unsigned child.
+    /// Whether most members see it in no block, and it pays less than the market or is overdue.
     pub stuck: bool,
     /// Whether it was `broadcast`, and most members now find it neither in a block nor in the mempool.
     pub evicted: bool,
-    /// Its newest fee-paying child.
-    #[schema(value_type = Option<String>)]
-    pub child: Option<Txid>,
+    /// Its pay-to-anchor output, which anyone can spend to raise its fee. Null if it was planned under rules 2.
+    pub hook: Option<u32>,
+    /// Its place among the payouts of a withdrawal that is paid in parts.
+    pub part: Option<Part>,
+    /// Whether its signatures are on the log. Every payout's get there, and those of whatever else is stuck.
+    pub signed: bool,
 }

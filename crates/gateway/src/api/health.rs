@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, Network};
 use federation::{
-    CeremonyId, Digest, Epoch, FeeRate, Height, Key, Params, Position, Rules, Sequence, Timestamp,
+    CeremonyId, Digest, Epoch, Height, Key, Params, Position, Rules, Sequence, Timestamp,
     epochs::EpochState, withdrawals::Deferral,
 };
 use serde::{Deserialize, Serialize};
@@ -40,13 +40,14 @@ pub struct Status {
     pub settled_height: Height,
     /// The median of the members' tips.
     pub tip: Height,
-    /// The median of the members' fee estimates.
-    pub fee_rate: FeeRate,
+    /// The median of the members' fee estimates, up to `max_fee_rate`, in satoshis per virtual byte and rounded down.
+    pub fee_rate: u64,
+    /// The same exactly, in satoshis per 1,000 virtual bytes.
+    pub fee_rate_kvb: u64,
     /// What an account pays for each withdrawal.
     #[schema(value_type = u64)]
     pub withdrawal_fee: Amount,
     /// What would be taken off a deposit of `min_deposit` now. One that is large beside the vault pays more.
-    /// It is at `max_fee_rate` while the reserve cannot insure another coin.
     #[schema(value_type = u64)]
     pub deposit_fee: Amount,
     /// Whether a deep reorganisation has stopped crediting and acceptance.
@@ -251,7 +252,8 @@ pub struct Replica {
 pub struct Alarm {
     /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `dealer_cheated`, `reserve_low`,
     /// `payouts_behind`, `coins_orphaned`, `coins_frozen`, `liquidity_short`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
-    /// `transaction_stuck`, `retirement_stalled`, `reserve_draining`,
+    /// `transaction_stuck`, `retirement_stalled`, `reserve_draining`, `fees_too_high`, `fee_rate_unknown`, `ledger_stalled`, `paused`,
+    /// `pause_wanted`, `outflow_high`,
     /// `members_absent`, `replicas_waiting`, `replicas_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.
     pub code: String,
     /// How urgent it is.

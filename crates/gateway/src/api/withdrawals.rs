@@ -183,29 +183,53 @@ pub struct Withdrawal {
     /// What the account paid on top of that. It is 0 if the request was refused.
     #[schema(value_type = u64)]
     pub fee: Amount,
-    /// How far it has come.
+    /// How far it has come. If it has `parts`, that is how far the slowest has.
     pub status: WithdrawalStatus,
     /// Its place in the order of payment, unless it was refused.
     pub sequence: Option<Sequence>,
     /// Why it was refused.
     pub reason: Option<Refusal>,
-    /// Its payout, once that is planned.
+    /// Its payout, once that is planned, or the last of its `parts`.
     #[schema(value_type = Option<String>)]
     pub txid: Option<Txid>,
     /// Its output there.
     pub vout: Option<u32>,
-    /// The block in which the payout last settled, once it has.
+    /// The block in which the payout last settled, once it has. Of `parts` it is the highest, once all have.
     pub height: Option<Height>,
     /// Whether a deep reorganisation has taken that block away, and the payout has not settled again. It is then
     /// unpaid, although `status` never goes back. It is paid only if it is `settled` and this is `false`.
     pub orphaned: Orphaned,
     /// Whether the ledger has dropped its payout from the mempool since it was `broadcast`. The same payout is sent
-    /// again, with a child that raises its fee if need be.
+    /// again, and a sponsor raises its fee if need be.
     pub evicted: bool,
     /// Where on the log it was decided.
     pub decided_at: Position,
     /// When that was.
     pub decided_time: Timestamp,
+    /// The outputs that add up to `amount`, if it takes more coins than one transaction can spend. Otherwise it is left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<WithdrawalPart>,
+}
+
+/// One of the outputs that pay a large withdrawal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WithdrawalPart {
+    /// Its payout.
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// Its output there.
+    pub vout: u32,
+    /// What that pays.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// How far it has come.
+    pub status: WithdrawalStatus,
+    /// The block in which it last settled, once it has.
+    pub height: Option<Height>,
+    /// Whether a deep reorganisation has taken that block away.
+    pub orphaned: Orphaned,
+    /// Whether the ledger has dropped it from the mempool.
+    pub evicted: bool,
 }
 
 /// Which withdrawals to list.

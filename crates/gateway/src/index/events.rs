@@ -8,7 +8,7 @@ use federation::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::records::Decision;
+use super::{Snapshot, records::Decision};
 
 /// Which event of which block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,14 +49,15 @@ pub(super) enum Stored {
 }
 
 impl Stored {
-    /// `transaction` gives the JSON of the payout with these payments.
-    pub fn into_json(self, place: Place, transaction: impl FnOnce(Range<u64>) -> Value) -> String {
+    /// `index` has what was left out.
+    pub fn into_json(self, place: Place, index: &Snapshot) -> String {
+        let parts = |sequence| index.parts(sequence).count().max(1) as u64;
         let (time, mut json) = match self {
-            Self::Decided(decision) => (decision.time, json!(decision.into_event())),
+            Self::Decided(decision) => (decision.time, json!(decision.into_event(parts))),
             Self::Other { time, json, payments } => {
                 let mut json: Value = json.parse().expect("the store holds only what we wrote");
                 if !payments.is_empty() {
-                    json["transaction"] = transaction(payments);
+                    json["transaction"] = index.transaction(payments);
                 }
                 (time, json)
             }

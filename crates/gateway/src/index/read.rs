@@ -79,7 +79,12 @@ impl Snapshot {
         numbers.map(|(_, number)| self.decided_by(&number))
     }
 
-    /// The payout of this withdrawal, once it is planned.
+    /// The payouts of this withdrawal in their order, if it is paid in parts.
+    pub fn parts(&self, sequence: Sequence) -> impl Iterator<Item = PartRecord> {
+        self.scan(Table::Parts.numbered(sequence.0), None, false).map(|(_, bytes)| decode(&bytes))
+    }
+
+    /// The one payout of any other withdrawal, once it is planned.
     pub fn payout(&self, sequence: Sequence) -> Option<Payout> {
         let before = sequence.0.checked_sub(1).map(|before| Table::Payouts.numbered(before));
         let (_, bytes) = self.scan(Table::Payouts.key(&[]), before, false).next()?;
@@ -105,11 +110,12 @@ impl Snapshot {
         let after = Some(Table::Events.numbered(after.number()));
         self.scan(Table::Events.key(&[]), after, false).map(|(key, bytes)| {
             let place = Place::of_number(number_in(&key));
-            (place, decode::<Stored>(&bytes).into_json(place, |sequences| self.transaction(sequences)))
+            (place, decode::<Stored>(&bytes).into_json(place, self))
         })
     }
 
-    fn transaction(&self, sequences: Range<u64>) -> Value {
+    /// The JSON of the payout with these payments.
+    pub(super) fn transaction(&self, sequences: Range<u64>) -> Value {
         let outline: String = decode(&self.follow(&Table::Outlines.numbered(sequences.start)));
         let mut outline: Value = outline.parse().expect("the store holds only what we wrote");
         let accepted = self.accepted(sequences.start.checked_sub(1).map(Sequence), false);

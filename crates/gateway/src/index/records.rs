@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::api::{DepositStatus, WithdrawalStatus};
 
-/// The first byte of a key.
+/// The first byte of a key. The release of rules 2 indexes its own blocks here, so tables and records are only ever added.
 #[derive(Clone, Copy)]
 pub(super) enum Table {
     /// The one [`Head`].
@@ -60,6 +60,8 @@ pub(super) enum Table {
     SheetPages,
     /// The txid of an orphan that has come back → the height at which it last settled
     Resettled,
+    /// The sequence of a withdrawal that is paid in parts ‖ a part's index → [`PartRecord`]. These are in no [`Self::Payouts`]
+    Parts,
 }
 
 impl Table {
@@ -109,6 +111,10 @@ pub(super) fn transfer_key(account: Option<Key>, sequence: Option<Sequence>) -> 
 
 pub(super) fn held_number_key(outpoint: &OutPoint) -> Vec<u8> {
     Table::HeldNumbers.key(&[&bitcoin::consensus::serialize(outpoint)])
+}
+
+pub(super) fn part_key(sequence: Sequence, index: u64) -> Vec<u8> {
+    Table::Parts.key(&[&sequence.0.to_be_bytes(), &index.to_be_bytes()])
 }
 
 pub(super) fn resettled_key(txid: &Txid) -> Vec<u8> {
@@ -177,7 +183,7 @@ impl Decision {
     /// The decision that this event announces, if it does.
     pub fn of(event: &Event, position: Position, time: Timestamp) -> Option<Self> {
         let (request, outcome) = match event {
-            Event::Accepted { request, sequence, fee }
+            Event::Accepted { request, sequence, fee, .. }
             | Event::Transferred { request, sequence, fee, .. } => {
                 (request, Outcome::Accepted(*sequence, *fee))
             }
@@ -187,13 +193,13 @@ impl Decision {
         Some(Self { request: request.clone(), outcome, position, time })
     }
 
-    /// The event that announced it.
-    pub fn into_event(self) -> Event {
+    /// The event that announced it. `parts` counts the payouts of a withdrawal.
+    pub fn into_event(self, parts: impl FnOnce(Sequence) -> u64) -> Event {
         let request = self.request;
         match self.outcome {
             Outcome::Accepted(sequence, fee) => match request.payee() {
                 Some(to) => Event::Transferred { request, to, sequence, fee },
-                None => Event::Accepted { request, sequence, fee },
+                None => Event::Accepted { request, sequence, parts: parts(sequence), fee },
             },
             Outcome::Refused(reason, price) => Event::Refused { request, reason, price },
         }
@@ -208,6 +214,13 @@ pub(crate) struct Payout {
     pub status: WithdrawalStatus,
     /// Where it first settled.
     pub height: Option<Height>,
+}
+
+/// One of the payouts of a withdrawal that is paid in parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartRecord {
+    pub payout: Payout,
+    pub amount: Amount,
 }
 
 /// A deposit that was credited or held. Funding of the reserve is neither.

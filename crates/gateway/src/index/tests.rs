@@ -30,6 +30,8 @@ fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
         signer_key: Key::default(),
         inputs: Vec::new(),
         payments: sequences.map(payment).collect(),
+        part: None,
+        has_hook: true,
         destination: Epoch(0),
         destination_key: Key::default(),
         change: Vec::new(),

@@ -75,11 +75,13 @@ impl<'a> Batch<'a> {
     }
 
     /// A payout that is planned from decisions in this index goes in a table of its own, without its payments.
+    /// A part's amount follows from no decision, so its events stay whole.
     fn store_other(&mut self, event: &Event) -> Stored {
         let (mut json, mut payments) = (json!(event), 0..0);
         if let Event::Planned { transaction }
         | Event::Broadcast { transaction }
         | Event::Settled { transaction, .. } = event
+            && transaction.part.is_none()
             && let Some(first) =
                 transaction.payments.first().filter(|it| it.sequence >= self.head.start.sequence)
         {
@@ -107,10 +109,18 @@ impl<'a> Batch<'a> {
             planned.payments.len() as u64,
             "a payout has a gap"
         );
-        let key = Table::Payouts.numbered(last.sequence.0);
+        let payout = Payout { txid: planned.txid, first: first.sequence, status, height };
         // After a rewind a settled payout may be broadcast again, but the books still count it as settled.
-        if self.get::<Payout>(&key)?.is_none_or(|known| known.status < status) {
-            self.put(key, &Payout { txid: planned.txid, first: first.sequence, status, height });
+        if let Some(part) = planned.part {
+            let key = part_key(first.sequence, part.index);
+            if self.get::<PartRecord>(&key)?.is_none_or(|known| known.payout.status < status) {
+                self.put(key, &PartRecord { payout, amount: first.amount });
+            }
+        } else {
+            let key = Table::Payouts.numbered(last.sequence.0);
+            if self.get::<Payout>(&key)?.is_none_or(|known| known.status < status) {
+                self.put(key, &payout);
+            }
         }
         Ok(())
     }

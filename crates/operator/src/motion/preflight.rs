@@ -254,10 +254,7 @@ fn active_key_can_sign(state: &State, what: &str) -> Result<String> {
 }
 
 fn reserve_covers_sweep(state: &State) -> Result<String> {
-    let (cost, params) = (state.sweep_cost(), state.params());
-    let rate = if params.are_prices_on() { params.max_fee_rate } else { state.sweep_fee_rate() };
-    let spare =
-        i128::from(state.books().reserve.to_sat()) - i128::from(state.params().reserve_floor.to_sat());
+    let (cost, rate, spare) = (state.sweep_cost(), state.sweep_fee_rate(), state.spare_reserve().to_sat());
     let sums = format!(
         "the sweep costs about {} at {rate} sat/vB, and it has {} to spare",
         sat(cost.to_sat()),

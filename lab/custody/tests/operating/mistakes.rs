@@ -200,7 +200,7 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
     machine.assert_fails(&real, "choose them with --set: outflow_limit").await;
     let real = format!("{real} --set outflow_limit=10000000000");
     machine.assert_fails(&real, "at least 4 replicas").await;
-    machine.assert_fails(&format!("{real} --set fee_cover_percent=0"), "could drain the reserve").await;
+    machine.assert_fails(&format!("{real} --set fee_cover_percent=0"), "able to drain the reserve").await;
     let overview = machine
         .run(&format!("{assemble} --network regtest --members alice.card --balances-file balances"))
         .await;
