@@ -62,7 +62,9 @@ impl fmt::Display for Status {
         writeln!(
             f,
             "Ledger\ttip {}, settled {}, {} sat/vB",
-            status.tip, status.settled_height, FeeRate::per_kvb(status.fee_rate_kvb)
+            status.tip,
+            status.settled_height,
+            FeeRate::per_kvb(status.fee_rate_kvb)
         )?;
         let none = if status.caught_up { "no address yet" } else { "address unknown" };
         let address = status.deposit_address.as_deref().unwrap_or(none);

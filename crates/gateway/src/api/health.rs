@@ -2,8 +2,8 @@
 
 use bitcoin::{Amount, Network};
 use federation::{
-    CeremonyId, Digest, Epoch, Height, Key, Params, Position, Rules, Sequence, Timestamp,
-    epochs::EpochState, withdrawals::Deferral,
+    CeremonyId, Digest, Epoch, Height, Key, Params, Position, Rules, Sequence, Timestamp, epochs::EpochState,
+    withdrawals::Deferral,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -161,8 +161,6 @@ pub(super) fn describe(motion: &Motion) -> String {
         Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
         Action::Release(releases) => format!("Credit held deposits: {}", releases.len()),
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
-        Action::Abandon { txid } => {
-            format!("Stop waiting for lost deposit {txid}, and for all that spends it")
-        }
+        Action::Abandon { txid } => format!("Stop waiting for lost deposit {txid}"),
     }
 }
