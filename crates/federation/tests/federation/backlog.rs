@@ -1,6 +1,6 @@
 //! P4's two minutes: no more is accepted than can be signed in time, and what must wait for that is paid later.
 
-use federation::{Epoch, Event, Params, Request, withdrawals::Deferral};
+use federation::{Epoch, Event, Params, Request, governance::Action, withdrawals::Deferral};
 
 use crate::world::{BTC, World};
 
@@ -42,7 +42,8 @@ fn a_burst_of_withdrawals_that_take_few_coins_each_is_bounded_too() {
     }
     world.step();
     world.wait(1_000);
-    assert!((4_000..=4_096).contains(&inputs_of_payouts(&world)), "{}", inputs_of_payouts(&world));
+    assert!((200..=2 * 165).contains(&inputs_of_payouts(&world)), "{}", inputs_of_payouts(&world));
+    assert!(world.state.next_sequence().0 < 600);
 }
 
 /// The sweep takes the coins that they were waiting for, and outlasts their patience.
@@ -67,36 +68,87 @@ fn payouts(world: &World) -> usize {
     world.planned().filter(|planned| planned.is_payout()).count()
 }
 
-/// Payouts are submitted one after another, so a slow ledger node takes its time for each.
 #[test]
-fn no_more_than_forty_payouts_wait_for_the_ledger() {
+fn no_more_than_two_payouts_and_a_batch_wait_for_signatures() {
     let mut world = World::funded(Params::default(), &[BTC; 200]);
     world.unsigned.insert(Epoch(0));
     let requests: Vec<_> = (0..14_000).map(|_| world.request(1_000)).collect();
     requests.iter().for_each(|request| world.post(request));
     world.step();
     world.wait(1_000);
-    assert_eq!(payouts(&world), 40);
+    assert_eq!(
+        (payouts(&world), world.state.batched().count(), world.state.batch_deadline()),
+        (2, 318, None)
+    );
     assert!(is_awaiting_signatures(&world.ask(&requests[13_999])));
 
     world.unsigned.clear();
-    world.report();
     assert!(matches!(world.ask(&requests[13_999]), Some(Event::Accepted { .. })));
 }
 
-#[test]
-fn behind_a_long_queue_requests_share_payouts_and_wait_half_a_minute_at_most() {
+/// Two payouts lack their signatures, and a hundred requests have come since.
+fn behind_two_unsigned_payouts() -> World {
     let mut world = World::funded(Params { max_backlog_ms: 600_000, ..Params::default() }, &[BTC; 500]);
-    world.unsigned.insert(Epoch(0));
-    for _ in 0..600 {
+    world.publishes = false;
+    for _ in 0..102 {
         assert!(matches!(world.withdraw(1_000), Event::Accepted { .. }));
         world.wait(250);
-        assert!(world.state.batch_deadline().is_none_or(|due| due.since(world.state.now()) <= 30_000));
     }
-    let before = payouts(&world);
-    assert!((25..40).contains(&before) && world.state.batch_deadline().is_some(), "{before} payouts");
+    assert_eq!((payouts(&world), world.state.batched().count()), (2, 100));
+    world
+}
 
-    world.unsigned.clear();
-    world.report();
-    assert_eq!(payouts(&world), before + 1, "the batch closes as soon as the queue is gone");
+#[test]
+fn requests_share_one_batch_which_closes_in_the_block_that_frees_a_turn() {
+    let (mut signed, mut passed) = (behind_two_unsigned_payouts(), behind_two_unsigned_payouts());
+    signed.publishes = true;
+    signed.step();
+    let txid = passed.planned().find(|planned| planned.is_payout()).unwrap().txid;
+    passed.vote(Action::Pass { txid });
+    assert_eq!((payouts(&signed), payouts(&passed)), (3, 3));
+}
+
+#[test]
+fn a_snapshot_keeps_the_batch_waiting_and_an_amendment_closes_it_under_the_old_terms() {
+    let mut world = behind_two_unsigned_payouts();
+    world.state = world.state.restore(&world.state.snapshot()).unwrap();
+    world.wait(1_000);
+    assert!(payouts(&world) == 2 && world.state.recount());
+
+    let mut amendment = world.state.amendment();
+    amendment.params.extend([("min_deposit".into(), BTC), ("min_fee_rate".into(), 400)]);
+    world.vote(Action::Amend(world.signed(amendment).into()));
+    assert_eq!((payouts(&world), world.state.batched().count()), (3, 0));
+}
+
+/// Blocks of 20,000 vB take payouts in order, and requests would fill five of them in the time of one.
+#[test]
+fn no_more_is_accepted_than_the_ledger_can_mine_within_the_patience() {
+    let params = Params { block_vbytes: 20_000, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 500]);
+    for _ in 0..20 {
+        for _ in 0..10 {
+            for _ in 0..if world.state.deferral().is_some() { 1 } else { 300 } {
+                let request = world.request(1_000);
+                world.post(&request);
+            }
+            world.wait(250);
+        }
+        let mut room = 20_000;
+        let fits = |(tx, ..): &&(bitcoin::Transaction, _, _)| {
+            room -= tx.base_size() as i64;
+            room >= 0
+        };
+        let count = world.mempool.iter().take_while(fits).count();
+        let mined = world.mempool.drain(..count).map(|(transaction, ..)| transaction).collect();
+        world.mine_these(mined);
+        world.report();
+    }
+    let heights = world.events.iter().filter_map(|event| match event {
+        Event::Settled { transaction, height } => Some(height.since(transaction.planned_tip)),
+        _ => None,
+    });
+    let waiting = world.mempool.iter().map(|(tx, ..)| tx.base_size() as u64).sum::<u64>();
+    assert!((6..=12).contains(&heights.max().unwrap()) && waiting <= 12 * 20_000, "{waiting} vB wait");
+    assert!(world.count(|it| matches!(it, Event::Deferred { reason: Deferral::Overloaded, .. })) > 0);
 }

@@ -19,7 +19,7 @@ use crate::world::sats;
 fn statements_are_encoded_as_documented() {
     let run = |byte: &str, count| byte.repeat(count);
     let outpoint = OutPoint::new(Txid::from_byte_array([0xaa; 32]), 300);
-    let observation = Observation { tip: Height(128), fee_rate: Some(FeeRate::per_vb(2)) };
+    let observation = Observation { tip: Height(128), fee_rate: Some(FeeRate::per_kvb(2)) };
     let action = Action::Release(vec![(outpoint, Key([0xbb; 32]))]);
     let memo = Some(Memo::Account(Key([0xbb; 32])));
     let output = Output {

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, WScriptHash, hashes::Hash};
 use federation::{
-    Checkpoint, Committee, Digest, Event, FeeRate, Height, Params, PlanNumber, Purpose, Request, RequestId,
-    Statement, Timestamp,
+    Checkpoint, Committee, Digest, Event, FeeRate, Height, Params, PlanNumber, Request, RequestId, Statement,
+    Timestamp,
     governance::{Action, Motion},
     settlement::{Memo, Observation, Report, Stuck},
-    withdrawals::Refusal,
 };
 
-use crate::world::{BTC, STEP_MS, World, sats};
+use crate::world::{BTC, STEP_MS, World};
 
 fn is_approved(world: &mut World, custodian: usize, motion: Motion) -> bool {
     world.custodian_says(custodian, Statement::Propose(motion));
@@ -218,30 +217,6 @@ fn priced(params: Params, coins: &[u64]) -> World {
     World::funded(Params { fee_cover_percent: 100, ..params }, coins)
 }
 
-/// An ordinary amount is below 150 inputs of 0.01 BTC, or of half a piece if that is less.
-#[test]
-fn an_oversized_request_waits_for_a_merge_only_if_it_is_ordinary_and_patient() {
-    for (pool_coins, ordinary) in [(20, 150_000_000), (1_000, 75_000_000)] {
-        // The reserve insures all these coins, so none is merged unasked.
-        let params = Params { fee_cover_percent: 100, pool_coins, ..Params::default() };
-        let mut world = World::unfounded(params, 8 * BTC);
-        world.finish_ceremony();
-        world.pay(&world.address(0), &[BTC / 400; 4_000], Some(Memo::Reserve));
-        world.settle();
-        world.settle();
-        for (amount, age_ms, waits) in
-            [(ordinary, 0, false), (ordinary - 1, 20_000, false), (ordinary - 1, 0, true)]
-        {
-            let id = RequestId::new(Timestamp(world.now.0 - age_ms), [0; 10]);
-            let request = Request { id, max_fee: Some(sats(100_000)), ..world.request(amount) };
-            match world.ask(&request).unwrap() {
-                Event::Refused { reason: Refusal::FeeTooLow, .. } if !waits => {}
-                answer => assert!(waits && matches!(answer, Event::Deferred { .. }), "{amount}: {answer:?}"),
-            }
-        }
-    }
-}
-
 #[test]
 fn a_deposit_pays_at_most_a_twentieth_for_its_pieces() {
     let mut world = priced(Params::default(), &[150_000; 40]);
@@ -251,34 +226,9 @@ fn a_deposit_pays_at_most_a_twentieth_for_its_pieces() {
     assert_eq!(world.balance(federation::Key([9; 32])), 1_000_000 - 58 * 500 - 50_000);
 }
 
-#[test]
-fn at_most_64_children_are_planned_in_a_block_of_the_log() {
-    let params = Params { batch_interval_ms: 0, pool_coins: 200, ..Params::default() };
-    let mut world = World::funded(params, &[BTC; 200]);
-    for _ in 0..70 {
-        world.report();
-        world.withdraw(10_000);
-        world.wait(1_000);
-    }
-    world.market = FeeRate::per_vb(50);
-    world.mine_these(Vec::new());
-    world.post_reports();
-    let mut children = || world.step().iter().filter(|event| matches!(event, Event::Planned { .. })).count();
-    assert_eq!((children(), children()), (64, 6));
-}
-
-#[test]
-fn merges_wait_while_three_blocks_of_them_are_in_flight() {
-    let params = Params { block_vbytes: 2_000, pool_coins: 20, max_coins: 20, ..Params::default() };
-    let world = World::funded(params, &[vec![BTC; 20], vec![50_000; 1_000]].concat());
-    let merging = world.state.vault().flights().filter(|flight| flight.planned.purpose == Purpose::Merge);
-    let vbytes: u64 = merging.map(|flight| flight.planned.vbytes).sum();
-    assert!((6_000..6_600).contains(&vbytes), "{vbytes} vB");
-}
-
 /// The payout is not the orphan, but spends its change.
 #[test]
-fn an_orphan_that_a_payout_descends_from_gets_a_child_as_soon_as_a_payout_would() {
+fn an_orphan_that_a_payout_descends_from_is_raised_as_soon_as_a_payout_would() {
     let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
     world.rotate(4..8);
     let fork = world.tip();
@@ -295,8 +245,8 @@ fn an_orphan_that_a_payout_descends_from_gets_a_child_as_soon_as_a_payout_would(
     world.market = FeeRate::per_vb(50);
     world.mine_these(Vec::new());
     world.report();
-    let parents: Vec<_> = world.planned().filter_map(|planned| planned.parent()).collect();
-    assert_eq!(parents, [payout.inputs[0].outpoint.txid, payout.txid]);
+    let raised: Vec<_> = world.state.bumpable().iter().take(2).map(|flight| flight.planned.txid).collect();
+    assert_eq!(raised, [payout.inputs[0].outpoint.txid, payout.txid]);
 }
 
 #[test]
@@ -348,13 +298,4 @@ fn a_member_whose_state_differs_has_no_say_in_the_market() {
     report.observation.fee_rate = Some(FeeRate::per_vb(5));
     all_report(&mut world, 2..3, report);
     assert_eq!(world.state.market_fee_rate(), FeeRate::per_vb(9));
-}
-
-#[test]
-fn while_fees_are_low_coins_are_merged_only_beyond_nine_tenths_of_max_coins() {
-    for (max_coins, is_merged) in [(356, false), (355, true)] {
-        let params = Params { pool_coins: 20, max_coins, ..Params::default() };
-        let world = World::funded(params, &[vec![BTC; 20], vec![50_000; 300]].concat());
-        assert_eq!(world.planned().any(|planned| planned.purpose == Purpose::Merge), is_merged);
-    }
 }

@@ -7,7 +7,7 @@ use federation::{
 
 use crate::world::{BTC, World, recipient, sats};
 
-/// A vault at rest, in a market at 10 sat/vB. Payouts pay 14.
+/// A vault at rest, in a market at 10 sat/vB. Payouts pay 14.5.
 fn priced(coins: &[u64]) -> World {
     let params =
         Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 20, ..Params::default() };
@@ -17,7 +17,7 @@ fn priced(coins: &[u64]) -> World {
     world
 }
 
-/// Two large coins and 1,000 crumbs. It takes a reserve of 0.3 BTC to insure them.
+/// Two large coins and 1,000 crumbs.
 fn with_crumbs(crumb: u64, reserve: u64) -> World {
     let params = priced(&[BTC; 2]).state.params().clone();
     let mut world = World::unfounded(params, 2 * BTC + 1_000 * crumb - reserve);
@@ -57,8 +57,8 @@ fn reserve(world: &World) -> SignedAmount {
 fn a_request_pays_its_price_if_its_bound_allows_that_and_nothing_otherwise() {
     let mut world = priced(&[BTC; 20]);
     let (balance, quote) = (world.balance(world.account()), world.state.quote(sats(50_000), &recipient()));
-    // The output, the header, one input, two change outputs and one more input later.
-    assert_eq!(quote.fee, sats(1_000 + 14 * (31 + 11 + 57 + 2 * 43 + 58) * 125 / 100));
+    // The output, the header, one input, the change and the hook take 155 vB.
+    assert_eq!(quote.fee, sats(1_000 + (2_248 + 240) * 125 / 100));
     for max_fee in [None, Some(quote.fee - Amount::ONE_SAT)] {
         let Event::Refused { reason, price, .. } = ask(&mut world, 50_000, max_fee) else { panic!() };
         assert_eq!((reason, price), (Refusal::FeeTooLow, Some(quote.fee)));
@@ -86,7 +86,7 @@ fn a_request_that_joins_a_batch_pays_for_its_output_alone() {
     }
     let fee = |event| if let Event::Accepted { fee, .. } = event { Some(fee.to_sat()) } else { None };
     let fees: Vec<_> = world.step().into_iter().filter_map(fee).collect();
-    assert_eq!(fees[1..], [1_000 + 14 * 31 * 125 / 100; 2]);
+    assert_eq!(fees[1..], [1_000 + 450 * 125 / 100; 2]);
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn with_no_cover_the_fee_is_flat() {
 #[test]
 fn a_deposit_pays_for_its_input_whether_credited_at_once_or_released() {
     let mut world = priced(&[BTC; 20]);
-    let (account, before, fee) = (Key([9; 32]), reserve(&world), 14 * 58 * 125 / 100);
+    let (account, before, fee) = (Key([9; 32]), reserve(&world), 50 * 58 * 125 / 100);
     world.pay(&world.address(0), &[50_000], Some(Memo::Account(account)));
     let deposit = world.pay(&world.address(0), &[60_000], None);
     world.settle();
@@ -139,8 +139,8 @@ fn whatever_an_account_does_in_an_unchanged_market_the_reserve_gains() {
             }
         }),
         ("a request for many coins", |world| _ = withdraw(world, 3 * BTC / 2)),
-        ("an oversized request", |world| _ = withdraw(world, 3 * BTC)),
-        ("a request that leaves no change", |world| _ = withdraw(world, BTC - 14 * 6_000)),
+        ("a request in parts", |world| _ = withdraw(world, 3 * BTC)),
+        ("a request that leaves no change", |world| _ = withdraw(world, BTC / 100 - 43_000)),
         ("a giant deposit, which is split", |world| deposit(world, &[100 * BTC])),
         ("crumbs, paid in and taken out", |world| {
             deposit(world, &[40_000; 300]);
@@ -171,7 +171,6 @@ fn an_owner_of_nearly_the_whole_vault_who_leaves_in_steps_costs_the_reserve_noth
         let mut vault = 2_560 * BTC;
         while vault > 10 * BTC {
             let left = (vault / 100 * kept_percent).max(10 * BTC);
-            // In parts, since an oversized payout would pay the highest rate.
             for _ in 0..4 {
                 withdraw(&mut world, (vault - left) / 4);
                 world.wait(1_000);
@@ -217,7 +216,7 @@ fn an_owner_of_the_whole_vault_pays_for_the_splits_that_its_leaving_causes() {
 #[test]
 fn a_deposit_without_a_memo_pays_when_it_settles_and_not_again() {
     let mut world = priced(&[BTC; 20]);
-    let (account, before, fee) = (Key([9; 32]), reserve(&world), 14 * 58 * 125 / 100);
+    let (account, before, fee) = (Key([9; 32]), reserve(&world), 50 * 58 * 125 / 100);
     let deposit = world.pay(&world.address(0), &[60_000], None);
     world.settle();
     assert_eq!(reserve(&world) - before, SignedAmount::from_sat(fee as i64));
@@ -242,26 +241,21 @@ fn deposits_pay_for_their_sweep() {
     assert!(after_a_handover(&[40_000; 1_000]) >= after_a_handover(&[]));
 }
 
-/// The smaller crumbs cannot carry the money for a last child, so requests wait until those have been merged.
 #[test]
 fn a_whale_who_leaves_only_crumbs_raises_no_small_price_and_no_price_above_its_bound() {
-    for (crumb, waits) in [(80_000, false), (40_000, true)] {
+    for crumb in [80_000, 40_000] {
         let world = priced(&[BTC; 2]);
         let [small, large] = [500_000, 3_000_000].map(|amount| world.state.quote(sats(amount), &recipient()));
         let mut world = with_crumbs(crumb, 34_000_000);
         withdraw(&mut world, 2 * BTC - 100_000);
         world.wait(2_000);
-        if waits {
-            assert!(matches!(ask(&mut world, 500_000, Some(small.max_fee)), Event::Deferred { .. }));
-            world.advance(8);
-        }
         assert_eq!(withdraw(&mut world, 500_000), small.fee);
         world.wait(2_000);
         assert!(matches!(ask(&mut world, 3_000_000, Some(large.max_fee)), Event::Accepted { .. }));
         world.wait(2_000);
         let payout = world.planned().rfind(|planned| planned.is_payout()).unwrap();
         assert_eq!(payout.payments.last().unwrap().amount, sats(3_000_000));
-        assert!(waits || payout.inputs.len() > 70, "the attack did not take place");
+        assert!(payout.inputs.len() > 30, "the attack did not take place");
     }
 }
 
@@ -312,7 +306,7 @@ fn a_falling_reserve_says_how_long_it_will_last_until_it_is_paid_into_or_stops_f
     assert_eq!((helped.state.drain(), world.state.drain()), (None, None));
 }
 
-/// Made of crumbs, this payout would be oversized, and its quote used to be four times its amount.
+/// Made of crumbs, this withdrawal takes two payouts.
 #[test]
 fn a_whale_who_leaves_only_crumbs_makes_nobody_pay_the_highest_rate() {
     let mut world = with_crumbs(40_000, 30_400_000);
@@ -322,7 +316,5 @@ fn a_whale_who_leaves_only_crumbs_makes_nobody_pay_the_highest_rate() {
     let quote = world.state.quote(sats(amount), &recipient());
     assert!(Some(quote.max_fee) <= request.max_fee, "{quote:?}");
     let answer = world.ask(&request);
-    assert!(matches!(answer, Some(Event::Deferred { .. })), "{answer:?}");
-    world.advance(8);
-    assert!(matches!(world.ask(&request), Some(Event::Accepted { .. })));
+    assert!(matches!(answer, Some(Event::Accepted { parts: 2, .. })), "{answer:?}");
 }

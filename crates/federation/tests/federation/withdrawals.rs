@@ -86,13 +86,13 @@ fn whatever_would_make_a_payout_invalid_is_refused() {
 #[test]
 fn ckbtc_no_payout_outgrows_a_standard_transaction() {
     let mut world = World::funded(Params::default(), &[100_000; 6_000]);
-    assert_eq!(refusal(Some(world.withdraw(2 * BTC))), Refusal::InsufficientLiquidity);
+    let mut waiting: Vec<_> = (0..3).map(|_| world.request(BTC)).collect();
     for _ in 0..3 {
-        let request = world.request(BTC);
-        world.post(&request);
+        waiting.retain(|request| !matches!(world.ask(request), Some(Event::Accepted { .. })));
     }
-    world.wait(30_000);
-    assert_eq!(world.planned().filter(|planned| planned.is_payout() && planned.vbytes <= 95_000).count(), 3);
+    let payouts: Vec<_> = world.planned().filter(|planned| planned.is_payout()).collect();
+    assert!(waiting.is_empty() && payouts.iter().all(|payout| payout.vbytes <= 10_000));
+    assert_eq!(payouts.iter().map(|payout| payout.paid().to_sat()).sum::<u64>(), 3 * BTC);
 }
 
 #[test]
