@@ -1,6 +1,6 @@
 # 17. A withdrawal that a deep reorganisation strands is never paid
 
-**Status:** partly fixed, and the rest given up
+**Status:** fixed, but for the delay of [bug 94](94-spends-that-a-reorganisation-returns.md)
 
 **Found by:** our own list of known weaknesses. An independent tester of the money rules reproduced it at `d894cfd`, and so did another's fresh seeds.
 
@@ -21,7 +21,7 @@ The histories with a handover after a payout have become expected failures. `a_p
 
 **Review.** On real processes, 25 undone payouts from 20 coins were all mined again, but only 18 of 45 were. [The longer notes](notes.md#bug-17) have the figures for each design, the failing seeds and the reviews.
 
-**Still open, and given up.** An undone payout waits while fees stay up if its recipients have spent twice, or if a sweep, a merge or a vault that is short of plain coins has spent its change. No choice of coins or children cures the first:
+**Given up under version 2 of the rules.** An undone payout waits while fees stay up if its recipients have spent twice, or if a sweep, a merge or a vault that is short of plain coins has spent its change. No choice of coins or children cures the first:
 
 1. A payout that pays too little is mined only for a descendant's fee, since P1 forbids a replacement.
 2. Once it is mined, its recipients can spend as they like, and a rewind returns those spends to the mempool with it. Two recipients who spend once each are enough.
@@ -40,3 +40,6 @@ The stranded payout (`known_bug_17_a_withdrawal_whose_payout_a_lost_deposit_stra
 4. Without it, the deposit can return at any time. Two histories are alike up to the moment at which we pay again, and in one of them it returns in the next block. A rule that pays in the one pays twice in the other.
 
 Custodians who accept the risk can pay the recipient from their own money. Should the deposit return, the loss is then theirs and no depositor's.
+
+**Fixed in version 3.** Real networks must have `seasoning_blocks` of at least `reorg_memory_blocks`, so no rewind strands a payout. Every transaction has a [hook](../47-hooks-and-payouts.md), so an undone one can be raised whatever became of its change, and handles are gone.
+`a_withdrawal_that_needs_a_deposit_is_paid_though_that_is_lost` and `after_the_deepest_rewind_every_accepted_withdrawal_is_paid_exactly_once` show that. Descendants in the mempool can still delay it, which is bug 94. A regtest federation without seasoning can still strand one.

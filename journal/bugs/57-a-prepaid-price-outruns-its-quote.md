@@ -1,6 +1,6 @@
 # 57. With a thin reserve, a prepaid price outruns its quote
 
-**Status:** partly fixed, and the rest given up
+**Status:** fixed
 
 **Found by:** a reading of bug 10's fix. Who read it is not recorded.
 
@@ -27,8 +27,11 @@ Deferring such a request until it expires kept one unpaid that a new quote would
 **Two more cases.** A thin reserve quoted the usual bound while no coin was free, and now quotes the prepaid one: `it_does_so_too_while_no_coin_is_free`. An amount that waits for small coins to be merged keeps the usual bound, since merges lower the exposure.
 And a handover's sweeps could take the whole margin until they settled, while a request waited only for the cover of payouts. It now waits for that of any flight: `a_request_that_signed_the_usual_price_waits_for_the_cover_of_sweeps_too`. If the cover does not come, its refusal is later by up to `liquidity_patience_ms`.
 
-**Given up.** The second case remains where no merge helps: `known_bug_57_it_takes_none_above_its_quote_in_a_vault_that_merges_cannot_help`. Both remain for a prepaid price above the client's ceiling, and if the reserve loses its cover for good after a quote with the usual bound.
+**Given up under version 2 of the rules.** The second case remains where no merge helps: `known_bug_57_it_takes_none_above_its_quote_in_a_vault_that_merges_cannot_help`. Both remain for a prepaid price above the client's ceiling, and if the reserve loses its cover for good after a quote with the usual bound.
 We tried letting a tiny vault merge all its coins below a piece for a request that waits. Of 36 vaults, 6 still refused and not 15, that test's among them. And it put a whole vault into one merge, whose last child the reserve could not have paid for. With merges that the reserve insures, 18 refused.
 
 No rule can mend all of it. A payout is sure to be mined only if somebody stands ready to pay `max_fee_rate` for each input. The reserve may be empty, other depositors must not pay, and the account pays no more than it has signed. So such a request cannot be accepted,
 and to defer it until it expires only hides the refusal. What is left is a bound for 170 inputs on every quote, about 6,000,000 sat, which another account could then make a small withdrawal pay. A refusal costs nothing, and a new quote or a top-up ends it.
+
+**Fixed in version 3.** That argument took for granted that the vault must raise its own fees. With [hooks](../47-hooks-and-payouts.md) nothing is prepaid, so a price depends on the reserve in no way, and a quote's bound covers every input that can be charged.
+`whoever_takes_the_large_coin_takes_no_price_above_its_quote` has the vault that was given up. The reserve pays for inputs beyond the cap, so one with nothing above its floor can still refuse such a request, as `reserve_low`.

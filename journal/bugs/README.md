@@ -22,7 +22,7 @@ The costs here are summaries, and most have not been measured.
 | 14 | [An epoch never retires](14-an-epoch-never-retires.md) | partly fixed, and the rest given up | Handing over a vault of under 0.006 BTC can cost the highest rate. An old key can be sent a coin. |
 | 15 | [An accepted withdrawal is never mined](15-an-accepted-withdrawal-is-never-mined.md) | fixed | A payout ties up at least 0.008 BTC, and the vault's last coins cost 150,000 sat or more. A new deferral, `fees_too_high`. |
 | 16 | [Crumbs of credited deposits are left under a retired key](16-crumbs-under-a-retired-key.md) | fixed | Nothing beyond bug 10's. |
-| 17 | [A withdrawal that a deep reorganisation strands is never paid](17-a-stranded-withdrawal-is-never-paid.md) | partly fixed, and the rest given up | Payouts tie up and cut up larger coins, within a bound. The state holds most free coins twice. |
+| 17 | [A withdrawal that a deep reorganisation strands is never paid](17-a-stranded-withdrawal-is-never-paid.md) | fixed, but for the delay of bug 94 | Deposits must season for as long as custodians can rewind. Each transaction has a hook of 240 sat. |
 | 18 | [A gateway gave the past as the present](18-the-past-as-the-present.md) | fixed | A read takes a round trip to the replicas, and needs n − f of them. On loopback its median went from 1.7 to 3.0 ms. |
 | 19 | [Cursors skipped deposits, and the example bridge lost them](19-cursors-that-skip.md) | fixed | New cursors, and the index is rebuilt once. |
 | 20 | [One lying gateway makes `account follow` call a paid request refused](20-follow-calls-a-paid-request-refused.md) | fixed | A silent gateway adds 5 to 10 s to a command, and withholds a payout's progress from `follow`. |
@@ -62,7 +62,7 @@ The costs here are summaries, and most have not been measured.
 | 54 | [Founders waited for a dead replica at an early amendment](54-founders-wait-at-an-early-amendment.md) | fixed | Nothing. |
 | 55 | [A request that an outage has held up is refused if coins are in flight](55-refused-after-an-outage.md) | fixed | A request for nearly the whole of a busy vault can get 503 until it expires. |
 | 56 | [Commands took the past for the present](56-commands-took-the-past-for-the-present.md) | fixed | A command waits for about one more block, and needs n − f replicas within reach. |
-| 57 | [With a thin reserve, a prepaid price outruns its quote](57-a-prepaid-price-outruns-its-quote.md) | partly fixed, and the rest given up | With a thin reserve, whoever signs the quoted bound may pay the prepaid price. |
+| 57 | [With a thin reserve, a prepaid price outruns its quote](57-a-prepaid-price-outruns-its-quote.md) | fixed | A rise in fees needs a funded sponsor. |
 | 58 | [A forger that had once been remembered beat an honest gateway](58-a-remembered-forger.md) | fixed | A forger, or a liar that repeats the old address just after a handover, can withhold an answer from any client. A forger can have an invented committee remembered, and true proofs are then refused until that file is deleted. |
 | 59 | [Wrong answers about a payout or deposit during and after a deep reorganisation](59-wrong-answers-after-a-deep-reorganisation.md) | fixed | While halted, no payout can be confirmed through the API. `orphaned` has a third value, and there is one more kind of event. |
 | 60 | [Margins count a signer whose ledger node has failed](60-margins-count-a-dead-ledger-node.md) | fixed | A signer is ready only once it has read its ledger node's blocks. |

@@ -186,7 +186,7 @@ fn an_owner_of_nearly_the_whole_vault_who_leaves_in_steps_costs_the_reserve_noth
 
 /// It opened with its balance, so no deposit has paid for the splits. Its coins are just too small to be split at first.
 #[test]
-fn an_owner_of_the_whole_vault_pays_for_the_splits_that_its_leaving_causes() {
+fn an_owner_of_the_whole_vault_who_leaves_costs_the_reserve_no_more_than_its_splits() {
     for (vault, market) in [(1_000 * BTC, 10), (1_000 * BTC, 100), (100 * BTC, 10)] {
         let params = Params { fee_cover_percent: 100, ..Params::default() };
         let mut start = World::unfounded(params, vault / 100 * 99);
@@ -205,8 +205,13 @@ fn an_owner_of_the_whole_vault_pays_for_the_splits_that_its_leaving_causes() {
                 }
                 come_to_rest(&mut world);
                 left -= 4 * part;
-                let gain = reserve(&world) - reserve(&start);
-                assert!(!gain.is_negative(), "steps that keep {kept_percent}% of {vault} gain {gain}");
+                let (loss, halvings) =
+                    (reserve(&start) - reserve(&world), vault.div_ceil(left).next_power_of_two().ilog2());
+                let most = world.state.payout_fee_rate().of(60 * 500 * u64::from(halvings));
+                assert!(
+                    loss.to_sat() <= most.to_sat() as i64,
+                    "steps that keep {kept_percent}% of {vault} lose {loss}"
+                );
             }
             assert!(world.planned().any(|planned| planned.purpose == Purpose::Split));
         }
