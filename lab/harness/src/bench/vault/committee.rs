@@ -94,7 +94,7 @@ impl Member {
 }
 
 fn observe(miner: &Miner) -> Observation {
-    Observation { tip: miner.tip(), fee_rate: miner.fee_estimate() }
+    Observation { tip: miner.tip(), fee_rate: Some(miner.fee_estimate()) }
 }
 
 /// What every member reports now, and the chunks of the blocks that it votes on.

@@ -80,7 +80,7 @@ impl Miner {
 
     /// Has a hostile recipient of this payout do what it can to keep our children out.
     pub(super) fn pin(&mut self, payout: &Planned, now: Timestamp) {
-        let (market, floor) = (FeeRate(self.rate.0 / 1_000), self.ledger.mempool().min_rate());
+        let (market, floor) = (FeeRate::per_kvb(self.rate.0), self.ledger.mempool().min_rate());
         for pin in hostile::pin(payout, market, floor) {
             #[expect(clippy::disallowed_methods, reason = "the pinner has signed it")]
             let package = [Tx::presumed_signed(pin)];
@@ -96,7 +96,7 @@ impl Miner {
 
     /// What the members' nodes answer when asked for a fee rate.
     pub(super) fn fee_estimate(&self) -> FeeRate {
-        FeeRate(Rate::QUIET.max(self.estimated).max(self.ledger.mempool().min_rate()).0.div_ceil(1_000))
+        FeeRate::per_kvb(Rate::QUIET.max(self.estimated).max(self.ledger.mempool().min_rate()).0)
     }
 
     /// Moves the market to where it is after this many blocks.

@@ -71,14 +71,11 @@ impl Relayer {
         taken
     }
 
-    /// Submits a transaction with its newest child, and says whether the mempool has it afterwards.
-    fn submit(&self, number: PlanNumber, ledger: &mut Ledger, state: &State, now: Timestamp) -> bool {
-        let (vault, (_, tx)) = (state.vault(), &self.unmined[&number]);
-        let child = vault.flight(number).and_then(|flight| vault.flight_of(flight.children.last()?));
-        let child = child.map(|child| &self.unmined[&child.planned.number].1);
-        if ledger.mempool().get(child.unwrap_or(tx).txid).is_none() {
-            let package: Vec<_> = [tx].into_iter().chain(child).cloned().collect();
-            let _judged_below = ledger.submit_package(USER, &package, Guards::default(), now.0 * 1_000);
+    /// Submits a transaction, and says whether the mempool has it afterwards.
+    fn submit(&self, number: PlanNumber, ledger: &mut Ledger, _: &State, now: Timestamp) -> bool {
+        let (_, tx) = &self.unmined[&number];
+        if ledger.mempool().get(tx.txid).is_none() {
+            let _judged_below = ledger.submit_package(USER, &[tx.clone()], Guards::default(), now.0 * 1_000);
         }
         ledger.mempool().get(tx.txid).is_some()
     }
