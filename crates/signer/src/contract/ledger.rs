@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{BlockHash, Transaction};
+use bitcoin::{BlockHash, OutPoint, Transaction};
 use chain::Error;
 use federation::{
     FeeRate, Height, Key, PlanNumber, Planned,
@@ -46,6 +46,30 @@ pub enum Found {
     Mined,
     /// None of these. The node lacks its input, or it is mined and its change is spent.
     Unclear,
+}
+
+impl Found {
+    /// What a node says that has these unspent outputs, counting its mempool's if told to. It is for drivers that
+    /// hold a model of a ledger.
+    pub fn among(planned: &Planned, is_unspent: impl Fn(OutPoint, bool) -> bool, is_pooled: bool) -> Self {
+        match is_unspent(planned.inputs[0].outpoint, true) {
+            true => Self::Missing,
+            false => Self::of_spent(is_pooled, is_unspent(first_change(planned), false)),
+        }
+    }
+
+    pub(crate) fn of_spent(is_pooled: bool, has_mined_change: bool) -> Self {
+        match (is_pooled, has_mined_change) {
+            (_, true) => Self::Mined,
+            (true, false) => Self::Pooled,
+            (false, false) => Self::Unclear,
+        }
+    }
+}
+
+/// Nothing spends this output before the transaction has settled.
+pub(crate) fn first_change(planned: &Planned) -> OutPoint {
+    OutPoint::new(planned.txid, planned.payments.len() as u32)
 }
 
 /// The node's best block, and its idea of fees.

@@ -12,13 +12,13 @@ mod process;
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 pub use evidence::Evidence;
-use federation::{Key, State, Statement};
+use federation::{Key, PlanNumber, State, Statement};
 pub(crate) use process::Process;
 use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 use threshold::Secret;
 
-use crate::{Action, Call, Input, Job, Reply, Signer, Time, ledger::Question};
+use crate::{Action, Call, Input, Job, Reply, Signer, Time, ledger::{Answer, Question}};
 
 /// How long [`Lie::SlowPartials`] sits on an answer.
 const STALL: Duration = Duration::from_secs(2);
@@ -89,6 +89,9 @@ pub enum Lie {
     WithheldEscrow,
     /// Says of every escrow both that it is valid and that it is not.
     FalseFindings,
+    /// Keeps the signatures of each payout with an even number from everyone, and has the next payout signed and
+    /// submitted as if the ledger had taken that one.
+    ReorderedPayouts,
 }
 
 impl Lie {
@@ -101,7 +104,7 @@ impl Lie {
         Lie::FalseFindings,
     ];
 
-    /// Every other lie. Seeds draw from this list, so adding to it would change what each of them means.
+    /// Every other lie but [`Lie::ReorderedPayouts`]. Seeds draw from this list, so adding to it would change what each of them means.
     pub const ALL: [Lie; 19] = [
         Lie::Silent,
         Lie::LastMoment,
@@ -161,13 +164,16 @@ pub struct Liar {
     held: Vec<Statement>,
     stalled: Vec<(Time, Action)>,
     rogue: coordinator::Rogue,
+    /// The submissions that it only pretends to have made.
+    pretended: Vec<PlanNumber>,
 }
 
 impl Liar {
     /// A liar with this identity.
     pub fn new(lies: BTreeSet<Lie>, identity: Arc<Secret>) -> Self {
         let rogue = coordinator::Rogue::new(&lies);
-        Self { lies, identity, encryption: None, state: None, held: Vec::new(), stalled: Vec::new(), rogue }
+        let (held, stalled, pretended) = Default::default();
+        Self { lies, identity, encryption: None, state: None, held, stalled, rogue, pretended }
     }
 
     /// Makes [`Lie::UnplannedSpends`] lie about `first_message` too. The simulator does without, since one more call
@@ -186,7 +192,8 @@ impl Liar {
         rng: &mut impl Random,
     ) -> Deeds {
         let mut deeds = Deeds::default();
-        let mut passed = Vec::new();
+        let pretended = self.pretended.drain(..).map(|number| Input::Ledger(Answer::Submit(number, Ok(()))));
+        let mut passed: Vec<_> = pretended.collect();
         for input in inputs {
             if let Input::Log { state, .. } = &input {
                 self.state = Some(Arc::clone(state));
@@ -218,7 +225,17 @@ impl Liar {
         if let Action::Run(_, Job::Deal { secret, .. } | Job::Inspect { secret, .. }) = &action {
             self.encryption = Some(Arc::clone(secret));
         }
+        let is_reordering = self.tells(Lie::ReorderedPayouts);
+        let is_kept_back = |number: PlanNumber| {
+            let is_payout = state.vault().flight(number).is_some_and(|it| it.planned.is_payout());
+            is_reordering && is_payout && number.0.is_multiple_of(2)
+        };
         match action {
+            Action::Post(Statement::Signed { number, .. }) | Action::Call(_, Call::Signed { number, .. })
+                if is_kept_back(number) => {}
+            Action::Ledger(Question::Submit { planned, .. }) if is_kept_back(planned.number) => {
+                self.pretended.push(planned.number)
+            }
             Action::Post(statement) => self.twist_statement(state, statement, deeds, rng),
             Action::Run(_, Job::Inspect { ceremony, me, secret, .. }) if self.tells(Lie::FalseComplaints) => {
                 self.held.push(ceremony::false_verdict(&ceremony, me, &secret, rng));

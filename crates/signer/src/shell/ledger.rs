@@ -22,7 +22,7 @@ use super::{
     estimate::{Demand, TARGET_BLOCKS},
 };
 use crate::{
-    ledger::{Answer, Found, Question, TIP_WAIT, Tip},
+    ledger::{Answer, Found, Question, TIP_WAIT, Tip, first_change},
     timing::SUBMIT_TIMEOUT,
 };
 
@@ -151,11 +151,7 @@ async fn find(client: &Client, plans: &[Arc<Planned>]) -> Result<Vec<Found>, Err
     let spent = plans.iter().zip(&are_unspent).filter(|(_, is_unspent)| !**is_unspent);
     let traces: Vec<_> = spent.flat_map(|(planned, _)| traces(planned)).collect();
     let traced = exist(client, &traces).await?;
-    let mut traced = traced.chunks(2).map(|pair| match pair {
-        [_, true] => Found::Mined,
-        [true, _] => Found::Pooled,
-        _ => Found::Unclear,
-    });
+    let mut traced = traced.chunks(2).map(|pair| Found::of_spent(pair[0], pair[1]));
     Ok(are_unspent
         .iter()
         .filter_map(|is_unspent| if *is_unspent { Some(Found::Missing) } else { traced.next() })
@@ -173,8 +169,7 @@ async fn submit(client: &Client, planned: &Planned, transaction: &Transaction) -
 
 /// Asks for its entry in the mempool, and then for its change in a block.
 fn traces(planned: &Planned) -> [(&'static str, Value); 2] {
-    let change = OutPoint::new(planned.txid, planned.payments.len() as u32);
-    [("getmempoolentry", json!([planned.txid])), output(change, false)]
+    [("getmempoolentry", json!([planned.txid])), output(first_change(planned), false)]
 }
 
 fn output(outpoint: OutPoint, with_mempool: bool) -> (&'static str, Value) {

@@ -2,11 +2,8 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Txid};
-use federation::{
-    FeeRate, Params, Planned, Statement,
-    settlement::{Report, Stuck},
-};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxIn, TxOut, Txid};
+use federation::Planned;
 use ledger::model::{Change, FeeMarket, Guards, Rate, Tx, Wallet};
 use signer::ledger::Question;
 
@@ -25,7 +22,7 @@ fn come_back_after_an_outage(world: &mut World) {
 }
 
 fn quiet_world() -> World {
-    let mut world = World::funded(4, 4, 400);
+    let mut world = World::funded(4, 4, 400).sponsored();
     world.mining = false;
     world
 }
@@ -63,19 +60,18 @@ fn nor_does_it_wait_behind_a_payout_that_those_blocks_hold() {
     assert!(worst(&world.waits_from(1)) < 5_000);
     world.run_for(ms(20_000));
     assert!(nothing_is_shown_as_evicted(&world));
-    assert!(world.planned.iter().all(|(_, planned)| planned.parent().is_none()));
+    assert!(world.children.is_empty());
 }
 
 #[test]
 fn nor_does_its_child_wait_for_them_if_fees_have_risen_meanwhile() {
     let mut world = quiet_world();
     come_back_after_an_outage(&mut world);
-    world.fee_floor = Some(FeeRate(20));
-    world.ledger.set_fee_market(FeeMarket { rate: Rate(20_000), share: 0.0 });
+    world.set_fees(20, true);
     assert!(worst(&world.waits_from(0)) < 30_000);
     world.run_for(ms(20_000));
     assert!(nothing_is_shown_as_evicted(&world));
-    assert_eq!(world.planned.iter().filter(|(_, planned)| planned.parent().is_some()).count(), 1);
+    assert_eq!(world.children.values().flatten().count(), 1);
 }
 
 /// Each is rejected, and gets its child, only once the one before is in.
@@ -87,15 +83,11 @@ fn a_long_line_of_payouts_that_all_need_children_is_out_within_two_minutes() {
         world.withdraw(1_000);
         world.run_for(ms(150));
     }
-    come_back_after_an_outage(&mut world);
-    world.fee_floor = Some(FeeRate(20));
-    world.ledger.set_fee_market(FeeMarket { rate: Rate(20_000), share: 0.0 });
-    let payouts: Vec<_> = world.planned.iter().map(|(_, planned)| planned.txid).collect();
-    // Up to 40 may wait, so each has a fortieth of the two minutes.
-    world.run_for(ms(3_000 * payouts.len() as u64));
-    let out = payouts.iter().filter(|txid| world.taken.contains_key(*txid)).count();
-    assert!(payouts.len() >= 20, "only {} were planned", payouts.len());
-    assert_eq!(out, payouts.len(), "they wait for heartbeats");
+    world.in_an_outage(|world| world.set_fees(20, true));
+    let began = world.net.now;
+    world.run_until("the payouts", |world| world.longest_since_acceptance().is_some());
+    assert_eq!(world.planned.iter().map(|(_, it)| it.payments.len()).sum::<usize>(), 34);
+    assert!(world.net.now - began < ms(3_000 * world.planned.len() as u64), "they wait for heartbeats");
 }
 
 #[test]
@@ -111,13 +103,12 @@ fn a_rise_buys_no_child_for_a_stuck_payout_that_an_unread_block_holds() {
         world.ledger.apply(&Change::Extend(empty), now_us);
         world.run_for(ms(1_000));
     }
-    let children = |world: &World| world.planned.iter().filter(|(_, it)| it.parent() == Some(first)).count();
+    let children = |world: &World| world.children.get(&first).map_or(0, Vec::len);
     assert!(world.state.is_stuck(world.state.vault().flight_of(&first).unwrap()) && children(&world) == 0);
 
     world.block_delay = ms(8_000);
     world.ledger.mine(world.now_us());
-    world.fee_floor = Some(FeeRate(20));
-    world.ledger.set_fee_market(FeeMarket { rate: Rate(20_000), share: 0.0 });
+    world.set_fees(20, true);
     world.withdraw(1_000);
     world.run_for(ms(20_000));
     assert_eq!(children(&world), 0, "it was mined already");
@@ -169,9 +160,8 @@ impl World {
         (0..4).for_each(|node| self.net.nodes[node].fails = |_| false);
     }
 
-    fn children(&self, parent: &Planned) -> Vec<Txid> {
-        let children = self.planned.iter().filter(|(_, it)| it.parent() == Some(parent.txid));
-        children.map(|(_, it)| it.txid).collect()
+    pub fn children(&self, parent: &Planned) -> Vec<Txid> {
+        self.children.get(&parent.txid).cloned().unwrap_or_default()
     }
 
     fn has_pooled_a_child_of(&self, parent: &Planned) -> bool {
@@ -245,17 +235,17 @@ fn a_stuck_payout_that_was_mined_while_the_signers_were_cut_off_gets_no_child() 
     assert!(nothing_is_shown_as_evicted(&world));
 }
 
-/// The payout waits only for a block to pass it over. The pauses move that block between resubmissions and reports.
+/// The pauses move the block between resubmissions and reports.
 #[test]
-fn a_rejection_buys_a_child_only_if_the_next_block_does_not_hold_the_payout() {
+fn a_rejection_is_shown_only_until_a_block_holds_the_payout_though_that_is_unread() {
     for (is_mined, pause_ms) in [(true, 8_000), (true, 21_000), (true, 34_000), (false, 21_000)] {
         let mut world = quiet_world();
-        let payout = world.broadcast_a_payout();
+        let (payout, sponsor) = (world.broadcast_a_payout(), world.sponsor.take());
         let signed = world.pooled(payout.txid);
         world.set_fees(20, true);
         world.run_for(ms(pause_ms));
-        assert!(world.children(&payout).is_empty() && !nothing_is_shown_as_evicted(&world));
-        world.block_delay = ms(8_000);
+        assert!(!nothing_is_shown_as_evicted(&world));
+        world.block_delay = ms(80_000);
         if is_mined {
             world.set_fees(1, false);
             world.ledger.send("miner", &signed, Guards::default(), world.now_us()).unwrap();
@@ -263,15 +253,17 @@ fn a_rejection_buys_a_child_only_if_the_next_block_does_not_hold_the_payout() {
         world.ledger.mine(world.now_us());
         world.set_fees(20, true);
         assert_eq!(world.ledger.chain().height_of(payout.txid).is_some(), is_mined);
-        world.run_for(ms(20_000));
+        world.run_for(ms(5_000));
+        assert_eq!(nothing_is_shown_as_evicted(&world), is_mined, "after {pause_ms} ms");
+        world.sponsor = sponsor;
+        world.run_for(ms(15_000));
         assert_eq!(world.children(&payout).len(), usize::from(!is_mined), "after {pause_ms} ms");
     }
 }
 
-/// Nothing but the blocks tells it from the thousands of payouts that may have been mined, and have yet to settle.
+/// Its unspent input tells it from the thousands of payouts that may have been mined, and have yet to settle.
 #[test]
-#[should_panic(expected = "it waits for the blocks")]
-fn known_bug_92_a_payout_that_was_not_stuck_is_sent_again_while_blocks_are_unread() {
+fn a_payout_that_was_not_stuck_is_sent_again_while_blocks_are_unread() {
     let mut world = quiet_world();
     let payout = world.broadcast_a_payout();
     world.in_an_outage(|world| world.set_fees(20, true));
@@ -279,10 +271,8 @@ fn known_bug_92_a_payout_that_was_not_stuck_is_sent_again_while_blocks_are_unrea
     assert!(world.has_pooled_a_child_of(&payout), "it waits for the blocks");
 }
 
-/// The outage has a stuck payout submitted once. If the node takes it then, only the blocks explain a later absence.
 #[test]
-#[should_panic(expected = "it waits for the blocks")]
-fn known_bug_92_a_stuck_payout_that_is_dropped_after_the_outage_is_sent_again_while_blocks_are_unread() {
+fn a_stuck_payout_that_is_dropped_after_the_outage_is_sent_again_while_blocks_are_unread() {
     let mut world = quiet_world();
     let payout = world.broadcast_a_payout();
     world.pass_over(6, 1_000);
@@ -310,7 +300,7 @@ fn a_look_in_the_mempool_buys_no_child_once_a_newer_block_is_unread() {
 fn an_evicted_payout_that_was_mined_in_the_outage_gets_no_child() {
     for later_rate in [10, 20] {
         let mut world = quiet_world();
-        let payout = world.broadcast_a_payout();
+        let (payout, sponsor) = (world.broadcast_a_payout(), world.sponsor.take());
         let signed = world.pooled(payout.txid);
         world.set_fees(10, true);
         world.run_until("the eviction", |world| !nothing_is_shown_as_evicted(world));
@@ -318,40 +308,11 @@ fn an_evicted_payout_that_was_mined_in_the_outage_gets_no_child() {
             world.mine_anyway(&[signed]);
             world.set_fees(later_rate, true);
         });
+        world.sponsor = sponsor;
         world.run_for(ms(20_000));
         assert!(world.children(&payout).is_empty(), "it was mined already");
         assert!(nothing_is_shown_as_evicted(&world));
     }
-}
-
-/// Version 3 allows none, and a child that is listed without its parent would get one.
-#[test]
-fn an_unsigned_child_gets_no_child_of_its_own_after_an_outage() {
-    let mut world = World::unfounded_with(Params::default(), 4, 4, 400).found(400);
-    world.mining = false;
-    let payout = world.broadcast_a_payout();
-    world.set_fees(4, false);
-    world.pass_over(1, 0);
-    world.run_until("a child", |world| !world.children(&payout).is_empty());
-    let child = world.planned.last().unwrap().1.clone();
-    // The members report a block that has passed it over, and nobody has signed it.
-    (0..4).for_each(|node| world.net.kill(node));
-    world.pass_over(4, 100);
-    for node in 0..4 {
-        let mut report =
-            Report::clone(&world.state.heard(&world.net.nodes[node].card.identity).unwrap().report);
-        (report.position, report.attestation) = (world.state.position(), world.state.attestation());
-        report.observation.tip = report.observation.tip + 4;
-        report.stuck = vec![
-            Stuck { number: payout.number, missing: false },
-            Stuck { number: child.number, missing: true },
-        ];
-        world.post(node, &Statement::Report(report));
-    }
-    world.run_until("the tally", |world| world.state.stuck().count() == 2);
-    world.in_an_outage(|world| world.set_fees(200, false));
-    world.run_for(ms(20_000));
-    assert!(world.children(&child).is_empty(), "it has a child of its own");
 }
 
 #[test]
@@ -366,9 +327,9 @@ fn a_line_of_rejected_payouts_goes_out_however_fast_new_blocks_come() {
             world.set_fees(20, true);
         });
         let payouts: Vec<_> = world.planned.iter().map(|(_, planned)| planned.clone()).collect();
-        assert!(payouts.len() >= 6, "only {} were planned", payouts.len());
+        assert!(payouts.len() >= 2, "only {} were planned", payouts.len());
         let began = world.net.now;
-        while payouts.iter().any(|it| !world.taken.contains_key(&it.txid)) {
+        while world.longest_since_acceptance().is_none() {
             assert!(world.net.now - began < ms(120_000), "they wait for the blocks");
             if takes_them {
                 world.ledger.mine(world.now_us());
@@ -381,35 +342,41 @@ fn a_line_of_rejected_payouts_goes_out_however_fast_new_blocks_come() {
     }
 }
 
+/// Only its change is left, which nothing spends before it has settled.
 #[test]
-fn no_payout_waits_behind_a_mined_one_whose_outputs_are_all_spent() {
+fn no_payout_waits_behind_a_mined_one_whose_other_outputs_are_all_spent() {
     let mut world = quiet_world();
-    // The ledger nodes take nothing, so it is given both its children and is never reported as broadcast.
+    // Members' nodes take nothing, so it is never reported as broadcast.
     (0..4).for_each(|node| world.net.nodes[node].fails = |it| matches!(it, Question::Submit { .. }));
     for count in 1..=2 {
         world.withdraw(1_000);
         world.run_until("a payout", |world| world.planned.len() == count);
     }
+    world.run_for(ms(2_000));
     let (payout, later) = (world.planned[0].1.clone(), world.planned[1].1.txid);
-    for (rate, children) in [(4, 1), (25, 2)] {
-        world.set_fees(rate, true);
-        world.run_until("a child", |world| world.children(&payout).len() == children);
-        world.run_for(ms(5_000));
-    }
-    let ours = [vec![payout.txid], world.children(&payout)].concat();
-    let mut mined: Vec<_> = ours.iter().map(|txid| Tx::new(world.offered[txid].clone())).collect();
     let (wallet, paid) = (Wallet::new(1), payout.paid().to_sat());
-    mined.push(Tx::new(
-        wallet.spend(&[(OutPoint::new(payout.txid, 0), paid)], vec![wallet.output(paid - 300)]),
-    ));
+    let mut spend = wallet.spend(&[(OutPoint::new(payout.txid, 0), paid)], vec![wallet.output(paid - 300)]);
+    let mut mined = vec![Tx::new(world.offered[&payout.txid].clone()), Tx::new(spend.clone())];
+    spend.input = vec![TxIn { previous_output: payout.hook().unwrap(), ..TxIn::default() }];
+    spend.output = vec![TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return([0; 32]) }];
+    mined.push(Tx::new(spend));
     world.in_an_outage(|world| {
         (0..4).for_each(|node| world.net.nodes[node].fails = |_| false);
         world.mine_anyway(&mined);
         world.taken.insert(payout.txid, world.net.now);
-        let again = world.ledger.send("miner", &mined[0], Guards::default(), world.now_us());
-        assert_eq!(again.unwrap_err().code(), chain::code::VERIFY);
     });
     assert!(world.state.relayed() <= payout.number);
     world.run_for(ms(15_000));
     assert!(world.taken.contains_key(&later), "it waits for the blocks");
+}
+
+#[test]
+fn a_dropped_payout_is_sent_again_with_no_sponsor_no_signing_and_no_block_read() {
+    let mut world = quiet_world();
+    world.sponsor = None;
+    let payout = world.broadcast_a_payout();
+    world.in_an_outage(|world| drop(world.ledger.evict(None)));
+    (0..4).for_each(|node| world.net.nodes[node].fails = |it| matches!(it, Question::Block { .. }));
+    let took = world.run_until("the payout", |world| world.ledger.mempool().get(payout.txid).is_some());
+    assert!(took < ms(3_000) && world.net.total(|status| status.sessions) == 0);
 }

@@ -34,8 +34,7 @@ fn payouts_that_wait_behind_large_ones_bring_in_no_stand_bys() {
 /// The members share one slow processor, on which the lead alone would sign these payouts in about five seconds.
 /// That is longer than a wave, and each wave slows those before it.
 #[test]
-#[should_panic(expected = "stand-bys piled in on a lead that was at work")]
-fn known_bug_30_stand_bys_do_not_pile_in_on_members_that_are_short_of_processors() {
+fn stand_bys_do_not_pile_in_on_members_that_are_short_of_processors() {
     let mut world = World::funded(16, 16, 6_000);
     world.run_for(ms(2_000));
     world.net.urgent_cost = std::time::Duration::from_micros(150);
@@ -62,7 +61,7 @@ fn a_payout_takes_one_round_trip_and_one_session() {
     let waits = world.waits_over(ms(6_000));
     assert!(worst(&waits) <= 8);
     assert_eq!(world.net.total(|s| s.sessions) - sessions, waits.len() as u64);
-    assert!(submitted(&world) - submissions <= 3 * waits.len() + 2, "only those on call submit");
+    assert!(submitted(&world) - submissions <= 10 * waits.len(), "each member submits it once");
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn a_payout_is_as_quick_as_the_best_placed_region_can_make_it() {
     assert!(worst(&world.waits_over(ms(3_000))) <= 110);
     let winners = world.net.total(|s| (s.rank == Some(0) && !s.was_outrun).into());
     assert_eq!((world.net.total(|s| (s.rank == Some(0)).into()), winners), (4, 1));
-    assert!(world.submissions.values().all(|count| *count <= 8), "{:?}", world.submissions.values());
+    assert!(world.submissions.values().all(|count| *count <= MEMBERS), "{:?}", world.submissions.values());
 }
 
 #[test]
@@ -80,5 +80,5 @@ fn members_that_are_all_far_apart_do_not_all_lead() {
     world.waits_over(ms(1_000));
     let leads = world.net.total(|s| (s.rank == Some(0)).into());
     assert!(leads <= 8, "{leads} leads");
-    assert!(world.submissions.values().all(|count| *count <= 8), "{:?}", world.submissions.values());
+    assert!(world.submissions.values().all(|count| *count <= MEMBERS), "{:?}", world.submissions.values());
 }

@@ -68,8 +68,8 @@ fn what_a_reorganisation_drops_is_submitted_again() {
 
 #[test]
 fn a_payout_that_is_refused_for_its_fee_goes_in_with_its_child() {
-    let mut world = World::funded(4, 4, 400);
-    world.fee_floor = Some(FeeRate(20));
+    let mut world = World::funded(4, 4, 400).sponsored();
+    world.ledger.set_mempool_floor(Rate(20_000));
     world.loaded = true;
     world.run_for(ms(400));
     world.loaded = false;
@@ -80,13 +80,13 @@ fn a_payout_that_is_refused_for_its_fee_goes_in_with_its_child() {
     world.settle();
 }
 
-/// No block comes, so the first payout gets no child and cannot return.
+/// There is no sponsor, so the first payout cannot return.
 #[test]
 fn an_evicted_payout_holds_back_no_later_one_even_after_everyone_restarts() {
     let mut world = World::funded(4, 4, 400);
     world.mining = false;
     world.waits_over(ms(200));
-    world.fee_floor = Some(FeeRate(20));
+    world.fee_floor = Some(FeeRate::per_vb(20));
     world.ledger.set_fee_market(FeeMarket { rate: Rate(20_000), share: 1.0 });
     world.ledger.evict(None);
     world.run_for(ms(3_000));
@@ -103,7 +103,7 @@ fn an_evicted_payout_stays_shown_as_evicted(upset: impl FnOnce(&mut World)) -> W
     world.run_until("a payout", |world| world.planned.iter().any(|(_, planned)| planned.is_payout()));
     let payout = world.planned.last().unwrap().1.clone();
     world.run_until("its broadcast", |world| world.state.relayed() > payout.number);
-    world.fee_floor = Some(FeeRate(20));
+    world.fee_floor = Some(FeeRate::per_vb(20));
     world.ledger.evict(None);
     let is_shown = |world: &World| world.state.is_evicted(world.state.vault().flight(payout.number).unwrap());
     world.run_until("the eviction to show", is_shown);
@@ -149,7 +149,7 @@ fn most_submissions(world: &World) -> usize {
 
 /// By the time that the payouts are signed, every member has looked for them in vain.
 #[test]
-fn a_payout_that_is_merely_late_is_submitted_at_most_eight_times() {
+fn a_payout_that_is_merely_late_is_submitted_once_by_each_member() {
     let mut world = World::funded(25, 25, 400);
     world.loaded = true;
     for pause_ms in [200, 900, 2_000, 7_000] {
@@ -159,7 +159,7 @@ fn a_payout_that_is_merely_late_is_submitted_at_most_eight_times() {
         world.run_for(ms(500));
     }
     world.waits_from(0);
-    assert!(most_submissions(&world) <= 8, "{} submissions", most_submissions(&world));
+    assert!(most_submissions(&world) <= 25, "{} submissions", most_submissions(&world));
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn an_evicted_payout_is_not_brought_back_by_everyone_at_once() {
 #[test]
 fn rebroadcasts_of_a_rejected_payout_back_off_and_never_stop() {
     let mut world = World::funded(16, 16, 400);
-    (world.mining, world.fee_floor) = (false, Some(FeeRate(20)));
+    (world.mining, world.fee_floor) = (false, Some(FeeRate::per_vb(20)));
     world.withdraw(1_000);
     world.run_for(ms(120_000));
     world.submissions.clear();
@@ -212,7 +212,6 @@ fn a_stuck_payout_is_announced_again_after_each_block() {
         assert!(world.ledger.mempool().get(payout.txid).is_some());
         world.submissions[&payout.txid]
     };
-    // By then it has had its last child.
     let before = mine(8);
     let again = mine(5) - before;
     assert!((5..=10).contains(&again), "{again} submissions");

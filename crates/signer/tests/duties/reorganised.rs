@@ -16,7 +16,7 @@ fn halt_with_a_payout(is_dropped: bool) -> (World, PlanNumber) {
     let fork = world.state.settled_height().0 as u32 - 3;
     world.ledger.invalidate(world.ledger.chain().at(fork).unwrap().hash());
     if is_dropped {
-        world.fee_floor = Some(FeeRate(20));
+        world.fee_floor = Some(FeeRate::per_vb(20));
         world.ledger.evict(None);
     }
     (0..8).for_each(|_| drop(world.ledger.mine(world.now_us())));

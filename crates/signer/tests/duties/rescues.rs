@@ -1,9 +1,9 @@
 //! Fees rise, the mempool evicts, and recipients pin. Payouts are mined all the same, within three blocks of the last rise.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bitcoin::{Amount, OutPoint, TxOut, Txid, transaction::Version};
-use federation::{Params, Planned, Purpose, governance::Action};
+use federation::{Height, Params, Planned, Purpose, governance::Action};
 use ledger::{
     Wallet,
     model::{FeeMarket, Guards, Rate, Tx},
@@ -17,7 +17,7 @@ const PACES_MS: [u64; 2] = [1_000, 600_000];
 /// The test mines its blocks itself.
 fn world_with(block_interval_ms: u64) -> World {
     let mut world =
-        World::unfounded_with(Params { block_interval_ms, ..Params::default() }, 4, 4, 400).found(400);
+        World::unfounded_with(Params { block_interval_ms, ..Params::default() }, 4, 4, 400).found(400).sponsored();
     world.mining = false;
     world
 }
@@ -62,10 +62,10 @@ impl World {
     }
 
     fn children_of(&self, parent: &Planned) -> usize {
-        self.planned.iter().filter(|(_, planned)| planned.parent() == Some(parent.txid)).count()
+        self.children(parent).len()
     }
 
-    /// Everything settles at today's fees, superseded children included.
+    /// Everything settles at today's fees.
     fn finish(mut self) {
         self.mining = true;
         self.settle();
@@ -83,7 +83,7 @@ fn a_payout_outlasts_one_rise_after_another_up_to_the_maximum() {
             world.raise_fees(rate, evicts);
             world.run_for(ms(200));
             for _ in 0..2 {
-                if world.children_of(&payout) == before && before < payout.change.len() {
+                if world.children_of(&payout) == before {
                     world.mine(1);
                 }
             }
@@ -91,7 +91,7 @@ fn a_payout_outlasts_one_rise_after_another_up_to_the_maximum() {
         assert!(!world.is_mined(&payout));
         world.mine(3);
         assert!(world.is_mined(&payout), "at {pace_ms} ms a block, evicting: {evicts}");
-        assert_eq!(world.children_of(&payout), 2);
+        assert_eq!(world.children_of(&payout), 3);
         world.finish();
     }
 }
@@ -109,7 +109,7 @@ fn a_payout_that_the_ledger_refuses_gets_its_child_before_the_next_block() {
 
 /// The change goes to the old key, whose other coins are swept at the new rate before any child is due.
 #[test]
-fn a_payout_that_would_leave_330_sat_of_change_is_rescued_while_its_key_is_swept() {
+fn a_payout_that_takes_nearly_a_whole_coin_is_rescued_while_its_key_is_swept() {
     let mut world = world_with(1_000);
     let payout = world.pay_out(100_000 - 3 * 154 - 330);
     // Nobody's estimate shows why these blocks pass it over, and the sweep gets ahead of it.
@@ -126,9 +126,8 @@ fn a_payout_that_would_leave_330_sat_of_change_is_rescued_while_its_key_is_swept
     world.await_retirement();
 }
 
-/// Its change goes to the new key, which has no coin to add.
 #[test]
-fn an_old_keys_payout_brings_the_money_for_its_own_child() {
+fn an_old_keys_payout_is_rescued_though_the_new_key_has_no_coin() {
     let mut world = world_with(1_000);
     world.run_for(ms(1_500));
     world.rotate(0..4);
@@ -140,7 +139,7 @@ fn an_old_keys_payout_brings_the_money_for_its_own_child() {
 }
 
 #[test]
-fn our_child_outbids_a_recipients_that_pays_just_too_little_to_be_mined() {
+fn a_sponsor_outbids_a_recipients_that_pays_just_too_little_to_be_mined() {
     for (pace_ms, rate) in PACES_MS.into_iter().flat_map(|pace_ms| [(pace_ms, 20), (pace_ms, 480)]) {
         let mut world = world_with(pace_ms);
         let payout = world.pay_out(1_000_000);
@@ -153,58 +152,46 @@ fn our_child_outbids_a_recipients_that_pays_just_too_little_to_be_mined() {
     }
 }
 
-#[test]
-fn a_payment_of_too_many_coins_for_version_3_needs_no_child() {
-    let priced = Params { fee_cover_percent: 100, ..Params::default() };
-    let mut world = World::unfounded_with(priced, 4, 4, 2_000).found(2_000);
-    world.mining = false;
-    let payout = world.pay_out(18_000_000);
-    assert_eq!(payout.version, 2);
-    world.raise_fees(500, true);
-    world.mine(1);
-    assert!(world.is_mined(&payout));
-}
-
-/// Nobody is charged for the maximum, so it is not paid in advance. Its recipient could pin it, as SECURITY.md says.
-#[test]
-fn with_flat_fees_such_a_payment_outlasts_the_same_rise_with_a_child() {
-    let mut world = World::unfounded_with(Params::default(), 4, 4, 2_000).found(2_000);
-    world.mining = false;
-    let payout = world.pay_out(18_000_000);
-    assert_eq!(payout.version, 2);
-    world.raise_fees(500, true);
-    world.mine(3);
-    assert!(world.is_mined(&payout));
-    world.finish();
-}
-
-/// Its recipient fills its cluster with cheap spends, so that no child of ours gets in. Then fees rise, and stay up.
-fn pin_an_oversized_payout(fee_cover_percent: u64) {
+/// A withdrawal that takes more coins than one transaction may have.
+fn pay_in_parts(fee_cover_percent: u64) -> (World, Vec<Arc<Planned>>) {
     let params = Params { fee_cover_percent, ..Params::default() };
-    let mut world = World::unfounded_with(params, 4, 4, 2_000).found(2_000);
+    let mut world = World::unfounded_with(params, 4, 4, 2_000).found(2_000).sponsored();
     world.mining = false;
-    let (payout, wallet) = (world.pay_out(18_000_000), Wallet::new(1));
-    assert_eq!(payout.version, 2);
-    let mut coin = (OutPoint::new(payout.txid, 0), payout.paid().to_sat());
-    for _ in 0..63 {
-        let link = Tx::new(wallet.spend_in(Version(2), &[coin], vec![wallet.output(coin.1 - 200)]));
-        world.ledger.send("recipient", &link, Guards::default(), world.now_us()).unwrap();
-        coin = (OutPoint::new(link.txid, 0), coin.1 - 200);
+    world.pay_out(18_000_000);
+    let parts: Vec<_> = world.planned.iter().map(|(_, it)| it.clone()).filter(|it| it.is_payout()).collect();
+    assert_eq!(parts.len(), 2);
+    (world, parts)
+}
+
+#[test]
+fn a_withdrawal_in_parts_outlasts_a_rise_to_the_maximum() {
+    for fee_cover_percent in [0, 100] {
+        let (mut world, parts) = pay_in_parts(fee_cover_percent);
+        world.raise_fees(500, true);
+        world.mine(3);
+        assert!(parts.iter().all(|part| world.is_mined(part)));
+        world.finish();
     }
-    world.raise_fees(20, false);
-    world.mine(if fee_cover_percent == 0 { world.state.params().fee_patience_blocks } else { 1 });
-    assert!(world.is_mined(&payout), "the pin holds the payout up");
 }
 
+/// Its recipient tries to fill each part's cluster with cheap spends, so that no child gets in. Then fees rise, and stay up.
 #[test]
-fn with_prices_on_a_pin_does_not_hold_up_an_oversized_payout() {
-    pin_an_oversized_payout(100);
-}
-
-#[test]
-#[should_panic(expected = "the pin holds the payout up")]
-fn known_bug_100_with_flat_fees_a_pin_does_not_hold_up_an_oversized_payout() {
-    pin_an_oversized_payout(0);
+fn a_pin_does_not_hold_up_a_withdrawal_in_parts() {
+    for fee_cover_percent in [0, 100] {
+        let ((mut world, parts), wallet) = (pay_in_parts(fee_cover_percent), Wallet::new(1));
+        for (part, version) in parts.iter().flat_map(|part| [(part, Version(2)), (part, Version(3))]) {
+            let mut coin = (OutPoint::new(part.txid, 0), part.paid().to_sat());
+            let links = (0..63).take_while(|_| {
+                let link = Tx::new(wallet.spend_in(version, &[coin], vec![wallet.output(coin.1 - 200)]));
+                coin = (OutPoint::new(link.txid, 0), coin.1 - 200);
+                world.ledger.send("recipient", &link, Guards::default(), world.now_us()).is_ok()
+            });
+            assert_eq!(links.count(), usize::from(version == Version(3)));
+        }
+        world.raise_fees(20, false);
+        world.mine(world.state.params().fee_patience_blocks);
+        assert!(parts.iter().all(|part| world.is_mined(part)), "the pin holds the payout up");
+    }
 }
 
 #[test]
@@ -217,10 +204,10 @@ fn an_evicted_sweep_is_mined_at_a_rate_that_stays() {
     world.await_retirement();
 }
 
-/// The old committee signs the payout and the new one its child, and the ledger takes neither alone.
+/// The old committee signs the payout, and the new one reports it as stuck.
 #[test]
-fn a_parent_and_its_child_meet_although_their_committees_cannot() {
-    let mut world = World::unfounded_with(Params::default(), 4, 8, 400).found(400);
+fn an_evicted_payout_is_rescued_although_the_committees_cannot_reach_each_other() {
+    let mut world = World::unfounded_with(Params::default(), 4, 8, 400).found(400).sponsored();
     world.mining = false;
     world.net.reaches = |one, other| one / 4 == other / 4;
     world.run_for(ms(1_500));
@@ -234,15 +221,15 @@ fn a_parent_and_its_child_meet_although_their_committees_cannot() {
 
 /// The recipient gets in first after an eviction, and has overpaid for a rise that it saw coming.
 #[test]
-fn our_last_child_outbids_a_recipients_at_every_rate_up_to_the_maximum() {
+fn a_sponsor_outbids_a_recipients_at_every_rate_up_to_the_maximum() {
     let mut world = world_with(1_000);
     let payout = world.pay_out(1_000_000);
     world.raise_fees(20, false);
     world.mine(1);
     world.raise_fees(40, false);
     world.mine(1);
-    assert_eq!((payout.change.len(), world.children_of(&payout)), (2, 2));
-    world.ledger.evict(Some(&[world.planned.last().unwrap().1.txid]));
+    assert_eq!(world.children_of(&payout), 2);
+    world.ledger.evict(Some(&world.children(&payout)[1..]));
     world.pin(&payout, 500);
     world.raise_fees(500, false);
     world.run_for(ms(1_000));
@@ -254,7 +241,7 @@ fn our_last_child_outbids_a_recipients_at_every_rate_up_to_the_maximum() {
 #[test]
 fn a_committee_that_is_cut_off_keeps_up_with_the_others_payouts_and_rescues_them_all() {
     for evicts in [false, true] {
-        let mut world = World::funded(4, 8, 400);
+        let mut world = World::funded(4, 8, 400).sponsored();
         world.mining = false;
         world.net.reaches = |one, other| one / 4 == other / 4;
         world.run_for(ms(1_500));
@@ -273,20 +260,14 @@ fn a_committee_that_is_cut_off_keeps_up_with_the_others_payouts_and_rescues_them
     }
 }
 
-/// The members can report, but not sign. No block could have taken the first child, so none suggests a pin.
+/// The members can report, but not sign. A rescue needs no signature of theirs.
 #[test]
-fn a_first_child_that_is_not_signed_for_a_while_is_not_followed_by_the_last() {
+fn a_payout_is_rescued_while_the_members_cannot_sign() {
     let mut world = world_with(1_000);
     let payout = world.pay_out(1_000);
     world.net.lag = |_, _| ms(30_000);
-    for rate in [5, 10, 10, 10, 10, 10] {
-        world.raise_fees(rate, false);
-        world.mine(1);
-    }
-    assert!(!world.is_mined(&payout) && world.children_of(&payout) == 1);
-    world.net.lag = |_, _| ms(0);
-    world.run_for(ms(60_000));
-    world.mine(1);
+    world.raise_fees(10, true);
+    world.mine(3);
     assert!(world.is_mined(&payout) && world.children_of(&payout) == 1);
 }
 
@@ -306,7 +287,7 @@ fn undo_a_payout_with_its_recipients_spends(spends: u64) -> (World, Arc<Planned>
     world.ledger.invalidate(block.hash());
     world.raise_fees(30, false);
     world.mine(1 + world.state.params().fee_patience_blocks);
-    assert!(!world.state.is_halted() && world.children_of(&payout) > 0);
+    assert!(!world.state.is_halted());
     (world, payout)
 }
 
@@ -318,9 +299,54 @@ fn after_a_shallow_reorganisation_a_child_evicts_a_recipients_only_spend() {
 
 #[test]
 #[should_panic(expected = "the recipient's spends keep the payout's child out")]
-fn known_bug_94_after_a_shallow_reorganisation_a_child_gets_past_two_spends() {
+fn known_bug_94_after_a_shallow_reorganisation_a_child_gets_past_two_spends_at_once() {
     let (world, payout) = undo_a_payout_with_its_recipients_spends(2);
     assert!(world.is_mined(&payout), "the recipient's spends keep the payout's child out");
+}
+
+impl World {
+    /// Fees stay up, and mempools forget what they have held for two weeks. Each payout must then be mined, and no
+    /// withdrawal have a second one.
+    fn outlast_the_mempools(mut self, payouts: &[Arc<Planned>]) {
+        self.clock_ahead += Duration::from_secs(336 * 3_600);
+        self.mine(2 + self.state.params().fee_patience_blocks * payouts.len() as u64);
+        assert!(payouts.iter().all(|payout| self.is_mined(payout)), "it outlasts the mempools");
+        self.mining = true;
+        self.settle();
+        let payments = self.planned.iter().flat_map(|(_, it)| &it.payments);
+        assert!(payments.map(|it| it.sequence).is_sorted_by(|a, b| a < b), "a withdrawal is paid twice");
+    }
+}
+
+#[test]
+fn a_payout_whose_child_is_kept_out_is_paid_once_when_mempools_expire_the_spends() {
+    let (world, payout) = undo_a_payout_with_its_recipients_spends(2);
+    world.outlast_the_mempools(&[payout]);
+}
+
+/// Each spends the change of the one before. A reorganisation undoes them all after they have settled, and fees rise.
+#[test]
+fn settled_payouts_that_are_undone_with_their_descendants_are_paid_once_though_fees_stay_up() {
+    let params = Params { seasoning_blocks: 0, ..Params::default() };
+    let mut world = World::unfounded_with(params, 4, 4, 1).found(1).sponsored();
+    world.run_for(ms(3_000));
+    let (fork, mut payouts) = (world.state.settled_height() + 1, Vec::new());
+    for _ in 0..3 {
+        payouts.push(world.pay_out(1_000));
+        world.settle();
+    }
+    assert!(payouts.windows(2).all(|pair| pair[1].inputs[0].outpoint.txid == pair[0].txid));
+    world.mining = false;
+    let depth = world.ledger.chain().height() + 1 - fork.0 as u32;
+    world.ledger.invalidate(world.ledger.chain().at(fork.0 as u32).unwrap().hash());
+    world.raise_fees(30, false);
+    world.mine(u64::from(depth) + 2);
+    world.run_until("the halt", |world| world.state.awaits_resume());
+    world.vote(Action::Resume { height: Height(fork.0 - 1) });
+    world.run_until("the resumption", |world| !world.state.is_halted());
+    world.mine(3);
+    assert!(world.state.vault().flight_of(&payouts[0].txid).is_some_and(|flight| flight.orphaned));
+    world.outlast_the_mempools(&payouts);
 }
 
 #[test]
@@ -334,7 +360,7 @@ fn a_payout_whose_child_is_kept_out_settles_once_fees_fall() {
 #[test]
 fn a_retired_keys_move_that_full_mempools_refuse_gets_a_child_once_it_is_signed() {
     for restarts in [false, true] {
-        let mut world = World::unfounded(4, 8, 400);
+        let mut world = World::unfounded(4, 8, 400).sponsored();
         world.run_until("a key", |world| world.state.active().is_some());
         let retired = world.state.active().unwrap().group_key.script();
         world.rotate(4..8);
@@ -350,12 +376,11 @@ fn a_retired_keys_move_that_full_mempools_refuse_gets_a_child_once_it_is_signed(
         world.raise_fees(6, true);
         if !restarts {
             world.mine(40);
-            assert_eq!(moves(&world), 1, "nobody has signed it");
+            assert_eq!(world.children_of(&planned), 0, "nobody has signed it");
         }
         (0..4).for_each(|node| world.net.nodes[node].paused = false);
         world.run_for(ms(30_000));
         if restarts {
-            assert_eq!(moves(&world), 1, "the rise has not lasted yet");
             (4..8).for_each(|node| world.net.restart(node));
         }
         world.mine(100);
@@ -364,57 +389,54 @@ fn a_retired_keys_move_that_full_mempools_refuse_gets_a_child_once_it_is_signed(
 }
 
 impl World {
-    /// Each rise outruns the child before it, until the last has bid the maximum of 30.
-    fn use_up_the_bids_of(&mut self, planned: &Planned, rates: &[u64]) {
+    /// Each rise outruns the child before it.
+    fn outrun_the_children_of(&mut self, planned: &Planned, rates: &[u64]) {
         for &rate in rates {
             let before = self.children_of(planned);
             self.raise_fees(rate, false);
             for _ in 0..30 {
+                self.run_for(ms(500));
                 if self.children_of(planned) == before {
                     self.mine(1);
                 }
             }
         }
-        assert_eq!(self.children_of(planned), planned.change.len());
+        assert!(self.children_of(planned) >= 2 && !self.is_mined(planned));
     }
 
-    /// Fees pass what the last bid pays, and the custodians then raise the maximum above them.
+    /// Fees pass the maximum of 30, and the custodians then raise the maximum above them.
     fn outrun_and_raise_the_maximum(&mut self, planned: &Planned, rate: u64) {
         self.raise_fees(rate, false);
-        let count = self.planned.len();
         self.mine(20);
         assert!(!self.is_mined(planned));
-        assert!(self.planned[count..].iter().all(|(_, it)| it.parent() != Some(planned.txid)));
         let mut amendment = self.state.amendment();
         amendment.params.extend([("max_fee_rate".into(), rate + 10), ("min_deposit".into(), 200 * rate)]);
         self.vote(Action::Amend(amendment.into()));
-        self.run_until("the amendment", |world| world.state.params().max_fee_rate.0 == rate + 10);
+        self.run_until("the amendment", |world| world.state.params().max_fee_rate.whole() == rate + 10);
     }
 }
 
 #[test]
-fn a_sweep_that_has_made_its_last_bid_is_mined_once_the_maximum_is_raised() {
-    let mut world = World::funded(4, 8, 1);
+fn a_sweep_that_has_bid_the_maximum_is_mined_once_the_maximum_is_raised() {
+    let mut world = World::funded(4, 8, 1).sponsored();
     world.mining = false;
     world.rotate(4..8);
     let sweep = |world: &World| world.planned.iter().find(|(_, it)| it.purpose == Purpose::Sweep).cloned();
     world.run_until("a sweep", |world| sweep(world).is_some());
     let sweep = sweep(&world).unwrap().1;
-    world.use_up_the_bids_of(&sweep, &[4, 12, 25]);
+    world.outrun_the_children_of(&sweep, &[4, 12, 25]);
     world.outrun_and_raise_the_maximum(&sweep, 40);
     world.mine(30);
     assert!(world.is_mined(&sweep), "the raise has not helped the sweep");
     world.finish();
 }
 
-/// Version 3 takes no grandchild, and P1 allows no replacement.
 #[test]
-#[should_panic(expected = "the raise has not helped the payout")]
-fn known_bug_107_a_payout_that_has_made_its_last_bid_is_mined_once_the_maximum_is_raised() {
-    let mut world = World::funded(4, 4, 400);
+fn a_payout_that_has_bid_the_maximum_is_mined_once_the_maximum_is_raised() {
+    let mut world = World::funded(4, 4, 400).sponsored();
     world.mining = false;
     let payout = world.pay_out(1_000);
-    world.use_up_the_bids_of(&payout, &[4, 25]);
+    world.outrun_the_children_of(&payout, &[4, 25]);
     world.outrun_and_raise_the_maximum(&payout, 150);
     world.mine(30);
     assert!(world.is_mined(&payout), "the raise has not helped the payout");

@@ -167,6 +167,23 @@ fn a_request_from_ahead_of_the_log_waits_for_it_but_not_for_ever() {
     assert_eq!(node.give(log(&node)).map(outcome), Some(Err(Refusal::Behind)));
 }
 
+/// Its node has not been given the first of two new payouts.
+#[test]
+fn a_payout_is_not_signed_before_the_ledger_node_has_the_one_before() {
+    let mut node = Cornered::new();
+    node.order(3);
+    let known = node.world.planned.len();
+    node.world.net.nodes[..3].iter_mut().for_each(|it| it.paused = true);
+    node.world.loaded = true;
+    node.world.run_until("two payouts", |world| world.planned.len() == known + 2);
+    let [first, second] = [0, 1].map(|it| node.world.planned[known + it].1.clone());
+    node.give(Input::Log { state: node.world.state.clone(), caught_up: true });
+    assert_eq!(node.ask(Subject::Transaction(second.number, second.txid), 0), None);
+    assert_eq!(node.ask(Subject::Transaction(first.number, first.txid), 1), Some(Ok(())));
+    node.world.net.now += ms(300);
+    assert_eq!(node.give(Input::Closed(LinkId(LINK.0 - 1))).map(outcome), Some(Err(Refusal::OutOfTurn)));
+}
+
 /// Were each looked at in every step, 21 liars' calls that wait would take most of the thread that pays.
 #[test]
 fn nothing_behind_a_call_that_waits_is_looked_at_and_other_peers_do_not_wait() {

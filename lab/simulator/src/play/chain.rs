@@ -9,7 +9,7 @@ use harness::history::Submitted;
 use rand::Rng;
 use signer::{
     Input,
-    ledger::{Answer, Question, TIP_WAIT},
+    ledger::{Answer, Found, Question, TIP_WAIT},
 };
 
 use crate::{
@@ -114,27 +114,20 @@ impl World {
                 let block = chain.ancestor(tip, height).ok_or(refusal(code::INVALID_PARAMETER));
                 Answer::Block(block.map(|block| scan(block, height, watched.into_iter())))
             }
-            Question::Mempool(txids) => {
-                let is_pooled = |txid| stale.is_none() && chain.ledger.mempool().get(txid).is_some();
-                Answer::Mempool(Ok((txids.into_iter().map(is_pooled).collect(), tip.height)))
+            // A stale node would have to show old coins too. It says that it lacks them, so only its blocks tell.
+            Question::Find(plans) if stale.is_some() => Answer::Find(Ok(vec![Found::Unclear; plans.len()])),
+            Question::Find(plans) => {
+                let is_unspent = |outpoint, with_mempool| chain.ledger.coin(outpoint, with_mempool).is_some();
+                let is_pooled = |txid| chain.ledger.mempool().get(txid).is_some();
+                Answer::Find(Ok(plans.iter().map(|it| Found::among(it, is_unspent, is_pooled(it.txid))).collect()))
             }
-            Question::Submit { number, .. } | Question::Announce { number, .. }
-                if is_cut || stale.is_some() =>
-            {
-                Answer::Submit(number, Err(refusal(code::VERIFY)))
+            Question::Submit { planned, .. } if is_cut || stale.is_some() => {
+                Answer::Submit(planned.number, Err(refusal(code::VERIFY)))
             }
-            Question::Submit { number, transaction, child } => {
-                let verdict =
-                    chain.submit(&name(member), [transaction].into_iter().chain(child).collect(), now_us);
+            Question::Submit { planned, transaction } => {
+                let verdict = chain.submit(&name(member), transaction, now_us);
                 self.record_verdicts();
-                Answer::Submit(number, verdict)
-            }
-            Question::Announce { number, txid } => {
-                let pooled = chain.ledger.mempool().get(txid).map(|entry| Transaction::clone(&entry.tx));
-                let pooled = pooled.ok_or(refusal(code::NOT_FOUND));
-                let verdict = pooled.and_then(|it| chain.submit(&name(member), vec![it], now_us));
-                self.record_verdicts();
-                Answer::Submit(number, verdict)
+                Answer::Submit(planned.number, verdict)
             }
         };
         self.reply(pid, answer);
@@ -151,7 +144,7 @@ impl World {
             answer if !is_lost => answer,
             Answer::Tip(_) => Answer::Tip(Err(unreachable())),
             Answer::Block(_) => Answer::Block(Err(unreachable())),
-            Answer::Mempool(_) => Answer::Mempool(Err(unreachable())),
+            Answer::Find(_) => Answer::Find(Err(unreachable())),
             Answer::Submit(number, _) => Answer::Submit(number, Err(unreachable())),
         };
         self.after(delay, Due::Input(pid, Box::new(Input::Ledger(answer))));

@@ -1,15 +1,19 @@
 //! The one ledger node, and the record of what it was sent.
 
 use bitcoin::{BlockHash, Transaction, Txid};
-use chain::{Error, RpcError, code};
+use chain::{Error, RpcError};
 use federation::{FeeRate, Height, Params};
 use harness::history::Submitted;
 use ledger::model::{Guards, Ledger, Limits, Tx};
 use rand::Rng;
 use signer::ledger::Tip;
+use sponsor_model::Modelled;
 use std::{collections::BTreeMap, sync::Arc};
 
 use super::signers::Pid;
+
+/// The sponsor's user name at the ledger.
+pub(crate) const SPONSOR: &str = "p1";
 
 pub(crate) struct Chain {
     pub ledger: Ledger,
@@ -24,6 +28,7 @@ pub(crate) struct Chain {
     /// Who waits for the tip to change, by the number of the question.
     pub waiting: BTreeMap<u64, Pid>,
     pub payments: u64,
+    pub sponsor: Modelled,
 }
 
 impl Chain {
@@ -39,6 +44,7 @@ impl Chain {
             highest_tip: Height(0),
             waiting: BTreeMap::new(),
             payments: 0,
+            sponsor: Modelled::new(SPONSOR, 1),
         }
     }
 
@@ -48,7 +54,7 @@ impl Chain {
 
     pub fn tip_at(&self, hash: BlockHash) -> Tip {
         let height = self.ledger.chain().block(hash).expect("the ledger keeps every block").height;
-        let fee_rate = FeeRate(self.ledger.fee_estimate().0.div_ceil(1_000));
+        let fee_rate = Some(FeeRate::per_kvb(self.ledger.fee_estimate().0));
         Tip { height: Height(height.into()), hash, fee_rate }
     }
 
@@ -76,17 +82,9 @@ impl Chain {
         self.ledger.evict(Some(&pooled));
     }
 
-    pub fn submit(&mut self, user: &str, transactions: Vec<Transaction>, now_us: u64) -> Result<(), Error> {
-        let mut known =
-            |tx: Transaction| Arc::clone(self.known.entry(tx.compute_wtxid()).or_insert_with(|| Tx::new(tx)));
-        let package: Vec<Arc<Tx>> = transactions.into_iter().map(&mut known).collect();
-        if let [alone] = &package[..] {
-            return Ok(self.ledger.send(user, alone, Guards::default(), now_us).map_err(RpcError::from)?);
-        }
-        match self.ledger.submit_package(user, &package, Guards::default(), now_us) {
-            Ok(outcome) if outcome.verdicts.iter().all(Result::is_ok) => Ok(()),
-            _ => Err(refusal(code::REJECTED)),
-        }
+    pub fn submit(&mut self, user: &str, transaction: Transaction, now_us: u64) -> Result<(), Error> {
+        let tx = self.known.entry(transaction.compute_wtxid()).or_insert_with(|| Tx::new(transaction));
+        Ok(self.ledger.send(user, tx, Guards::default(), now_us).map_err(RpcError::from)?)
     }
 }
 
