@@ -19,6 +19,9 @@ use crate::{
 
 /// How long a signer waits for an answer that does not come.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// The sponsor's wallet never runs short, and the payment to it fits the smallest block.
+const SPONSOR_SATS: u64 = 2_000_000_000;
+const SPONSOR_COINS: usize = 60;
 
 impl World {
     pub fn pay(&mut self, outputs: Vec<TxOut>) {
@@ -26,6 +29,19 @@ impl World {
         let now_us = self.unix_us();
         self.chain.ledger.pay(self.chain.payments, outputs, now_us).expect("a payment is standard");
         self.record_verdicts();
+    }
+
+    pub fn fund_the_sponsor(&mut self) {
+        self.pay(self.chain.sponsor.funding(SPONSOR_SATS, SPONSOR_COINS));
+    }
+
+    /// It follows the log's first branch, and is down while the log is.
+    pub fn run_the_sponsor(&mut self) {
+        if self.now >= self.faults.outage_until {
+            let (state, now_us) = (self.log.state(), self.unix_us());
+            self.chain.sponsor.step(&state, &mut self.chain.ledger, now_us);
+            self.record_verdicts();
+        }
     }
 
     pub fn record_verdicts(&mut self) {

@@ -71,6 +71,7 @@ impl World {
             }
             Fault::KillAll => {
                 self.faults.outage_until = self.faults.outage_until.max(until);
+                self.chain.sponsor.wipe();
                 for host in self.hosts_in_service(|_| true) {
                     let down = self.up_to(span);
                     self.kill(host, down);
@@ -184,7 +185,8 @@ impl World {
     /// Whatever starts on this host tells a few lies, for this long.
     pub fn corrupt(&mut self, id: HostId, span: Duration) {
         let count = self.rng.gen_range(1..=3);
-        let own = Lie::ALL.into_iter().choose_multiple(&mut self.rng, count);
+        let mut own = Lie::ALL.into_iter().choose_multiple(&mut self.rng, count);
+        own.extend((self.scenario.seed % 3 == 1).then_some(Lie::ReorderedPayouts));
         let lies = if self.scenario.plot.is_empty() { own } else { self.scenario.plot.clone() };
         self.note(format_args!("host {id} tells {lies:?} for {span:?}"));
         self.signers.hosts[id].lies = lies.iter().copied().collect();

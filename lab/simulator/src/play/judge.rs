@@ -7,7 +7,7 @@ use std::{
 };
 
 use federation::{
-    Digest, Event, Height, Purpose, State,
+    Digest, Event, Height, State,
     ceremony::Exclusion,
     withdrawals::{Deferral, Refusal},
 };
@@ -193,12 +193,7 @@ impl World {
                 harness::hostile::judge(&history, &self.findings.upsets_us).iter().map(ToString::to_string),
             );
         }
-        if self.scenario.params.fee_cover_percent > 0
-            || self.faults.forked_at.is_none()
-                && (self.scenario.is_braked() || !self.scenario.amendments.is_empty())
-        {
-            failures.extend(self.audit().err().map(|failure| format!("Audit is broken: {failure}")));
-        }
+        failures.extend(self.audit().err().map(|failure| format!("Audit is broken: {failure}")));
         if self.findings.signed_without_mandate {
             failures.push("P1 is broken: a signer answered a request that the log had not planned".into());
         }
@@ -215,6 +210,7 @@ impl World {
         failures.append(&mut self.findings.failures);
         let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
+        counts.insert("children that the sponsor had mined", self.chain.sponsor.statement().len() as u64);
         counts.insert("partial signatures", nonce_uses.len() as u64);
         Outcome {
             climate: self.scenario.climate,
@@ -361,9 +357,7 @@ fn milestone(event: &Event) -> Option<&'static str> {
         Event::EscrowOpened { .. } => "ceremonies with escrows",
         Event::DealerCheated { .. } => "bad shares found once the key was fixed",
         Event::Resumed { .. } => "halts ended by a vote",
-        Event::Planned { transaction } if matches!(transaction.purpose, Purpose::Child { .. }) => {
-            "fee-paying children"
-        }
+        Event::Planned { transaction } if transaction.part.is_some() => "parts of withdrawals",
         _ => return None,
     })
 }

@@ -33,6 +33,7 @@ impl World {
             let delay = self.up_to(ms(300));
             self.after(delay, Due::Start(founder));
         }
+        self.fund_the_sponsor();
         for due in [Due::LogBlock, Due::Mine, Due::Round] {
             self.after(Duration::ZERO, due);
         }
@@ -64,6 +65,7 @@ impl World {
             Due::Round => {
                 self.look_after_money();
                 self.govern();
+                self.run_the_sponsor();
                 if self.scenario.is_ledger_hostile {
                     self.mind_hostile_ledger();
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::{Transaction, TxOut, Txid};
-use federation::{Amount, FeeRate, Request, State, settlement::Memo, vault::Flight, withdrawals::Deferral};
+use federation::{Amount, FeeRate, Request, State, settlement::Memo, withdrawals::Deferral};
 use harness::hostile;
 use ledger::model::{FeeMarket, Guards, Rate, Tx, faucet};
 use rand::Rng;
@@ -58,19 +58,19 @@ impl World {
     /// What other people bid now. Whenever they bid at all, they want the whole of every block.
     pub fn market(&self) -> FeeMarket {
         let (until, spike) = self.faults.fee_spike;
-        let rate = if self.now < until { spike } else { Rate(self.scenario.usual_fee_rate.0 * 1_000) };
+        let rate = if self.now < until { spike } else { Rate(self.scenario.usual_fee_rate.kvb()) };
         FeeMarket { rate, share: if rate > Rate(0) { 1.0 } else { 0.0 } }
     }
 
     fn market_rate(&self) -> FeeRate {
-        FeeRate(self.market().rate.0 / 1_000)
+        FeeRate::per_kvb(self.market().rate.0)
     }
 
     /// Half of the rises have come to stay.
     fn raise_fees(&mut self, evicts: bool) {
         let rate = hostile::risen(self.market_rate(), &self.scenario.params, &mut self.rng);
         let span = if self.rng.r#gen() { NEVER } else { self.blocks(1) + self.up_to(self.blocks(8)) };
-        self.faults.fee_spike = (self.now + span, Rate(rate.0 * 1_000));
+        self.faults.fee_spike = (self.now + span, Rate(rate.kvb()));
         self.chain.ledger.set_fee_market(self.market());
         self.upset();
         if evicts {
@@ -105,7 +105,7 @@ impl World {
         let (params, tip) = (&self.scenario.params, self.chain.tip().height);
         // Members may be about to settle all that is deep enough.
         let is_steady = self.is_settled_on_chain(state) && !state.is_halted();
-        if params.seasoning_blocks == 0 || !is_steady {
+        if !is_steady {
             return false;
         }
         let depth = params.confirmation_depth - 1 + pick(&mut self.rng, &[1, params.seasoning_blocks]);
@@ -145,26 +145,13 @@ impl World {
         self.top_up(&state);
     }
 
-    /// A deep reorganisation is one long upset, until all that it undid of ours is mined again. And it can undo a
-    /// transaction whose every output has been spent since, which P1 leaves no way to bump. Only then must fees fall.
+    /// A deep reorganisation is one long upset, until all that it undid of ours is mined again. That may take until the
+    /// mempool expires what is in a child's way.
     fn allow_for_rewind(&mut self, state: &State) {
-        let is_undone = |flight: &&Flight| {
-            flight.orphaned && self.chain.ledger.chain().height_of(flight.planned.txid).is_none()
-        };
-        let undone: Vec<&Flight> = state.vault().flights().filter(is_undone).collect();
-        if state.is_halted() || !self.is_settled_on_chain(state) || !undone.is_empty() {
+        let chain = self.chain.ledger.chain();
+        let is_any_undone = state.vault().flights().any(|it| it.orphaned && chain.height_of(it.planned.txid).is_none());
+        if state.is_halted() || !self.is_settled_on_chain(state) || is_any_undone {
             self.upset();
-        }
-        let is_beyond_help = |Flight { planned, children, .. }: &&Flight| {
-            let has_output =
-                state.vault().orphaned_coins().any(|(_, coin)| coin.outpoint.txid == planned.txid);
-            planned.fee < self.market_rate().of(planned.vbytes) && children.is_empty() && !has_output
-        };
-        if !undone.iter().any(is_beyond_help) {
-            self.faults.could_bump_at = self.now;
-        } else if self.scenario.spares_orphans && self.now >= self.faults.could_bump_at + self.blocks(2) {
-            self.findings.count("orphans that needed fees to fall");
-            self.faults.fee_spike.0 = self.now;
         }
     }
 

@@ -60,10 +60,11 @@ impl World {
         overdue.into_iter().for_each(|entry| self.send_request(entry));
     }
 
-    /// On a hostile ledger no request may be refused, so none is sent until the first coins can be spent.
+    /// No request is sent until the first coins can be spent. On a hostile ledger none may be refused, so there they
+    /// must have been cut up too.
     fn has_seasoned(&self, state: &State) -> bool {
-        !self.scenario.is_ledger_hostile
-            || state.vault().pools().next().is_some() && state.vault().flights().next().is_none()
+        let (has_coins, has_flights) = (state.vault().pools().next().is_some(), state.vault().flights().next().is_some());
+        if self.scenario.is_ledger_hostile { has_coins && !has_flights } else { has_coins || has_flights }
     }
 
     /// Coins of very different sizes, the smallest hardly worth their fee.
@@ -113,9 +114,10 @@ impl World {
         self.plan_order();
     }
 
-    /// With prices on, some requests allow a satoshi less than the price of a payout, and some reach into young credit.
+    /// Some requests allow a satoshi less than the price of a payout, and some reach into young credit. Beside a greedy
+    /// account none does, since no honest request may be refused there.
     fn overreach(&mut self, request: Request, state: &State) -> Request {
-        if state.params().fee_cover_percent == 0 || !self.rng.gen_ratio(1, 4) {
+        if state.params().fee_cover_percent == 0 || self.scenario.is_greedy || !self.rng.gen_ratio(1, 4) {
             return request;
         }
         let available = state.available(&request.account);

@@ -279,11 +279,8 @@ impl World {
 /// JSON-RPC carries transactions and their ids as hex.
 fn question_bytes(question: &Question) -> usize {
     2 * match question {
-        Question::Submit { transaction, child, .. } => {
-            child.iter().chain([transaction]).map(|it| it.total_size()).sum()
-        }
-        Question::Announce { .. } => 32,
-        Question::Mempool(txids) => 32 * txids.len(),
+        Question::Submit { transaction, .. } => transaction.total_size() + 2 * 32,
+        Question::Find(plans) => 32 * plans.len(),
         Question::Tip { .. } | Question::Block { .. } => 0,
     }
 }

@@ -7,8 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use super::{Scenario, pick};
 
 impl Scenario {
-    /// The same seed's scenario, with a limit that the load runs into, and credit that stays young for a while.
-    /// Half of the seeds have prices on.
+    /// The same seed's scenario, with a limit that the load runs into.
     pub fn braked(seed: u64) -> Self {
         Self::draw(seed).with_brake()
     }
@@ -21,11 +20,8 @@ impl Scenario {
             outflow_window_s: pick(rng, &[2, 10, 30]),
             // What the limit or a pause holds up for longer is given up.
             request_lifetime_s: 60,
-            seasoning_blocks: rng.gen_range(0..=3),
-            fee_cover_percent: pick(rng, &[0, 125]),
             ..scenario.params
         };
-        let params = Params { min_deposit: params.least_min_deposit().max(params.min_deposit), ..params };
         Self { params, withdrawals_per_s: scenario.withdrawals_per_s.max(3.0), ..scenario }
     }
 

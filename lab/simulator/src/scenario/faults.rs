@@ -81,7 +81,7 @@ pub enum Fault {
     StaleLedger,
     /// Corrupt signers tell a few lies each.
     Lies,
-    /// Every signer is killed, and the log stops too.
+    /// Every signer is killed, the log stops too, and the sponsor loses its disk.
     KillAll,
     /// The log makes no blocks.
     LogOutage,
@@ -107,7 +107,7 @@ pub enum Fault {
     FeeRise,
     /// The same, and the mempool's floor rises with them.
     Eviction,
-    /// Recipients spend their outputs so as to keep our children out, and fees rise.
+    /// Recipients spend their outputs so as to keep the sponsor's children out, and fees rise.
     Pin,
     /// Hundreds of small coins are paid in.
     Dust,

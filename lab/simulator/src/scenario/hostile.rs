@@ -5,7 +5,7 @@ use harness::hostile::BLOCK_VBYTES;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Climate, Fault, Lineup, Phase, Scenario, pick};
+use super::{Climate, Fault, Lineup, Phase, Scenario, pick, seasoned};
 
 /// The load lasts about this many blocks, which is one handover or a little more.
 const LOAD_BLOCKS: f64 = 25.0;
@@ -15,11 +15,11 @@ impl Scenario {
     pub fn hostile_ledger(seed: u64) -> Self {
         let (usual, rng) = (Self::draw(seed), &mut ChaCha8Rng::seed_from_u64(seed));
         rng.set_stream(2);
+        let usual_params = seasoned(usual.params.clone(), pick(rng, &[2, 1, 3, 6]));
         let params = Params {
-            seasoning_blocks: pick(rng, &[0, 1, 3, 6]),
             block_interval_ms: pick(rng, &[2_000, 2_000, 3_000, 20_000]),
             block_vbytes: BLOCK_VBYTES,
-            ..usual.params
+            ..usual_params
         };
         // A request waits for coins as long as `genesis assemble` would have it at this pace.
         let params = Params { liquidity_patience_ms: params.clone().paced().liquidity_patience_ms, ..params };
@@ -56,7 +56,7 @@ impl Scenario {
         Self {
             params: Params { withdrawal_fee: Amount::from_sat(10_000), pool_coins: 20, ..self.params },
             faults: vec![(Phase::Steady, 0, Fault::Dust), (Phase::Dealing, 0, Fault::Dust)],
-            usual_fee_rate: FeeRate(20),
+            usual_fee_rate: FeeRate::per_vb(20),
             reserve: Amount::from_sat(300_000),
             max_orders: 20,
             ..self

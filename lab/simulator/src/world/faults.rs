@@ -30,8 +30,6 @@ pub(crate) struct Faults {
     pub disorder_until: Time,
     pub lost_replies_until: Time,
     pub fee_spike: (Time, Rate),
-    /// When every underpaid transaction of ours last had an output for a child.
-    pub could_bump_at: Time,
     pub slow_blocks_until: Time,
     pub is_pinning: bool,
     /// Each payout that was pinned, with the market's rate at the time.
