@@ -18,7 +18,10 @@ use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 use threshold::Secret;
 
-use crate::{Action, Call, Input, Job, Reply, Signer, Time, ledger::{Answer, Question}};
+use crate::{
+    Action, Call, Input, Job, Reply, Signer, Time,
+    ledger::{Answer, Question},
+};
 
 /// How long [`Lie::SlowPartials`] sits on an answer.
 const STALL: Duration = Duration::from_secs(2);

@@ -16,8 +16,9 @@ const PACES_MS: [u64; 2] = [1_000, 600_000];
 
 /// The test mines its blocks itself.
 fn world_with(block_interval_ms: u64) -> World {
-    let mut world =
-        World::unfounded_with(Params { block_interval_ms, ..Params::default() }, 4, 4, 400).found(400).sponsored();
+    let mut world = World::unfounded_with(Params { block_interval_ms, ..Params::default() }, 4, 4, 400)
+        .found(400)
+        .sponsored();
     world.mining = false;
     world
 }

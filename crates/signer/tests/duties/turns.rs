@@ -129,7 +129,9 @@ fn the_parts_of_a_withdrawal_share_one_turn() {
     world.net.one_way_ms = |from, to| if from.max(to) == CENTRE { 700 } else { 1 };
     world.withdraw(90_000_000);
     world.withdraw(1_000);
-    world.run_until("the payouts", |world| world.accepted.len() == 2 && world.longest_since_acceptance().is_some());
+    world.run_until("the payouts", |world| {
+        world.accepted.len() == 2 && world.longest_since_acceptance().is_some()
+    });
     let payouts = world.planned.iter().map(|(_, it)| it).filter(|it| it.is_payout());
     let (parts, next): (Vec<_>, Vec<_>) = payouts.partition(|it| it.part.is_some());
     let times: Vec<_> = parts.iter().map(|part| world.taken[&part.txid]).collect();

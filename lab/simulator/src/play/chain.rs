@@ -135,7 +135,10 @@ impl World {
             Question::Find(plans) => {
                 let is_unspent = |outpoint, with_mempool| chain.ledger.coin(outpoint, with_mempool).is_some();
                 let is_pooled = |txid| chain.ledger.mempool().get(txid).is_some();
-                Answer::Find(Ok(plans.iter().map(|it| Found::among(it, is_unspent, is_pooled(it.txid))).collect()))
+                Answer::Find(Ok(plans
+                    .iter()
+                    .map(|it| Found::among(it, is_unspent, is_pooled(it.txid)))
+                    .collect()))
             }
             Question::Submit { planned, .. } if is_cut || stale.is_some() => {
                 Answer::Submit(planned.number, Err(refusal(code::VERIFY)))

@@ -149,7 +149,8 @@ impl World {
     /// mempool expires what is in a child's way.
     fn allow_for_rewind(&mut self, state: &State) {
         let chain = self.chain.ledger.chain();
-        let is_any_undone = state.vault().flights().any(|it| it.orphaned && chain.height_of(it.planned.txid).is_none());
+        let is_any_undone =
+            state.vault().flights().any(|it| it.orphaned && chain.height_of(it.planned.txid).is_none());
         if state.is_halted() || !self.is_settled_on_chain(state) || is_any_undone {
             self.upset();
         }

@@ -63,7 +63,8 @@ impl World {
     /// No request is sent until the first coins can be spent. On a hostile ledger none may be refused, so there they
     /// must have been cut up too.
     fn has_seasoned(&self, state: &State) -> bool {
-        let (has_coins, has_flights) = (state.vault().pools().next().is_some(), state.vault().flights().next().is_some());
+        let (has_coins, has_flights) =
+            (state.vault().pools().next().is_some(), state.vault().flights().next().is_some());
         if self.scenario.is_ledger_hostile { has_coins && !has_flights } else { has_coins || has_flights }
     }
 

@@ -40,7 +40,8 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(params: &Params) -> Self {
         let mempool_expiry = ms(params.block_interval_ms * EXPIRY_BLOCKS).max(LEAST_EXPIRY);
-        let ledger = Ledger::new(Limits { block_vbytes: params.block_vbytes, mempool_expiry, ..Limits::default() });
+        let ledger =
+            Ledger::new(Limits { block_vbytes: params.block_vbytes, mempool_expiry, ..Limits::default() });
         let genesis = ledger.chain().tip();
         Self {
             blocks: BTreeMap::from([(genesis.hash(), Arc::new(genesis.to_bitcoin()))]),
