@@ -9,7 +9,7 @@ use harness::history::Submitted;
 use rand::Rng;
 use signer::{
     Input,
-    ledger::{Answer, Question, TIP_WAIT},
+    ledger::{Answer, Found, Question, TIP_WAIT},
 };
 
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
 
 /// How long a signer waits for an answer that does not come.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// The sponsor's wallet never runs short, and the payment to it fits the smallest block.
+const SPONSOR_SATS: u64 = 2_000_000_000;
+const SPONSOR_COINS: usize = 60;
 
 impl World {
     pub fn pay(&mut self, outputs: Vec<TxOut>) {
@@ -26,6 +29,19 @@ impl World {
         let now_us = self.unix_us();
         self.chain.ledger.pay(self.chain.payments, outputs, now_us).expect("a payment is standard");
         self.record_verdicts();
+    }
+
+    pub fn fund_the_sponsor(&mut self) {
+        self.pay(self.chain.sponsor.funding(SPONSOR_SATS, SPONSOR_COINS));
+    }
+
+    /// It follows the log's first branch, and is down while the log is.
+    pub fn run_the_sponsor(&mut self) {
+        if self.now >= self.faults.outage_until {
+            let (state, now_us) = (self.log.state(), self.unix_us());
+            self.chain.sponsor.step(&state, &mut self.chain.ledger, now_us);
+            self.record_verdicts();
+        }
     }
 
     pub fn record_verdicts(&mut self) {
@@ -114,27 +130,23 @@ impl World {
                 let block = chain.ancestor(tip, height).ok_or(refusal(code::INVALID_PARAMETER));
                 Answer::Block(block.map(|block| scan(block, height, watched.into_iter())))
             }
-            Question::Mempool(txids) => {
-                let is_pooled = |txid| stale.is_none() && chain.ledger.mempool().get(txid).is_some();
-                Answer::Mempool(Ok((txids.into_iter().map(is_pooled).collect(), tip.height)))
+            // A stale node would have to show old coins too. It says that it lacks them, so only its blocks tell.
+            Question::Find(plans) if stale.is_some() => Answer::Find(Ok(vec![Found::Unclear; plans.len()])),
+            Question::Find(plans) => {
+                let is_unspent = |outpoint, with_mempool| chain.ledger.coin(outpoint, with_mempool).is_some();
+                let is_pooled = |txid| chain.ledger.mempool().get(txid).is_some();
+                Answer::Find(Ok(plans
+                    .iter()
+                    .map(|it| Found::among(it, is_unspent, is_pooled(it.txid)))
+                    .collect()))
             }
-            Question::Submit { number, .. } | Question::Announce { number, .. }
-                if is_cut || stale.is_some() =>
-            {
-                Answer::Submit(number, Err(refusal(code::VERIFY)))
+            Question::Submit { planned, .. } if is_cut || stale.is_some() => {
+                Answer::Submit(planned.number, Err(refusal(code::VERIFY)))
             }
-            Question::Submit { number, transaction, child } => {
-                let verdict =
-                    chain.submit(&name(member), [transaction].into_iter().chain(child).collect(), now_us);
+            Question::Submit { planned, transaction } => {
+                let verdict = chain.submit(&name(member), transaction, now_us);
                 self.record_verdicts();
-                Answer::Submit(number, verdict)
-            }
-            Question::Announce { number, txid } => {
-                let pooled = chain.ledger.mempool().get(txid).map(|entry| Transaction::clone(&entry.tx));
-                let pooled = pooled.ok_or(refusal(code::NOT_FOUND));
-                let verdict = pooled.and_then(|it| chain.submit(&name(member), vec![it], now_us));
-                self.record_verdicts();
-                Answer::Submit(number, verdict)
+                Answer::Submit(planned.number, verdict)
             }
         };
         self.reply(pid, answer);
@@ -151,7 +163,7 @@ impl World {
             answer if !is_lost => answer,
             Answer::Tip(_) => Answer::Tip(Err(unreachable())),
             Answer::Block(_) => Answer::Block(Err(unreachable())),
-            Answer::Mempool(_) => Answer::Mempool(Err(unreachable())),
+            Answer::Find(_) => Answer::Find(Err(unreachable())),
             Answer::Submit(number, _) => Answer::Submit(number, Err(unreachable())),
         };
         self.after(delay, Due::Input(pid, Box::new(Input::Ledger(answer))));
