@@ -1,4 +1,4 @@
-//! Every part of the history checker can fail. One real handover is recorded, and then falsified in many ways.
+//! Every part of the history checker can fail. Two real runs are recorded, and then falsified in many ways.
 
 #![allow(clippy::unit_arg, reason = "`Some(edit)` keeps each lie to a line")]
 
@@ -14,10 +14,12 @@ use federation::{
     Amount, Basis, Body, CeremonyId, Entry, Event, Height, Key, Planned, Sequence, Statement,
     ceremony::AbortReason, deposits::HoldReason,
 };
+use gateway::api::SignedRequest;
 use harness::{
     Answer, Devnet, History, Options, Promise, Recorder, Rotation, check,
     devnet::Amendment,
     history::{Bait, NonceUse, Submitted},
+    hostile::{self, Guarantee},
     load::Profile,
 };
 
@@ -144,6 +146,19 @@ const LIES: &[Lie] = &[
         let second = submission(history, payouts(history)[1].txid);
         history.submissions.insert(0, second);
     }),
+    (Promise::P4, "does not end with a hook", |history| rewrite(history, payouts(history)[0].txid, |it| drop(it.output.pop()))),
+    (Promise::P4, "no accepted request asks for", |history| {
+        rewrite(history, payouts(history)[0].txid, |it| it.output.last_mut().unwrap().value += SAT);
+    }),
+    (Promise::P4, "has version 2", |history| rewrite(history, payouts(history)[0].txid, |it| it.version.0 = 2)),
+    (Promise::P4, "166 inputs", |history| rewrite(history, payouts(history)[0].txid, |it| it.input.resize(166, it.input[0].clone()))),
+    (Promise::P4, "has not settled", |history| {
+        history.log.iter_mut().for_each(|block| block.events.retain(|event| !matches!(event, Event::Settled { .. })));
+    }),
+    (Promise::P4, "the reserve goes below zero", |history| change(history, |event| match event {
+        Event::Planned { transaction } if transaction.is_payout() => Some(Arc::make_mut(transaction).inputs[0].amount += Amount::MAX_MONEY),
+        _ => None,
+    })),
     (Promise::P4, "waited", |history| history.submissions.iter_mut().for_each(|it| it.time_us += 121_000_000)),
 
     (Promise::P5, "share a nonce", |history| {
@@ -157,24 +172,134 @@ const LIES: &[Lie] = &[
     (Promise::P5, "answered twice", |history| history.nonce_uses = vec![NonceUse { signer: "s1".into(), nonce: vec![1] }; 2]),
 ];
 
+/// The same for a run with prices, in which a withdrawal is paid in parts.
+#[rustfmt::skip]
+const LIES_WITH_PRICES: &[Lie] = &[
+    (Promise::P3, "is charged", |history| change(history, |event| match event {
+        Event::DepositCredited { deposit } => Some(deposit.fee = Amount::from_sat(58 * 49)),
+        _ => None,
+    })),
+    (Promise::P4, "is charged", |history| change(history, |event| match event {
+        Event::Accepted { fee, .. } => Some(*fee -= SAT),
+        _ => None,
+    })),
+    (Promise::P4, "is charged", |history| change(history, |event| match event {
+        Event::Accepted { fee, parts: 2.., .. } => Some(*fee *= 2),
+        _ => None,
+    })),
+    (Promise::P4, "is paid twice", |history| change(history, |event| match event {
+        Event::Accepted { parts: parts @ 2.., .. } => Some(*parts -= 1),
+        _ => None,
+    })),
+    (Promise::P4, "parts", |history| change(history, |event| match event {
+        Event::Accepted { request, parts: 2.., .. } => Some(request.amount += SAT),
+        _ => None,
+    })),
+    (Promise::P4, "never took it", |history| {
+        let first = parts(history)[0];
+        history.submissions.retain(|it| it.transaction.compute_txid() != first);
+        history.chain.truncate(1);
+    }),
+    (Promise::P4, "ahead of the one before", |history| {
+        let (first, late) = (parts(history)[0], submission(history, parts(history)[0]));
+        history.submissions.retain(|it| it.transaction.compute_txid() != first);
+        history.submissions.push(late);
+    }),
+];
+
+/// What only the judge of a hostile ledger looks at, in the same run.
+#[rustfmt::skip]
+const BREACHES: &[(&str, fn(&mut History))] = &[
+    ("does not stay within", |history| rewrite(history, child(history), |it| it.output[0].script_pubkey = Key([1; 32]).script())),
+    ("where a sponsor may pay", |history| rewrite(history, child(history), |it| it.output[0].value -= Amount::from_sat(200_000))),
+    ("never had the signatures", |history| {
+        silence(history, |said| matches!(said, Statement::Signed { .. }));
+        history.log.iter_mut().for_each(|block| block.time_us += 10_000_000);
+    }),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_prices_parts_and_a_sponsor_each_lie_is_caught_too() -> Result<()> {
+    let history = record_parts_and_a_rise().await?;
+    assert_each_is_caught(&history, LIES_WITH_PRICES);
+
+    let breaches = |history: &History| -> Vec<String> {
+        let all = hostile::judge(history, &[]).into_iter();
+        all.filter(|it| it.guarantee == Guarantee::Sponsorship).map(|it| it.detail).collect()
+    };
+    assert_eq!(breaches(&history), [""; 0]);
+    for (words, lie) in BREACHES {
+        let mut falsified = history.clone();
+        lie(&mut falsified);
+        let found = breaches(&falsified);
+        assert!(found.iter().any(|it| it.contains(words)), "expected {words:?}, but found {found:#?}");
+    }
+
+    // Parts share a turn, so the last may reach the ledger first.
+    let (mut swapped, parts) = (history.clone(), parts(&history));
+    let is_part = |it: &Submitted| parts.contains(&it.transaction.compute_txid());
+    let places: Vec<usize> =
+        (0..history.submissions.len()).filter(|at| is_part(&history.submissions[*at])).collect();
+    for txid in &parts {
+        swapped.submissions.insert(places[0], submission(&history, *txid));
+    }
+    assert_eq!(check(&swapped), []);
+
+    // A sponsor's child must not spend a coin of the vault.
+    let (mut robbed, coin) = (history.clone(), payouts(&history)[0].inputs[0].outpoint);
+    rewrite(&mut robbed, child(&history), |it| it.input[1].previous_output = coin);
+    assert!(
+        check(&robbed).iter().any(|it| it.promise == Promise::P1 && it.detail.contains("does not plan it"))
+    );
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_true_history_passes_and_each_lie_about_it_is_caught() -> Result<()> {
     let history = record_a_handover().await?;
-    assert_eq!(check(&history), []);
-
-    for (promise, words, lie) in LIES {
-        let mut falsified = history.clone();
-        lie(&mut falsified);
-        let found = check(&falsified);
-        let caught = found.iter().any(|it| it.promise == *promise && it.detail.contains(words));
-        assert!(caught, "expected {promise:?} with {words:?}, but found {found:#?}");
-    }
+    assert_each_is_caught(&history, LIES);
 
     // A stranger's forgery is not the federation's doing.
     let mut forged = history.clone();
     spend_twice(&mut forged, false);
     assert!(check(&forged).iter().all(|it| it.promise != Promise::P1));
     Ok(())
+}
+
+fn assert_each_is_caught(history: &History, lies: &[Lie]) {
+    assert_eq!(check(history), []);
+    for (promise, words, lie) in lies {
+        let mut falsified = history.clone();
+        lie(&mut falsified);
+        let found = check(&falsified);
+        let caught = found.iter().any(|it| it.promise == *promise && it.detail.contains(words));
+        assert!(caught, "expected {promise:?} with {words:?}, but found {found:#?}");
+    }
+}
+
+/// The large withdrawal takes a fifth of the vault. Fees rise only after the last acceptance.
+async fn record_parts_and_a_rise() -> Result<History> {
+    let options = Options { depositors: 2, ..Options::quick() }.with("pool_coins", 2_000);
+    let devnet = Devnet::temporary(CUSTODY, &options.priced()).await?;
+    let (recorder, depositors) = (Recorder::start(&devnet).await?, devnet.depositors()?);
+    let withdraw = async |amount| {
+        let (to, state) = (ledger::sim::nobody(), recorder.state());
+        let request =
+            SignedRequest::new(state.id(), &depositors.secret(0), &to, amount, Some(Amount::ONE_BTC));
+        assert!(matches!(recorder.withdraw(&request).await, Answer::Accepted(_)));
+    };
+    recorder.deposit(depositors.account(1), Amount::ONE_BTC).await?;
+    recorder
+        .wait_for("the deposit", |state| state.accounts().balance(&depositors.account(1)).is_some())
+        .await?;
+    withdraw(Amount::from_sat(100_000)).await;
+    withdraw(Amount::from_int_btc(100)).await;
+    devnet.ledger().mining(0).await?;
+    withdraw(Amount::from_sat(100_000)).await;
+    recorder.wait_for("the last payout", |state| state.batched().next().is_none()).await?;
+    devnet.ledger().fee_market(40.0, 1.0).await?;
+    devnet.ledger().mining(250).await?;
+    recorder.finish().await
 }
 
 async fn record_a_handover() -> Result<History> {
@@ -255,6 +380,25 @@ fn payouts(history: &History) -> Vec<Planned> {
         _ => None,
     };
     history.events().filter_map(payout).collect()
+}
+
+/// The payouts of the withdrawal that was paid in parts.
+fn parts(history: &History) -> Vec<Txid> {
+    payouts(history).iter().filter(|it| it.part.is_some()).map(|it| it.txid).collect()
+}
+
+/// The first child that the ledger took from the sponsor.
+fn child(history: &History) -> Txid {
+    let is_child =
+        |it: &&Submitted| it.accepted && it.user == "p1" && it.transaction.input[0].witness.is_empty();
+    history.submissions.iter().find(is_child).unwrap().transaction.compute_txid()
+}
+
+/// Has the ledger take a changed copy of a transaction.
+fn rewrite(history: &mut History, txid: Txid, edit: impl FnOnce(&mut Transaction)) {
+    let mut copy = submission(history, txid);
+    edit(Arc::make_mut(&mut copy.transaction));
+    history.submissions.push(copy);
 }
 
 fn submission(history: &History, txid: Txid) -> Submitted {

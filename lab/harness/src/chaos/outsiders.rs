@@ -152,9 +152,8 @@ impl World {
             if Instant::now() >= end {
                 return Ok(());
             }
-            let (amount, max_fee) =
-                (hostile::PINNED_AMOUNT, state.quote(hostile::PINNED_AMOUNT, &to.script_pubkey()).max_fee);
-            let request = SignedRequest::new(state.id(), &pinners_account(), &to, amount, Some(max_fee));
+            let (amount, any_price) = (hostile::PINNED_AMOUNT, Some(Amount::MAX_MONEY));
+            let request = SignedRequest::new(state.id(), &pinners_account(), &to, amount, any_price);
             self.recorder.withdraw(&request).await;
             sleep(PIN_EVERY).await;
         }

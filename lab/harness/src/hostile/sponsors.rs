@@ -31,7 +31,8 @@ fn children(history: &History, ledger: &Ledger) -> Vec<String> {
         let Some(parent) = hook.and_then(|hook| ledger.get(&hook.txid)) else { continue };
         let (txid, outputs) = (seen.txid, &seen.transaction().output);
         let spent: Vec<_> = seen.inputs().filter_map(|coin| ledger.output(&coin)).collect();
-        let is_own = |script: &ScriptBuf| spent.iter().all(|coin| is_hook(coin) || coin.script_pubkey == *script);
+        let is_own =
+            |script: &ScriptBuf| spent.iter().all(|coin| is_hook(coin) || coin.script_pubkey == *script);
         if !matches!(&outputs[..], [only] if is_own(&only.script_pubkey) && !ledger.is_ours(only)) {
             found.push(format!("the child {txid} does not stay within its sponsor's wallet"));
         }
