@@ -9,7 +9,7 @@ const BOB: usize = 1;
 const CAROL: usize = 2;
 const DAVE: usize = 3;
 
-async fn wipe(machine: &mut Machine, role: &'static str) {
+pub async fn wipe(machine: &mut Machine, role: &'static str) {
     machine.kill(role).await;
     fs::remove_dir_all(machine.file(&format!("{role}-data"))).unwrap();
     machine.start(role);

@@ -1,14 +1,28 @@
 //! The commands in the operator's documents. A block that opens with "```sh NAME" is the step NAME.
 
 use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::LazyLock;
 
 const OPERATING: &str = include_str!("../../../../docs/operating.md");
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../../../deploy/prometheus/alerts_test.yml");
 
+/// The last release's guides, if `$CUSTODY_RELEASED` names its source. A test of the upgrade from it follows those.
+pub fn released() -> Option<[&'static str; 2]> {
+    static GUIDES: LazyLock<Option<[&str; 2]>> = LazyLock::new(|| {
+        let docs = Path::new(&std::env::var_os("CUSTODY_RELEASED")?).join("docs");
+        Some(
+            ["operating.md", "runbook.md"].map(|it| &*std::fs::read_to_string(docs.join(it)).unwrap().leak()),
+        )
+    });
+    *GUIDES
+}
+
 fn steps() -> impl Iterator<Item = (&'static str, &'static str)> {
-    let blocks = [OPERATING, RUNBOOK].into_iter().flat_map(|text| text.split("```").skip(1).step_by(2));
+    let guides = released().into_iter().flatten().chain([OPERATING, RUNBOOK]);
+    let blocks = guides.flat_map(|text| text.split("```").skip(1).step_by(2));
     blocks.map(|block| {
         let step = block.strip_prefix("sh ").and_then(|block| block.split_once('\n'));
         step.unwrap_or_else(|| panic!("this block has no name: {block}"))

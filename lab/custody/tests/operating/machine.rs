@@ -119,8 +119,13 @@ impl Machine {
 
     /// Runs a block of the documents until it succeeds.
     pub async fn retry(&self, name: &str) {
-        eventually(name, async || self.attempt(documents::step(name)).await.status.success().then_some(()))
-            .await;
+        self.retry_script(documents::step(name)).await;
+    }
+
+    /// Runs a script until it succeeds, and gives its standard output.
+    pub async fn retry_script(&self, script: &str) -> String {
+        let succeeds = async || Some(self.attempt(script).await).filter(|output| output.status.success());
+        String::from_utf8(eventually(script, succeeds).await.stdout).unwrap()
     }
 
     pub async fn json(&self, arguments: &str) -> Value {

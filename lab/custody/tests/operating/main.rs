@@ -8,6 +8,8 @@ mod documents;
 mod founders;
 mod machine;
 mod mistakes;
+mod payer;
+mod released;
 mod repairs;
 mod replacement;
 mod upgrade;

@@ -114,7 +114,7 @@ async fn withdraw_twice_and_be_paid_once(founders: &Founders) {
 }
 
 /// The check holds the motion up until her signer is there.
-async fn bring_in_erin(founders: &mut Founders) {
+pub async fn bring_in_erin(founders: &mut Founders) {
     founders.add_operator().await;
     founders.hand_out("genesis.toml", 0);
     founders.alice().carry("genesis.toml", &founders.operators[ERIN].cold);

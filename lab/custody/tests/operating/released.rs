@@ -1,0 +1,289 @@
+//! All that the last release has stored opens whole in this one. A federation on the real old binary gathers a past,
+//! and upgrades with work in flight. `lab/upgrade/run` builds both binaries, and runs this.
+
+use std::fs;
+
+use bitcoin::{Amount, Network, OutPoint, TxOut};
+use federation::{Genesis, Key, RULES, proof::Proof, settlement::Memo, sheets::Fate};
+use gateway::api::{EncodedProof, SignedRequest};
+use serde_json::{Value, json};
+
+use crate::archives::wipe;
+use crate::documents::step;
+use crate::founders::Founders;
+use crate::machine::eventually;
+use crate::payer::{Accepted, Payer, check_the_ledger};
+use crate::replacement::bring_in_erin;
+use crate::upgrade::NEXT_RELEASE;
+
+const BOB: usize = 1;
+const CAROL: usize = 2;
+const DAVE: usize = 3;
+const ERIN: usize = 4;
+
+const ANN: Key = Key([1; 32]);
+const BEN: Key = Key([2; 32]);
+const AUDIT: &str = "custody audit --genesis genesis.toml --ledger $LEDGER";
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs the last release: lab/upgrade/run builds that, and runs this"]
+async fn all_that_the_last_release_has_stored_opens_whole() {
+    let ours = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names this build");
+    let mut founders = Founders::found_with("--set snapshot_interval=100").await;
+    let payer = Payer::funded(&founders).await;
+    let (requests, held) = gather_a_past(&mut founders, &payer).await;
+    let mut accepted: Vec<Accepted> = vec![(0, requests[0].amount.to_sat())];
+    founders.alice().retry_script(&format!("{AUDIT} --progress old.audit")).await;
+    let genesis = Genesis::parse(&fs::read_to_string(founders.alice().file("genesis.toml")).unwrap());
+    let past = Past::read(genesis.unwrap(), &payer, &requests).await;
+
+    for operator in &mut founders.operators {
+        let old = fs::read_link(operator.hot.file("bin/custody")).unwrap();
+        operator.hot.set("RELEASE", old.display()).set("RULES", RULES.0 - 1).step("install-release").await;
+        operator.hot.set("RELEASE", &ours).set("RULES", RULES).step("install-release").await;
+        operator.cold.set("RELEASE", &ours);
+    }
+    let stuck = payer.request(77_000);
+    accepted.push((make_stuck(&founders, &payer, &stuck).await, 77_000));
+    founders.alice().step("propose-upgrade").await;
+    founders.alice().retry("review").await;
+    founders.operators[CAROL].hot.kill("signer").await;
+    founders.operators[DAVE].hot.kill("bulletin").await;
+    founders.vote_unchecked([0, BOB, ERIN]).await;
+    founders.alice().await_json("status", "/rules", RULES.0).await;
+    assert_eq!(payer.get(&path_of(&stuck)).await["status"], "broadcast");
+    past.assert_is_shown(&payer, &requests, "after the upgrade").await;
+
+    founders.sim.fee_market(1.0, 0.0).await.unwrap();
+    come_back_through_the_old_binary(&mut founders).await;
+    accepted.push((payer.accept(&payer.request(88_000)).await, 88_000));
+    check_the_ledger(&founders, accepted).await;
+
+    // Without a bookmark the gateway must replay it all, from the archive on.
+    fs::remove_dir_all(founders.alice().file("bookmarks")).unwrap();
+    wipe(&mut founders.operators[0].hot, "gateway").await;
+    past.assert_is_shown(&payer, &requests, "after the wipe").await;
+
+    for operator in &founders.operators {
+        operator.hot.step("adopt-release").await;
+        operator.cold.step("adopt-release").await;
+    }
+    // The old client checks the new members' proofs, and the new client follows a request that the old one has saved.
+    assert!(founders.assert_pays().await.contains("The members vouch for that."));
+    founders.depositor.set("RELEASE", &ours).step("adopt-release").await;
+    assert!(founders.depositor.step("withdraw").await.contains("The members vouch for that."));
+    release(&mut founders, &payer, held).await;
+    audit(&founders).await;
+}
+
+/// A retired key, a pruned volume, requests of each fate, and deposits that the rules for memos now read otherwise.
+/// Gives the requests, and a held deposit.
+async fn gather_a_past(founders: &mut Founders, payer: &Payer) -> (Vec<SignedRequest>, OutPoint) {
+    let requests = vec![payer.request(55_000), payer.transfer(ANN, 66_000), payer.request(1)];
+    assert_eq!(payer.accept(&requests[0]).await, 0);
+    assert_eq!(payer.accept(&requests[1]).await, 0);
+    assert_eq!(payer.send(&requests[2]).await["code"], "dust");
+    founders.assert_pays().await;
+
+    bring_in_erin(founders).await;
+    founders.vote([0, BOB, CAROL]).await;
+    founders.operators[0].hot.set("EPOCH", 1).step("watch-rotation").await;
+    founders.operators[DAVE].hot.retry("may-stop-signer").await;
+    founders.operators[DAVE].hot.kill("signer").await;
+
+    let held = pay(founders, payer, &[None]).await;
+    pay(founders, payer, &[None, None, Some(BEN), Some(ANN)]).await;
+    let is_credited = async || (payer.get(&format!("accounts/{BEN}")).await["balance"] != 0).then_some(());
+    eventually("the credit of a shuffled batch", is_credited).await;
+
+    founders.alice().step("end-volume").await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
+    for operator in &founders.operators {
+        operator.hot.step("archive").await;
+    }
+    for index in 0..=DAVE {
+        eventually("a pruning", async || {
+            bookmark(founders, payer, index).await;
+            founders.operators[index].hot.step("prune").await.contains("pruned: 1").then_some(())
+        })
+        .await;
+    }
+    (requests, held)
+}
+
+/// One transaction to the active key. Each of its outputs is a coin, or the memo of this account.
+async fn pay(founders: &Founders, payer: &Payer, outputs: &[Option<Key>]) -> OutPoint {
+    let output = |memo: &Option<Key>, key: Key| match memo {
+        Some(account) => TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(*account).script() },
+        None => TxOut { value: Amount::from_sat(500_000), script_pubkey: key.script() },
+    };
+    let key = active_key(payer).await;
+    let outputs: Vec<_> = outputs.iter().map(|memo| output(memo, key)).collect();
+    OutPoint::new(founders.sim.pay(&outputs, true).await.unwrap().compute_txid(), 0)
+}
+
+async fn active_key(payer: &Payer) -> Key {
+    serde_json::from_value(payer.get("epochs").await["items"][1]["group_key"].take()).unwrap()
+}
+
+async fn bookmark(founders: &mut Founders, payer: &Payer, operator: usize) {
+    let source = founders.operators[0].replica_url();
+    let machine = founders.operators[operator].hot.set("SOURCE", source);
+    machine.set("GROUP_KEY", active_key(payer).await).retry("bookmark").await;
+}
+
+/// Fees pass `max_fee_rate` before the payout is mined, so that it and its child stay in flight.
+async fn make_stuck(founders: &Founders, payer: &Payer, request: &SignedRequest) -> u64 {
+    founders.sim.mining(0).await.unwrap();
+    let sequence = payer.accept(request).await;
+    let is_sent = async || (payer.get(&path_of(request)).await["status"] == "broadcast").then_some(());
+    eventually("the payout", is_sent).await;
+    founders.sim.fee_market(5_000.0, 1.0).await.unwrap();
+    founders.sim.mining(200).await.unwrap();
+    let has_child = async || {
+        let flights = payer.get("transactions").await;
+        flights["items"].as_array().unwrap().iter().any(|it| it["purpose"] == "child").then_some(())
+    };
+    eventually("its child", has_child).await;
+    sequence
+}
+
+/// Two nodes were down at the vote, and two lose their disks. In the end the federation needs all four.
+async fn come_back_through_the_old_binary(founders: &mut Founders) {
+    founders.operators[CAROL].hot.start("signer");
+    founders.operators[DAVE].hot.start("bulletin");
+    eventually("Carol's signer", async || founders.operators[CAROL].signer_is_ready().await.then_some(()))
+        .await;
+    eventually("Dave's replica", async || founders.operators[DAVE].replica_is_ready().await.then_some(()))
+        .await;
+    let bob = &mut founders.operators[BOB];
+    wipe(&mut bob.hot, "signer").await;
+    wipe(&mut bob.hot, "bulletin").await;
+    let is_ready = async || (bob.signer_is_ready().await && bob.replica_is_ready().await).then_some(());
+    eventually("Bob's nodes", is_ready).await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+    founders.operators[ERIN].hot.kill("signer").await;
+    founders.operators[CAROL].hot.kill("bulletin").await;
+}
+
+/// A deposit that the old rules have held is released under the new.
+async fn release(founders: &mut Founders, payer: &Payer, deposit: OutPoint) {
+    for voter in [0, BOB, CAROL] {
+        eventually("a bookmark under the new rules", async || {
+            bookmark(founders, payer, voter).await;
+            let propose = format!("custody motion new release {deposit}=hex:{ANN} --out tried.motion");
+            founders.operators[voter].hot.attempt(&propose).await.status.success().then_some(())
+        })
+        .await;
+    }
+    let before = payer.get(&format!("accounts/{ANN}")).await["balance"].as_u64().unwrap();
+    let fee = payer.get("deposits?status=held").await["items"][0]["fee"].as_u64().unwrap();
+    founders.operators[0].hot.set("DEPOSIT", format!("{deposit}=hex:{ANN}")).step("propose-release").await;
+    founders.vote([0, BOB, CAROL]).await;
+    assert_eq!(payer.get(&format!("accounts/{ANN}")).await["balance"], before + 500_000 - fee);
+}
+
+/// Every settled block is found true, by the rule for memos that it settled under.
+async fn audit(founders: &Founders) {
+    let alice = founders.alice();
+    alice.step("archive").await;
+    assert!(alice.run("custody audit --genesis genesis.toml --log archive/*.log").await.contains("Passed"));
+    let old_progress = fs::read(alice.file("old.audit")).unwrap();
+    for progress in ["", "--progress old.audit"] {
+        let said = alice.retry_script(&format!("{AUDIT} {progress}")).await;
+        assert!(said.contains("Passed") && said.contains("pay what the members reported"), "{said}");
+        assert!(!said.contains("could not be compared"), "{said}");
+    }
+    assert_ne!(fs::read(alice.file("old.audit")).unwrap(), old_progress);
+    assert!(alice.run(step("audit-upgrade")).await.contains(&format!("version {RULES} of the rules")));
+}
+
+fn path_of(request: &SignedRequest) -> String {
+    let kind = if request.is_transfer() { "transfers" } else { "withdrawals" };
+    format!("{kind}/{}/{}", request.account, request.id)
+}
+
+/// What the old gateway has shown.
+struct Past {
+    genesis: Genesis,
+    fates: Vec<Fate>,
+    reads: Vec<(String, Value)>,
+    answers: Vec<Value>,
+    position: u64,
+    events: Vec<Value>,
+}
+
+impl Past {
+    async fn read(genesis: Genesis, payer: &Payer, requests: &[SignedRequest]) -> Self {
+        let account = payer.account();
+        let mut paths = vec!["epochs".into(), format!("accounts/{ANN}"), format!("accounts/{BEN}")];
+        paths.extend(requests.iter().map(path_of));
+        let lists = ["deposits?", "deposits?status=held&", "withdrawals?", "transfers?"].map(String::from);
+        let mut reads = Vec::new();
+        for list in lists.into_iter().chain([format!("withdrawals?account={account}&")]) {
+            // One item to a page, so that each cursor is tried.
+            let mut path = format!("{list}limit=1");
+            while let page = payer.get(&path).await
+                && page["items"] != json!([])
+            {
+                let next = format!("{list}limit=1&after={}", page["next"].as_str().unwrap());
+                reads.push((std::mem::replace(&mut path, next), json!({ "items": page["items"] })));
+            }
+        }
+        assert!(reads.len() >= 10, "{reads:?}");
+        for path in paths {
+            reads.push((path.clone(), payer.get(&path).await));
+        }
+        let mut answers = Vec::new();
+        for request in requests {
+            answers.push(payer.send(request).await);
+        }
+        let position = payer.get("status").await["position"].as_u64().unwrap();
+        let fates = proven_fates(payer, &genesis, requests).await;
+        Self { genesis, reads, answers, fates, position, events: payer.events(position).await }
+    }
+
+    async fn assert_is_shown(&self, payer: &Payer, requests: &[SignedRequest], when: &str) {
+        for (path, then) in &self.reads {
+            assert_holds(&payer.get(path).await, then, &format!("{path} {when}"));
+        }
+        assert_eq!(proven_fates(payer, &self.genesis, requests).await, self.fates, "{when}");
+        for (request, then) in requests.iter().zip(&self.answers) {
+            assert_holds(&payer.send(request).await, then, &format!("a repeated request {when}"));
+        }
+        assert_holds(
+            &json!(payer.events(self.position).await),
+            &json!(self.events),
+            &format!("events {when}"),
+        );
+    }
+}
+
+/// This build checks the proofs of either release's gateway.
+async fn proven_fates(payer: &Payer, genesis: &Genesis, requests: &[SignedRequest]) -> Vec<Fate> {
+    let mut fates = Vec::new();
+    for request in requests {
+        let answer = payer.get(&format!("proof/{}/{}", request.account, request.id)).await;
+        let proof = Proof::from_bytes(&serde_json::from_value::<EncodedProof>(answer).unwrap().proof);
+        fates.push(proof.unwrap().fate(genesis, &request.request(Network::Regtest).unwrap()).unwrap());
+    }
+    fates
+}
+
+/// An answer may have gained fields, and may reflect a later position.
+fn assert_holds(now: &Value, then: &Value, what: &str) {
+    match (now, then) {
+        (Value::Object(now), Value::Object(then)) => {
+            for (name, then) in
+                then.iter().filter(|(name, _)| *name != "position" || then.contains_key("index"))
+            {
+                assert_holds(now.get(name).unwrap_or(&json!("missing")), then, &format!("{what}: {name}"));
+            }
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            assert_eq!(now.len(), then.len(), "{what}");
+            now.iter().zip(then).for_each(|(now, then)| assert_holds(now, then, what));
+        }
+        _ => assert_eq!(now, then, "{what}"),
+    }
+}
