@@ -1,6 +1,6 @@
 //! From what an operator asks for to the action that custodians vote on.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{OutPoint, Txid};
@@ -85,14 +85,25 @@ pub fn abandon(state: &State, txid: Option<Txid>) -> Result<Action> {
 pub async fn check_lost(state: &State, txid: Txid, ledger: Option<&str>) -> Result<String> {
     let Some(ledger) = ledger else { bail!("give `--ledger`, to see that it has not come back") };
     let (ledger, vault) = (chain::Client::new(ledger)?, state.vault());
+    let tip = ledger.get_blockchain_info().await?.blocks;
+    ensure!(
+        u64::from(tip) + 1 >= state.tip().0,
+        "your ledger node is behind, at {tip} of {}, so it cannot tell",
+        state.tip()
+    );
     let free = vault.orphaned_coins().map(|(_, coin)| coin.outpoint);
     let held = state.held_deposits().map(|held| held.deposit.outpoint);
-    let spent = vault.stranded_by(&txid).flat_map(|flight| &flight.planned.inputs).map(|coin| coin.outpoint);
+    // Only with too little seasoning has any of our transactions spent it.
+    let (mut family, mut spenders) = (BTreeSet::from([txid]), Vec::new());
+    for Flight { planned, .. } in vault.flights() {
+        if planned.inputs.iter().any(|coin| family.contains(&coin.outpoint.txid)) {
+            family.insert(planned.txid);
+            spenders.push(planned);
+        }
+    }
+    let spent = spenders.iter().flat_map(|planned| &planned.inputs).map(|coin| coin.outpoint);
     let own = free.chain(held).chain(spent).filter(|coin| coin.txid == txid);
-    // If its coins are spent already, the last output of some transaction that descends from it is not.
-    let descendants = vault.stranded_by(&txid).map(|Flight { planned, .. }| {
-        OutPoint::new(planned.txid, (planned.payments.len() + planned.change.len()).saturating_sub(1) as u32)
-    });
+    let descendants = spenders.iter().flat_map(|planned| planned.change_coins()).map(|coin| coin.outpoint);
     for coin in own.chain(descendants) {
         ensure!(
             ledger.get_tx_out(coin, true).await?.is_none(),
