@@ -103,7 +103,10 @@ impl Genesis {
             return Err(OtherRules(rules).into());
         }
         let charter: Charter = toml::from_str(text)?;
-        charter.params.check()?;
+        // Earlier rules had other ranges, and only their release applies a block under these parameters.
+        if rules == RULES {
+            charter.params.check()?;
+        }
         charter.committee.check()?;
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
         let distinct = charter.replicas.iter().all(|r| names.insert(&r.name) && keys.insert(r.key));

@@ -5,7 +5,7 @@
 //! of the volume's last block. So no block is ever applied under the wrong rules.
 //! A build whose behaviour has changed under the same number is caught by [`crate::attestation`].
 
-use std::borrow::Cow;
+mod version_2;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -44,9 +44,9 @@ impl Rules {
     }
 }
 
-/// Brings a snapshot of the release before this one into our encoding. It is the same, until a release changes this.
-pub(crate) fn convert(snapshot: &[u8]) -> Cow<'_, [u8]> {
-    snapshot.into()
+/// Brings a snapshot of the release before this one into our encoding, unless it is damaged.
+pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
+    version_2::convert(snapshot)
 }
 
 impl std::fmt::Display for Rules {

@@ -26,11 +26,23 @@ pub(crate) fn ask(genesis: &Path, state: &State, amendment: &Amendment) -> Resul
     Ok(format!("`{release}` converts today's state, and finds the same books"))
 }
 
-/// Takes the snapshot over as a node would, and gives its books.
+/// Takes the snapshot over as a node would, and gives its books. A node must take over any state, so this is the only
+/// place that can warn of a bad moment for it.
 pub fn answer(federation: &Federation, snapshot: &[u8]) -> Result<String> {
     let state = federation.opening_state()?.restore(snapshot)?;
     state.volume().rules.check()?;
     ensure!(state.recount(), "the converted books differ from a recount of accounts and coins");
+    ensure!(!state.is_halted(), "the federation is halted; vote to resume first");
+    let lost = state.vault().lost_with_deposits();
+    let flights = state.vault().flights().map(|flight| &flight.planned);
+    for planned in flights.filter(|planned| planned.hook().is_none()) {
+        let txid = planned.txid;
+        ensure!(
+            !lost.contains(&txid),
+            "{txid} is stranded by a lost deposit, and would hold its key up for good"
+        );
+        eprintln!("{txid} is in flight without a hook, so no sponsor could raise its fee");
+    }
     Ok(books(&state))
 }
 

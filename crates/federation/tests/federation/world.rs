@@ -149,6 +149,23 @@ impl World {
         world
     }
 
+    /// Goes on from a state of this world's members, and from its ledger.
+    pub fn taken_over(
+        state: State,
+        chain: Vec<Block>,
+        mempool: Vec<(Transaction, FeeRate, Option<Epoch>)>,
+    ) -> Self {
+        let mut world = Self::at_genesis(Params::default(), 0);
+        let mined =
+            chain.iter().flat_map(|block| &block.txdata).map(|tx| (tx.clone(), FeeRate::default(), None));
+        for (transaction, rate, signer) in mined.chain(mempool.clone()) {
+            world.spent.extend(transaction.input.iter().map(|input| input.previous_output));
+            world.broadcast(transaction, rate, signer);
+        }
+        world.rng = ChaCha20Rng::seed_from_u64(2);
+        Self { now: state.now(), next_paid: state.next_sequence(), state, chain, mempool, ..world }
+    }
+
     /// Forty coins too small to split.
     pub fn small() -> Self {
         Self::funded(Params::default(), &[150_000; 40])

@@ -1,0 +1,152 @@
+//! States that the last release has really written are taken over whole, and go on. `lab/upgrade/save` has made them.
+
+use bitcoin::{Amount, Network, consensus};
+use federation::{
+    Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, accounts::Accounts, deposits::HoldReason,
+    governance::Action, state::BadSnapshot,
+};
+
+use crate::world::World;
+
+const ALICE: Key = Key([0xa1; 32]);
+const BOB: Key = Key([0xb0; 32]);
+
+/// The chain, the mempool with fee rates and signers, and the market's rate.
+type Ledger = (Vec<Vec<u8>>, Vec<(Vec<u8>, u64, Option<Epoch>)>, u64);
+/// The genesis file, the opening balances, the snapshot, its books, its flights' bytes, and the ledger.
+type Saved = (String, Vec<u8>, Vec<u8>, [u64; 3], Vec<Vec<u8>>, Ledger);
+
+fn load(name: &str) -> (State, Saved) {
+    let bytes = std::fs::read(format!("{}/tests/version-2/{name}.bin", env!("CARGO_MANIFEST_DIR")));
+    let saved: Saved = postcard::from_bytes(&bytes.unwrap()).unwrap();
+    let genesis = Genesis::parse(&saved.0).unwrap();
+    let accounts = Accounts::opening(genesis.charter.balances.as_ref().unwrap(), &saved.1[..]).unwrap();
+    (State::new(&genesis, accounts), saved)
+}
+
+/// The books, every flight's bytes and the market's rate must be the same.
+fn take_over(name: &str) -> World {
+    let (opening, (_, _, snapshot, sums, flights, (chain, mempool, market))) = load(name);
+    let state = opening.restore(&snapshot).unwrap();
+    let books = state.books();
+    assert_eq!([books.assets(), books.balances, books.liabilities()].map(Amount::to_sat), sums);
+    assert!(state.rules() == RULES && state.recount() && books.is_balanced());
+    let ours = state.vault().flights().map(|flight| consensus::serialize(&flight.planned.unsigned()));
+    assert_eq!(ours.collect::<Vec<_>>(), flights);
+    assert_eq!(state.market_fee_rate(), FeeRate::per_vb(market));
+    assert_eq!(opening.restore(&state.snapshot()).unwrap().snapshot(), state.snapshot());
+
+    let chain = chain.iter().map(|block| consensus::deserialize(block).unwrap()).collect();
+    let pooled = |(bytes, rate, signer): &(Vec<u8>, u64, _)| {
+        (consensus::deserialize(bytes).unwrap(), FeeRate::per_vb(*rate), *signer)
+    };
+    let mut world = World::taken_over(state, chain, mempool.iter().map(pooled).collect());
+    world.market = FeeRate::per_vb(market);
+    world
+}
+
+/// It pays a withdrawal during a handover, which ends with nothing left in flight or unpaid.
+fn hand_over(mut world: World) {
+    world.market = FeeRate::per_vb(1);
+    world.advance(20);
+    let old = world.state.active().unwrap().epoch;
+    world.rotate(6..10);
+    let answer = world.withdraw(50_000);
+    assert!(matches!(answer, Event::Accepted { .. }), "{answer:?}");
+    world.wait(500);
+    world.advance(80);
+    assert!(world.state.epochs().take(old.0 as usize + 1).all(|epoch| epoch.retired_time.is_some()));
+    assert_eq!((world.state.vault().flights().count(), world.state.books().unsettled.count), (0, 0));
+    assert!(world.state.recount());
+}
+
+#[test]
+fn payouts_children_and_sweeps_that_were_in_flight_settle() {
+    for name in ["flat-fees", "oversized", "with-a-child", "in-mid-sweep"] {
+        println!("{name}");
+        let world = take_over(name);
+        assert!(world.state.vault().flights().count() > 0);
+        assert!(world.state.vault().flights().all(|flight| flight.planned.hook().is_none()));
+        hand_over(world);
+    }
+}
+
+#[test]
+fn a_pause_lasts() {
+    let mut world = take_over("paused");
+    assert!(matches!(world.withdraw(50_000), Event::Deferred { .. }));
+    world.vote_to_pause(0..2, false);
+    hand_over(world);
+}
+
+#[test]
+fn a_halt_can_still_be_ended() {
+    let mut world = take_over("halted");
+    let is_on_chain = |height: &u64| {
+        world.state.settled_hash(Height(*height)) == Some(world.chain[*height as usize - 1].block_hash())
+    };
+    let fork = (1..=world.state.settled_height().0).rev().find(is_on_chain).unwrap();
+    let credit = world.balance(ALICE);
+    world.resume(Height(fork));
+    world.advance(20);
+    assert!(credit > 0 && world.balance(ALICE) == credit && world.state.vault().orphans().count() == 0);
+    hand_over(world);
+}
+
+#[test]
+fn a_ceremony_that_the_same_vote_has_started_ends() {
+    let mut world = take_over("rotating");
+    world.finish_ceremony();
+    assert_eq!(world.state.active().unwrap().epoch, Epoch(1));
+    hand_over(world);
+}
+
+#[test]
+fn a_block_that_was_only_agreed_is_read_by_the_new_rule_for_memos() {
+    let mut world = take_over("only-agreed");
+    assert_eq!(world.state.agreed_height(), world.state.settled_height());
+    world.advance(20);
+    let mut reasons: Vec<_> = world.state.held_deposits().map(|held| held.reason as u8).collect();
+    reasons.sort_unstable();
+    let due = [HoldReason::Late, HoldReason::NoMemo, HoldReason::Ambiguous, HoldReason::Ambiguous];
+    assert_eq!((reasons, world.balance(BOB)), (due.map(|it| it as u8).into(), 0));
+
+    let held = world.state.held_deposits().map(|held| (held.deposit.outpoint, ALICE)).collect();
+    world.vote(Action::Release(held));
+    assert_eq!(world.state.held_deposits().count(), 0, "the late one's move has settled");
+    hand_over(world);
+}
+
+#[test]
+fn what_a_lost_deposit_has_stranded_is_still_missing() {
+    let mut world = take_over("stranded");
+    let missing = world.state.books().missing;
+    world.advance(20);
+    assert!(missing > Amount::ZERO && world.state.books().missing == missing);
+    assert_eq!(world.state.books().unsettled.count, 1);
+}
+
+#[test]
+fn short_seasoning_is_raised_and_no_rewind_reaches_a_coin_that_may_be_spent() {
+    let mut world = take_over("short-seasoning");
+    let (params, settled) = (world.state.params().clone(), world.state.settled_height());
+    assert_eq!((params.seasoning_blocks, params.check_for(Network::Signet)), (8, Ok(())));
+    let remembers = |back: u64| world.state.settled_hash(Height(settled.0 - back)).is_some();
+    assert_eq!([remembers(2), remembers(3)], [true, false]);
+
+    let is_releasable =
+        |world: &World| world.state.is_releasable(world.state.held_deposits().next().unwrap());
+    world.advance(7);
+    assert!(!is_releasable(&world) && world.state.young_coins().count() == 1);
+    world.advance(1);
+    assert!(is_releasable(&world) && world.state.young_coins().count() == 0);
+}
+
+#[test]
+fn a_snapshot_that_is_cut_short_or_too_long_is_refused() {
+    let (opening, (_, _, snapshot, ..)) = load("in-mid-sweep");
+    let longer = [&snapshot[..], &[0]].concat();
+    for bytes in (1..snapshot.len()).step_by(97).map(|length| &snapshot[..length]).chain([&longer[..]]) {
+        assert_eq!(opening.restore(bytes).err(), Some(BadSnapshot::Inconvertible));
+    }
+}
