@@ -292,7 +292,11 @@ async fn operators_see_a_high_outflow_and_pause_until_they_withdraw_their_votes(
     let refusal =
         async |depositor: &Machine, command: &str| depositor.run(&format!("! {command} 2>&1")).await;
     assert!(
-        refusal(&founders.depositor, &withdraw("large.request", 150_001)).await.contains("422 over_limit")
+        refusal(&founders.depositor, &withdraw("large.request", 150_001)).await.contains("400 over_limit")
+    );
+    assert!(
+        !founders.depositor.file("large.request").exists(),
+        "the quote has refused it, so nothing is signed"
     );
     founders.depositor.run(&withdraw("second.request", 140_000)).await;
     let third = withdraw("third.request", 140_000) + " --patience 1s";
