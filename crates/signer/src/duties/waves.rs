@@ -40,6 +40,11 @@ impl<K: Ord> Waves<K> {
         }
     }
 
+    /// Takes this many waves off the wait for this.
+    pub fn set_back(&mut self, key: &K, waves: f32) {
+        self.waited.get_mut(key).into_iter().for_each(|waited| *waited = (*waited - waves).max(0.0));
+    }
+
     /// Whether this is waiting, and the wave has come that includes the stand-by of this rank. The lead's is at once.
     pub fn has_come(&self, key: &K, rank: usize) -> bool {
         self.waited.get(key).is_some_and(|waited| *waited >= wave(rank) as f32)

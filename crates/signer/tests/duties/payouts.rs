@@ -18,7 +18,7 @@ fn payouts_that_wait_behind_large_ones_bring_in_no_stand_bys() {
     world.run_for(ms(2_000));
     world.net.urgent_cost = std::time::Duration::from_micros(50);
     let (first, asked) = (world.planned.len(), world.net.total(|status| status.asked));
-    (0..12).for_each(|_| world.withdraw(15_000_000));
+    (0..2).for_each(|_| world.withdraw(90_000_000));
     world.run_for(ms(200));
     world.waits_from(first);
     let payouts = world.planned[first..].iter().filter(|(_, planned)| planned.is_payout());
@@ -203,11 +203,20 @@ fn liars_that_have_a_large_session_dropped_are_not_asked_again() {
     world.net.lag = |_, member| ms(if member < 11 { 0 } else { 5 });
     world.net.liars_idle = true;
     world.net.nodes[3..11].iter_mut().for_each(|node| node.vice = Some(Vice::AnswersOnceDropped));
-    let first = world.planned.len();
+    let (first, paid) = (world.planned.len(), world.payouts().count());
     world.withdraw(18_000_000);
     world.run_for(ms(3_000));
-    let (planned_at, payout) = &world.planned[first];
-    assert!(payout.is_payout() && 6 * payout.inputs.len() > 1_024);
-    let taken_at = world.taken.get(&payout.txid).expect("the payout is signed");
-    assert!(worst(&[*taken_at - *planned_at]) < 2_000);
+    assert!(6 * world.payouts().skip(paid).map(|part| part.inputs.len()).sum::<usize>() > 1_024);
+    assert!(worst(&world.waits_from(first)) < 2_000);
+}
+
+/// The first three are slow to coordinate, and just quick enough to keep the others standing by.
+#[test]
+fn leads_that_dawdle_from_part_to_part_cost_seconds() {
+    let mut world = World::funded(10, 10, 4_000);
+    world.net.lag = |coordinator, _| ms(if coordinator < 3 { 600 } else { 0 });
+    world.withdraw(149_000_000);
+    world.run_for(ms(200));
+    assert_eq!(world.payouts().count(), 10);
+    assert!(worst(&world.waits_from(0)) < 25_000);
 }

@@ -1,4 +1,4 @@
-//! Payouts with members on four continents, in the worst order: the first of them is the furthest from the ledger.
+//! Payouts with members on four continents, in the worst order: the first of them is the furthest from the miners.
 
 use crate::{
     network::Vice,
@@ -6,7 +6,8 @@ use crate::{
 };
 
 const MEMBERS: usize = 28;
-/// One way, between Asia, Europe, the west and the east. Members are dealt to them in turn. The ledger is in the east.
+/// One way, between Asia, Europe, the west and the east. Members are dealt to them in turn. The log and the miners
+/// are in the east, and each member has a ledger node of its own.
 const DELAYS_MS: [[u64; 4]; 4] = [[1, 105, 55, 85], [105, 1, 75, 45], [55, 75, 1, 35], [85, 45, 35, 1]];
 const FIRST_IN_THE_EAST: usize = 3;
 
@@ -14,6 +15,7 @@ fn in_regions() -> World {
     let mut world = World::unfounded(MEMBERS, MEMBERS, 400);
     world.net.one_way_ms = |from, to| DELAYS_MS[from % 4][to % 4];
     let mut world = world.found(400);
+    world.has_near_nodes = true;
     world.run_for(ms(10_000));
     world.waits_over(ms(1_000));
     world
@@ -27,6 +29,17 @@ fn a_payout_is_as_quick_as_the_best_placed_region_can_make_it() {
     let winners = world.net.total(|s| (s.rank == Some(0) && !s.was_outrun).into());
     assert_eq!((world.net.total(|s| (s.rank == Some(0)).into()), winners), (4, 1));
     assert!(world.submissions.values().all(|count| *count <= MEMBERS), "{:?}", world.submissions.values());
+}
+
+/// Then a turn takes a second round trip, from the quorum to that node. A payout that finds none before it takes no longer.
+#[test]
+fn so_is_a_lone_payout_if_all_share_the_ledger_node_in_the_east() {
+    let mut world = in_regions();
+    world.has_near_nodes = false;
+    for _ in 0..5 {
+        world.run_for(ms(300));
+        assert!(worst(&world.waits_over(ms(100))) <= 110);
+    }
 }
 
 #[test]

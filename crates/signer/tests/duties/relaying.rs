@@ -69,7 +69,7 @@ fn what_a_reorganisation_drops_is_submitted_again() {
 #[test]
 fn a_payout_that_is_refused_for_its_fee_goes_in_with_its_child() {
     let mut world = World::funded(4, 4, 400).sponsored();
-    world.ledger.set_mempool_floor(Rate(20_000));
+    world.fee_floor = Some(FeeRate::per_vb(20));
     world.loaded = true;
     world.run_for(ms(400));
     world.loaded = false;

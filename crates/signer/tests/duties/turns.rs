@@ -119,7 +119,7 @@ fn a_request_brings_the_earlier_signatures_to_members_that_lack_them() {
     world.run_for(ms(20));
     world.net.kill(0);
     world.withdraw(1_000);
-    world.run_for(ms(50));
+    world.run_until("a second payout", |world| world.payouts().count() == 2);
     assert!(worst(&world.waits_from(1)) < 50);
 }
 
