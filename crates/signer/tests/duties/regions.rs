@@ -54,7 +54,12 @@ fn a_member_that_claims_to_be_near_everyone_slows_nothing() {
 fn an_idle_liar_in_the_best_place_costs_little() {
     let mut world = in_regions();
     world.net.nodes[FIRST_IN_THE_EAST].vice = Some(Vice::NeverCoordinates);
-    assert!(worst(&world.waits_over(ms(3_000))) <= 200);
+    for _ in 0..10 {
+        world.run_for(ms(200));
+        assert!(worst(&world.waits_over(ms(100))) <= 200);
+    }
+    // The next best region's turns are longer than the gaps between these requests, so each also waits for part of one.
+    assert!(worst(&world.waits_over(ms(3_000))) <= 250);
 }
 
 /// Whoever takes over is not on call. If it ordered nonces for one payout at a time, it would fall ever further behind.
