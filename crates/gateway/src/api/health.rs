@@ -43,6 +43,8 @@ pub struct Status {
     /// The median of the members' fee estimates, up to `max_fee_rate`, in satoshis per virtual byte and rounded down.
     pub fee_rate: u64,
     /// The same exactly, in satoshis per 1,000 virtual bytes.
+    #[serde(default)]
+    #[schema(required)]
     pub fee_rate_kvb: u64,
     /// What an account pays for each withdrawal.
     #[schema(value_type = u64)]
@@ -69,7 +71,15 @@ pub struct Status {
     pub sweeps: Vec<Sweep>,
     /// The parameters, as amended.
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "known_params")]
     pub params: Params,
+}
+
+/// A gateway under later rules may have more, and a client must go on working with it.
+fn known_params<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Params, D::Error> {
+    let (mut given, known) = (serde_json::Map::deserialize(from)?, serde_json::json!(Params::default()));
+    given.retain(|name, _| known.get(name).is_some());
+    serde_json::from_value(given.into()).map_err(serde::de::Error::custom)
 }
 
 /// How the vote to pause stands.
@@ -270,4 +280,17 @@ pub enum Severity {
     Critical,
     /// It can wait for working hours.
     Warning,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_skips_the_parameters_of_later_rules() {
+        let params = Params { grace_blocks: 77, ..Params::default() };
+        let mut later = serde_json::json!(params);
+        later["novelty"] = 1.into();
+        assert_eq!(known_params(later).unwrap(), params);
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bitcoin::{Address, Amount, ScriptBuf, Txid};
-use federation::{Digest, Key};
+use federation::{Digest, Key, Rules};
 use gateway::api::{AccountName, SignedRequest};
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::Value;
@@ -85,6 +85,10 @@ impl Payer {
     pub async fn get(&self, path: &str) -> Value {
         let answer = self.answer(self.http.get(format!("{}/{path}", self.url))).await;
         answer.error_for_status().unwrap().json().await.unwrap()
+    }
+
+    pub async fn await_rules(&self, rules: Rules) {
+        eventually("new rules", async || (self.get("status").await["rules"] == rules.0).then_some(())).await;
     }
 
     /// The answer's body, be that a decision or a problem.

@@ -33,6 +33,11 @@ async fn all_that_the_last_release_has_stored_opens_whole() {
     let payer = Payer::funded(&founders).await;
     let (requests, held) = gather_a_past(&mut founders, &payer).await;
     let mut accepted: Vec<Accepted> = vec![(0, requests[0].amount.to_sat())];
+    // Depositors change their client first. It follows a request that the old one has saved, and works with an old gateway.
+    founders.depositor.set("RELEASE", &ours).step("adopt-release").await;
+    assert!(founders.depositor.step("withdraw").await.contains("The members vouch for that."));
+    founders.depositor.step("deposit").await;
+    founders.assert_pays().await;
     founders.alice().retry_script(&format!("{AUDIT} --progress old.audit")).await;
     let genesis = Genesis::parse(&fs::read_to_string(founders.alice().file("genesis.toml")).unwrap());
     let past = Past::read(genesis.unwrap(), &payer, &requests).await;
@@ -50,7 +55,8 @@ async fn all_that_the_last_release_has_stored_opens_whole() {
     founders.operators[CAROL].hot.kill("signer").await;
     founders.operators[DAVE].hot.kill("bulletin").await;
     founders.vote_unchecked([0, BOB, ERIN]).await;
-    founders.alice().await_json("status", "/rules", RULES.0).await;
+    payer.await_rules(RULES).await;
+    founders.alice().step("adopt-release").await;
     assert_eq!(payer.get(&path_of(&stuck)).await["status"], "broadcast");
     past.assert_is_shown(&payer, &requests, "after the upgrade").await;
 
@@ -68,10 +74,7 @@ async fn all_that_the_last_release_has_stored_opens_whole() {
         operator.hot.step("adopt-release").await;
         operator.cold.step("adopt-release").await;
     }
-    // The old client checks the new members' proofs, and the new client follows a request that the old one has saved.
     assert!(founders.assert_pays().await.contains("The members vouch for that."));
-    founders.depositor.set("RELEASE", &ours).step("adopt-release").await;
-    assert!(founders.depositor.step("withdraw").await.contains("The members vouch for that."));
     release(&mut founders, &payer, held).await;
     audit(&founders).await;
 }

@@ -39,12 +39,13 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
         operator.hot.set("RELEASE", this.display()).set("RULES", old()).step("install-release").await;
         operator.hot.set("RELEASE", &next).set("RULES", old().next());
     }
+    founders.depositor.set("RELEASE", &next).step("adopt-release").await;
     start_early_with_a_download(&mut founders.operators[BOB].hot).await;
     assert!(founders.alice().step("propose-upgrade").await.contains(&format!("Rules: {} -> ", old())));
     install_for_all_but_dave(&founders).await;
     founders.vote_unchecked([0, BOB, CAROL]).await;
 
-    founders.alice().await_json("status", "/rules", old().next().0).await;
+    payer.await_rules(old().next()).await;
     if old() == RULES {
         assert_eq!(payer.send(&payer.request(SMALL + 1)).await["code"], "dust");
     }
