@@ -7,6 +7,7 @@ mod deposits;
 mod ledger;
 mod lying_gateway;
 mod lying_replica;
+mod sponsors;
 mod vaults;
 mod volumes;
 

@@ -1,0 +1,136 @@
+//! What a sponsor does for a stuck transaction when nobody interferes.
+
+use federation::{Params, Purpose};
+use sponsor_model::Problem;
+
+use crate::{
+    town::{CHILD_VBYTES, Town, params},
+    world::BTC,
+};
+
+/// The bid at a market of 100 sat/vB.
+const BID: u64 = 127;
+
+#[test]
+fn a_sponsor_sends_nothing_while_payouts_pay_the_market() {
+    let mut town = Town::new();
+    let payouts = [town.withdraw(1_000_000)];
+    town.relay();
+    assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+    town.assert_all_is_paid_once();
+    assert!(town.ledger.take_submissions().iter().all(|submission| submission.user != "p1"));
+}
+
+#[test]
+fn a_child_raises_an_overtaken_payout_to_the_bid_and_without_a_sponsor_it_waits() {
+    let mut control = Town::unsponsored(params());
+    let payouts = control.overtaken(1, 100);
+    assert_eq!(control.blocks_to_mine(&payouts, 30), None);
+
+    let mut town = Town::new();
+    let payouts = town.overtaken(1, 100);
+    let reserve = town.world.state.reserve();
+    let (_, child, fee) = town.step(0).children[0];
+    let vbytes = payouts[0].vbytes + CHILD_VBYTES;
+    assert_eq!(town.with_descendants(payouts[0].txid), (BID * vbytes, vbytes));
+    assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+    town.assert_all_is_paid_once();
+    assert_eq!((town.children.len(), town.world.state.reserve()), (1, reserve));
+
+    let statement = town.sponsors[0].statement();
+    let items: Vec<_> = statement.items.iter().map(|item| (item.txid, item.parent, item.fee)).collect();
+    assert_eq!(items, [(child, payouts[0].txid, fee)]);
+    assert_eq!((statement.received.to_sat(), statement.spent.to_sat()), (BTC, fee.to_sat() - 240));
+    assert_eq!(statement.balance, statement.received - statement.spent);
+}
+
+#[test]
+fn a_child_is_replaced_when_the_market_passes_it_and_not_before() {
+    let mut town = Town::unsponsored(params());
+    town.add_sponsor(BTC, 1);
+    let payouts = town.overtaken(1, 100);
+    for (market, children) in [(100, 1), (BID, 1), (BID + 1, 2), (400, 3)] {
+        town.market(market);
+        town.relay();
+        town.step(0);
+        assert_eq!(town.children.len(), children, "at {market} sat/vB");
+    }
+    assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+    assert_eq!(town.sponsors[0].statement().fees, town.children[2].2);
+}
+
+#[test]
+fn a_payout_that_mempools_refuse_goes_in_with_its_child_before_any_block() {
+    let mut town = Town::new();
+    let payouts = [town.withdraw(1_000_000)];
+    town.crowd(100);
+    town.relay();
+    assert!(!town.waits(payouts[0].txid));
+    assert_eq!(town.step(0).children.len(), 1);
+    assert!(town.waits(payouts[0].txid));
+    assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+}
+
+#[test]
+fn a_refused_payout_whose_signatures_the_log_lacks_is_reported_and_helped_once_they_come() {
+    let mut town = Town::new();
+    town.world.publishes = false;
+    let payouts = [town.withdraw(1_000_000)];
+    town.crowd(100);
+    town.relay();
+    let report = town.step(0);
+    assert_eq!((report.unhelped, report.unhelped_payouts), (vec![(payouts[0].txid, Problem::Unsigned)], 1));
+    town.world.publishes = true;
+    town.relay();
+    assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+}
+
+#[test]
+fn a_payout_that_is_mined_before_the_log_knows_it_gets_no_child() {
+    let mut town = Town::new();
+    let payouts = town.overtaken(1, 100);
+    town.market(2);
+    town.ledger.mine(town.now_us);
+    assert!(town.is_mined(payouts[0].txid) && town.world.state.bumpable().len() == 1);
+    let report = town.step(0);
+    assert!(report.children.is_empty() && report.unhelped.is_empty());
+}
+
+/// Bug 107.
+#[test]
+fn a_payout_that_has_bid_the_maximum_is_mined_once_the_maximum_is_raised() {
+    for is_crowded in [false, true] {
+        let mut town = Town::new();
+        let payouts = town.overtaken(1, 20);
+        for market in [20, 100, 700] {
+            town.market(market);
+            town.relay();
+            town.step(0);
+        }
+        let vbytes = payouts[0].vbytes + CHILD_VBYTES;
+        assert_eq!(town.with_descendants(payouts[0].txid), (500 * vbytes, vbytes));
+        if is_crowded {
+            town.crowd(700);
+        }
+        assert_eq!((town.blocks_to_mine(&payouts, 30), town.children.len()), (None, 3));
+        assert_eq!(town.step(0).unhelped_payouts, usize::from(is_crowded));
+
+        town.amend("max_fee_rate", 1_000);
+        assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+        town.assert_all_is_paid_once();
+    }
+}
+
+#[test]
+fn an_overtaken_sweep_gets_a_child_and_its_key_retires() {
+    let mut town = Town::unsponsored(Params { sweep_patience_blocks: 0, ..params() });
+    town.add_sponsor(BTC, 20);
+    town.world.rotate(4..8);
+    town.relay();
+    let sweep = town.world.planned().find(|planned| planned.purpose == Purpose::Sweep).unwrap().clone();
+    assert!(town.waits(sweep.txid));
+    town.market(100);
+    town.advance(60);
+    assert!(town.children.iter().any(|(parent, ..)| *parent == sweep.txid));
+    assert!(town.world.is_retired(0));
+}

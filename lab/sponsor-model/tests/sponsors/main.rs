@@ -1,0 +1,19 @@
+//! Sponsors with the real state machine, ideal members, and the ledger's model.
+
+#![allow(clippy::unwrap_used, missing_docs)]
+
+#[allow(dead_code)]
+#[path = "../../../../crates/federation/tests/federation/history.rs"]
+mod history;
+#[allow(dead_code)]
+#[path = "../../../../crates/federation/tests/federation/members.rs"]
+mod members;
+#[allow(dead_code)]
+#[path = "../../../../crates/federation/tests/federation/world.rs"]
+mod world;
+
+mod attacks;
+mod bumps;
+mod reorganisations;
+mod town;
+mod wallets;
