@@ -272,7 +272,9 @@ impl Sponsor {
         if last.as_ref().is_some_and(|last| market.is_met(last.fees.base, last.vsize)) {
             return Ok(None);
         }
-        promised.retain(|(coin, needed)| coin.amount >= (*needed + least) * 2);
+        // A block frees every coin anyway, so a child gives its coin up only if one block would not be enough.
+        let is_one_block_enough = lacking.len() <= jobs.len() - lacking.len();
+        promised.retain(|(coin, needed)| !is_one_block_enough && coin.amount >= (*needed + least) * 2);
         promised.sort_by(|left, right| right.cmp(left));
         let sources: Vec<_> = (trial.free.iter().rev().map(|coin| (*coin, None)))
             .chain(promised.into_iter().map(|(coin, needed)| (coin, Some(needed))))

@@ -115,7 +115,7 @@ fn a_payout_that_has_bid_the_maximum_is_mined_once_the_maximum_is_raised() {
         assert_eq!((town.blocks_to_mine(&payouts, 30), town.children.len()), (None, 3));
         assert_eq!(town.step(0).unhelped_payouts, usize::from(is_crowded));
 
-        town.amend("max_fee_rate", 1_000);
+        town.amend(&[("max_fee_rate", 1_000), ("min_deposit", 100_000)]);
         assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
         town.assert_all_is_paid_once();
     }

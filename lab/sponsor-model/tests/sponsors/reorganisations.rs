@@ -3,6 +3,7 @@
 use federation::{Params, Planned};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use rayon::prelude::*;
 use sponsor_model::Problem;
 
 use crate::{
@@ -154,7 +155,7 @@ fn undone_generations_are_raised_one_a_block_from_the_oldest() {
 
 #[test]
 fn random_histories_with_handovers_are_paid_again_after_the_deepest_rewind() {
-    for seed in 0..48 {
+    (0..48).into_par_iter().for_each(|seed| {
         let memory =
             Params { reorg_memory_blocks: 64, seasoning_blocks: 64, sweep_patience_blocks: 4, ..params() };
         let (mut town, mut rng) = (Town::unsponsored(memory), ChaCha20Rng::seed_from_u64(seed));
@@ -174,5 +175,5 @@ fn random_histories_with_handovers_are_paid_again_after_the_deepest_rewind() {
         town.pass_two_weeks();
         assert!(town.blocks_to_mine(&payouts, 40).is_some(), "seed {seed}");
         town.assert_all_is_paid_once();
-    }
+    });
 }

@@ -40,7 +40,7 @@ pub fn params() -> Params {
         confirmation_depth: 3,
         reorg_memory_blocks: 12,
         seasoning_blocks: 12,
-        pool_coins: 60,
+        pool_coins: 150,
         ..Params::recommended(&[]).unwrap()
     }
 }
@@ -53,10 +53,10 @@ impl Town {
         town
     }
 
-    /// A vault of sixty coins, at a market of 2 sat/vB.
+    /// A vault of 150 coins, at a market of 2 sat/vB.
     pub fn unsponsored(params: Params) -> Self {
         let mut town = Self {
-            world: World::unfounded(params.clone(), 50 * BTC),
+            world: World::unfounded(params.clone(), 140 * BTC),
             ledger: Ledger::new(Limits::default()),
             sponsors: Vec::new(),
             stranger: Wallet::new(1),
@@ -68,7 +68,7 @@ impl Town {
         town.market(2);
         let coin = TxOut { value: sats(BTC), script_pubkey: town.world.address(0) };
         let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Reserve.script() };
-        let funding = town.pay([vec![coin; 60], vec![memo]].concat());
+        let funding = town.pay([vec![coin; 150], vec![memo]].concat());
         town.world.broadcast(Transaction::clone(&funding), FeeRate::per_vb(2), None);
         town.advance(2 * params.confirmation_depth + params.seasoning_blocks + 2);
         town
@@ -225,9 +225,9 @@ impl Town {
         }
     }
 
-    pub fn amend(&mut self, name: &str, value: u64) {
+    pub fn amend(&mut self, settings: &[(&str, u64)]) {
         let mut amendment = self.world.state.amendment();
-        amendment.params.insert(name.into(), value);
+        amendment.params.extend(settings.iter().map(|(name, value)| (name.to_string(), *value)));
         let (volume, replica) = (self.world.state.volume(), SigningKey::from_bytes(&[1; 32]));
         let signature = ReplicaSignature(replica.sign(&volume.message_for(&amendment)).to_bytes());
         amendment.signatures = volume.must_sign(&amendment).map(|_| signature).collect();

@@ -19,13 +19,13 @@ fn with_wallet(satoshis: u64, coins: u64, wanted: u64) -> Town {
 #[test]
 fn a_wiped_sponsor_finds_its_coins_its_history_and_its_waiting_children() {
     // Every coin is in a child, and in the second case each child has several.
-    for (satoshis, coins) in [(BTC, 3), (9 * 30_000, 9)] {
+    for (satoshis, coins) in [(BTC, 3), (9 * 55_000, 9)] {
         let mut town = with_wallet(satoshis, coins, coins);
         let earlier = town.overtaken(1, 10);
         town.blocks_to_mine(&earlier, 1).unwrap();
         town.market(2);
         town.advance(4);
-        let payouts = town.overtaken(3, 100);
+        let payouts = town.overtaken(3, 200);
         assert_eq!(town.step(0).children.len(), 3);
         let before = town.sponsors[0].wallet().clone();
 
@@ -34,7 +34,7 @@ fn a_wiped_sponsor_finds_its_coins_its_history_and_its_waiting_children() {
         assert!(report.children.is_empty() && report.unhelped.is_empty());
         assert_eq!(*town.sponsors[0].wallet(), before);
         town.sponsors[0].wipe();
-        town.market(130);
+        town.market(260);
         town.relay();
         assert_eq!(town.step(0).children.len(), 3);
         assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
@@ -94,8 +94,7 @@ fn a_split_that_fees_overtake_is_replaced_also_by_a_sponsor_that_has_forgotten_i
 #[test]
 fn coins_that_are_too_small_for_one_child_are_merged() {
     let mut town = with_wallet(100 * 8_000, 100, 100);
-    town.market(2);
-    // Sixteen coins are too few to pay this, and a child may have fifteen.
+    // A child may have fifteen coins, which are too few to pay for 46 inputs.
     let payouts = [town.withdraw(45 * BTC)];
     town.relay();
     town.market(40);

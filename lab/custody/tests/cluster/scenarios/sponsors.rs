@@ -10,7 +10,7 @@ use gateway::api::{
     Withdrawal,
     WithdrawalStatus::{Broadcast, Settled},
 };
-use harness::{Devnet, Options};
+use harness::{Devnet, Options, devnet::Metrics};
 use ledger::{Wallet, sim::nobody};
 use serde_json::Value;
 
@@ -44,7 +44,8 @@ impl Scenario {
 
     async fn await_gauge(&self, sponsor: &str, name: &str, test: impl Fn(f64) -> bool) -> Result<()> {
         let node = self.devnet.node(sponsor)?;
-        eventually(name, async || Ok(node.metrics().await?.get(name).filter(|it| test(*it)).map(drop))).await
+        eventually(name, async || Ok(Metrics::of(node).await?.value(name).filter(|it| test(*it)).map(drop)))
+            .await
     }
 
     fn statement(&self, sponsor: &str) -> Value {
@@ -148,7 +149,7 @@ async fn a_strangers_pin_on_the_hook_is_evicted_once_the_patience_ends_and_withi
     scenario.await_child(control, 100).await?;
     assert_eq!(scenario.await_child(txid, 89).await?, pin);
 
-    scenario.mine(PATIENCE_BLOCKS as u32 - 3).await?;
+    scenario.mine(PATIENCE_BLOCKS - 3).await?;
     let child = scenario.await_child(txid, 100).await?;
     let paid = ledger.get_mempool_entry(child).await?.context("it waits")?.fees.ancestor.to_sat();
     assert!((90 * (vbytes + 970)..=127 * (vbytes + 1_153)).contains(&paid), "{paid}");
@@ -170,6 +171,7 @@ async fn a_drained_sponsor_raises_its_alarms_and_one_coin_from_anyone_puts_it_ba
     assert!(drained > 100 * Amount::ONE_BTC.to_sat() - 20_000);
     scenario.mine(1).await?;
     scenario.devnet.start("p1").await?;
+    scenario.devnet.await_ready("p1").await?;
     scenario.await_gauge("p1", "sponsor_balance_satoshis", |balance| balance == 0.0).await?;
 
     let (payout, txid) = scenario.overtake(60.0).await?;
@@ -222,7 +224,7 @@ async fn a_sponsor_outlasts_a_damaged_wallet_file_and_a_ledger_that_is_down_and_
     devnet.start("ledger").await?;
     devnet.await_ready("p1").await?;
     assert_eq!(balance(), before);
-    assert_eq!(sponsor.metrics().await?.get("sponsor_balance_satoshis"), before.as_f64());
+    assert_eq!(Metrics::of(sponsor).await?.value("sponsor_balance_satoshis"), before.as_f64());
     json(&mut devnet.custody(&["config", "check", "sponsor", "p1/config.toml"]));
     Ok(())
 }
