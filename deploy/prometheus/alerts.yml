@@ -71,8 +71,22 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The reserve cannot pay for a payout, so withdrawals are or may soon be refused."
-          runbook: docs/runbook.md#stuck-fees
+          summary: "The reserve is at its floor, so sweeps wait and withdrawals may be refused."
+          runbook: docs/runbook.md#the-reserve-is-low
+      - alert: CustodyFeesTooHigh
+        expr: max without (instance) (federation_alarm{code="fees_too_high"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The ledger asks more than max_fee_rate, so requests are turned away."
+          runbook: docs/runbook.md#fees-are-too-high
+      - alert: CustodyLedgerStalled
+        expr: max without (instance) (federation_alarm{code="ledger_stalled"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No block has settled for twelve block intervals."
+          runbook: docs/runbook.md#the-ledger-stands-still
       - alert: CustodyCoinsOrphaned
         expr: max without (instance) (federation_orphaned_transactions) > 0
         for: 2h
@@ -137,20 +151,27 @@ groups:
         annotations:
           summary: "Valid requests are being deferred or refused for want of free coins."
           runbook: docs/runbook.md#no-free-coins
+      - alert: CustodyFeeRateUnknown
+        expr: max without (instance) (federation_alarm{code="fee_rate_unknown"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Too few members have a fee estimate, so the fee rate may be old."
+          runbook: docs/runbook.md#the-fee-rate-is-unknown
       - alert: CustodyReserveShort
         expr: max without (instance) (federation_alarm{code="reserve_short"}) == 1
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "The reserve cannot pay for a handover at today's fees."
-          runbook: docs/runbook.md#stuck-fees
+          runbook: docs/runbook.md#the-reserve-is-low
       - alert: CustodyReserveDraining
         expr: max without (instance) (federation_alarm{code="reserve_draining"}) == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "At this rate, ledger fees take the reserve to its floor within three days."
-          runbook: docs/runbook.md#stuck-fees
+          runbook: docs/runbook.md#the-reserve-is-low
       - alert: CustodyKeysExpiring
         expr: max without (instance) (federation_alarm{code="keys_expiring"}) > 0
         labels: { severity: warning }

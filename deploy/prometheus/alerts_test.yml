@@ -120,6 +120,33 @@ tests:
       - { expr: *firing, eval_time: 129m, exp_samples: [] }
       - { expr: *firing, eval_time: 130m, exp_samples: [{ labels: '{alertname="CustodyCoinsOrphaned"}', value: 1 }] }
 
+  - name: CustodyFeesTooHigh
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{job="custody-x",instance="a",code="fees_too_high"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyFeesTooHigh"}', value: 1 }] }
+
+  - name: CustodyLedgerStalled
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{job="custody-x",instance="a",code="ledger_stalled"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyLedgerStalled"}', value: 1 }] }
+
+  - name: CustodyFeeRateUnknown
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x26 }
+      - { series: 'federation_alarm{job="custody-x",instance="a",code="fee_rate_unknown"}', values: 0x9 1x16 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyFeeRateUnknown"}', value: 1 }] }
+
   - name: CustodyCoinsFrozen
     interval: 1m
     input_series:

@@ -95,7 +95,7 @@ function drawFigures({ status, members, waits, reserves }) {
     figure("Active key", key ? `Epoch ${key.epoch}` : "Founding", key && `${key.threshold} of ${key.members} sign`),
     figure("Withdrawals accepted", number(status.next_sequence), `${number(reserves.unsettled.count)} not yet settled`),
     figure("Longest wait", longest ? duration(longest) : "–", `${number(paid)} paid in the last minute`),
-    figure("Settled height", number(status.settled_height), `tip ${number(status.tip)} · ${status.fee_rate} sat/vB`),
+    figure("Settled height", number(status.settled_height), `tip ${number(status.tip)} · ${status.fee_rate_kvb / 1000} sat/vB`),
   );
 }
 

@@ -28,6 +28,11 @@ const CHOSEN_OFF_REGTEST: [&str; 7] = [
     "outflow_limit",
 ];
 
+/// Enough for the payouts that full blocks keep in flight. With at most twice as many coins, a sweep usually fits one block.
+const REAL_POOL_COINS: u64 = 5_000;
+/// What neither a sweep nor a disbursement may spend, so that payouts can still follow a rise in fees.
+const REAL_RESERVE_FLOOR: Amount = Amount::from_int_btc(2);
+
 /// The slowest link's speed in Mbit/s, unless the founders know better.
 pub const USUAL_LINK_MBIT: u32 = 100;
 /// The log's budget leaves room for the committee to grow to this size, and for this many gateways and spares.
@@ -105,7 +110,7 @@ impl Founding {
             );
         }
         let links = plan_links(self.link_mbit, self.members.len(), self.readers, self.replicas.len());
-        let params = recommended(links, &self.settings)?;
+        let params = recommended(self.network, links, &self.settings)?;
         check_for_real_coins(self.network, &params, links.members)?;
         Ok(params)
     }
@@ -118,8 +123,20 @@ fn plan_links(mbit: u32, founders: usize, readers: Option<usize>, replicas: usiz
 }
 
 /// The one source of what is written, and of what the help lists.
-fn recommended(links: Links, settings: &[(String, String)]) -> Result<Params> {
-    Ok(Params::recommended(&[&links.settings()[..], settings].concat())?)
+fn recommended(network: Network, links: Links, settings: &[(String, String)]) -> Result<Params> {
+    let choose = |usual: &[_]| Params::recommended(&[&links.settings()[..], usual, settings].concat());
+    let paced = choose(&[])?;
+    if network == Network::Regtest {
+        return Ok(paced);
+    }
+    let is_set = settings.iter().any(|(name, _)| name == "pool_coins");
+    let pool = if is_set { paced.pool_coins } else { paced.pool_coins.max(REAL_POOL_COINS) };
+    let real = [
+        ("pool_coins", pool),
+        ("max_coins", pool.max(REAL_POOL_COINS).saturating_mul(2)),
+        ("reserve_floor", REAL_RESERVE_FLOOR.to_sat()),
+    ];
+    Ok(choose(&real.map(|(name, value)| (name.to_owned(), value.to_string())))?)
 }
 
 /// Fails for parameters that only a test can afford, with a committee of so many members.
@@ -150,19 +167,23 @@ pub fn usual_readers() -> String {
 pub fn defaults() -> String {
     let links = plan_links(USUAL_LINK_MBIT, 0, None, MIN_REPLICAS);
     let by_links = links.settings().map(|(name, _)| name);
-    let line = |Listed { name, value, mut follows }| {
+    let list = |network| defaults::list(|settings| recommended(network, links, settings).ok());
+    let line = |(Listed { name, value, follows }, real): (Listed, Listed)| {
+        let mut notes = Vec::new();
         if by_links.contains(&name) {
-            follows = vec![format!(
-                "--link-mbit, --readers and the replicas, of which this assumes {MIN_REPLICAS}"
-            )];
+            notes.push(format!("follows the links, and assumes {MIN_REPLICAS} replicas"));
+        } else if !follows.is_empty() {
+            notes.push(format!("follows {}", follows.join(", ")));
         }
-        let note =
-            if follows.is_empty() { String::new() } else { format!("  (follows {})", follows.join(", ")) };
-        format!("{name} = {value}{note}\n")
+        if CHOSEN_OFF_REGTEST.contains(&&*name) {
+            notes.push("must be set off regtest".into());
+        } else if real.value != value {
+            notes.push(format!("{} off regtest", real.value));
+        }
+        let notes = if notes.is_empty() { String::new() } else { format!("  ({})", notes.join("; ")) };
+        format!("{name} = {value}{notes}\n")
     };
-    let lines: String =
-        defaults::list(|settings| recommended(links, settings).ok()).into_iter().map(line).collect();
-    format!("{lines}\nOff regtest these have no default: {}.", CHOSEN_OFF_REGTEST.join(", "))
+    list(Network::Regtest).into_iter().zip(list(Network::Bitcoin)).map(line).collect()
 }
 
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
@@ -245,6 +266,18 @@ pub(crate) fn put_first(replicas: &mut [Replica], leaders: &[String]) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn real_coins_get_the_sizes_and_the_floor_that_the_help_names_unless_those_are_set() {
+        let sizes = |settings: &[(&str, &str)]| {
+            let settings: Vec<_> = settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+            let params = recommended(Network::Bitcoin, plan_links(100, 5, None, 7), &settings).unwrap();
+            [params.pool_coins, params.max_coins, params.reserve_floor.to_sat()]
+        };
+        assert_eq!(sizes(&[("block_interval_ms", "600000")]), [5_000, 10_000, 200_000_000]);
+        assert!(sizes(&[]).iter().all(|value| defaults().contains(&format!("{value} off regtest"))));
+        assert_eq!(sizes(&[("pool_coins", "8000"), ("reserve_floor", "0")]), [8_000, 16_000, 0]);
+    }
 
     #[test]
     fn leaders_are_listed_first_and_must_exist() {

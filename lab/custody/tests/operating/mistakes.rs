@@ -201,6 +201,7 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
     let real = format!("{real} --set outflow_limit=10000000000");
     machine.assert_fails(&real, "at least 4 replicas").await;
     machine.assert_fails(&format!("{real} --set fee_cover_percent=0"), "able to drain the reserve").await;
+    machine.assert_fails(&format!("{real} --set seasoning_blocks=63"), "must be between 64 and").await;
     let overview = machine
         .run(&format!("{assemble} --network regtest --members alice.card --balances-file balances"))
         .await;
@@ -209,7 +210,7 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
     for (name, value) in machine.json("genesis check").await["params"].as_object().unwrap() {
         let listed = help.lines().find_map(|line| line.strip_prefix(&format!("{name} = "))).unwrap();
         let is_right = listed.split(' ').next() == Some(&value.to_string());
-        assert!(is_right || listed.contains("the replicas"), "{name} is {value}, and is listed as {listed}");
+        assert!(is_right || listed.contains("the links"), "{name} is {value}, and is listed as {listed}");
     }
     machine
         .run("custody config new gateway --set listen=127.0.0.1:0 --out gateway.toml; echo > balances.bin")
