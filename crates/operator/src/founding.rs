@@ -270,7 +270,8 @@ mod tests {
     #[test]
     fn real_coins_get_the_sizes_and_the_floor_that_the_help_names_unless_those_are_set() {
         let sizes = |settings: &[(&str, &str)]| {
-            let settings: Vec<_> = settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+            let settings: Vec<_> =
+                settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
             let params = recommended(Network::Bitcoin, plan_links(100, 5, None, 7), &settings).unwrap();
             [params.pool_coins, params.max_coins, params.reserve_floor.to_sat()]
         };
