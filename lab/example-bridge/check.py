@@ -72,6 +72,8 @@ class Victim:
         answer = httpx.request(method, gateway + path, content=body, trust_env=False)
         if method == "POST":
             self.seen[answer.json().get("code", "accepted")] += 1
+        elif path.startswith("/v1/quote") and answer.status_code != 200:
+            self.seen["quote: " + answer.json()["code"]] += 1
         if fault == "killed before the answer":
             return self.kill(fault)
         if fault == "down until it would have expired":
@@ -193,6 +195,7 @@ class Story:
             self.order(user, 30_000)
         self.order("alice", 10**12, ends="failed")
         self.order("alice", 1, ends="failed")
+        self.order("alice", 30_000, self.accounts["alice"], ends="failed")  # No quote can tell, so it is signed and refused.
         self.order("alice", 30_000, "no address", ends="failed")
 
         new = eventually("the new address", lambda: self.shown_address() != old and self.shown_address())
@@ -255,7 +258,7 @@ class Story:
         books = dict(self.bridge.rows("SELECT user, SUM(amount) FROM entries GROUP BY user"))
         assert books == {key: self.devnet.get(f"accounts/{key}")["balance"] for key in self.accounts.values()}
         seen = self.bridge.seen
-        assert not self.bridge.faults and seen["expired"] and seen["dust"] and seen["killed as a page arrives"], seen
+        assert not self.bridge.faults and all(seen[it] for it in ("expired", "quote: dust", "bad_destination", "killed as a page arrives")), seen
         print(f"{len(transfers)} transfers and {len(withdrawals)} withdrawals, each paid once; the books are right")
         print(dict(seen))
 

@@ -43,6 +43,9 @@ pub struct Status {
     /// The median of the members' fee estimates, up to `max_fee_rate`, in satoshis per virtual byte and rounded down.
     pub fee_rate: u64,
     /// The same exactly, in satoshis per 1,000 virtual bytes.
+    // A depositor may use this release with a gateway of rules 2.
+    #[serde(default)]
+    #[schema(required = true)]
     pub fee_rate_kvb: u64,
     /// What an account pays for each withdrawal.
     #[schema(value_type = u64)]
