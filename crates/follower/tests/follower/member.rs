@@ -56,7 +56,7 @@ impl Member {
             return seats.iter().map(say).collect();
         };
         let (observation, message) =
-            (Observation { tip: Height(0), fee_rate: FeeRate(1) }, key.proving_message());
+            (Observation { tip: Height(0), fee_rate: Some(FeeRate::per_vb(1)) }, key.proving_message());
         let (secret, public): (Vec<_>, Vec<_>) = seats.iter().map(|_| signing::nonces(1, rng)).unzip();
         let mut session =
             Session::start(key, vec![message], seats.iter().map(|it| it.0).zip(public).collect()).unwrap();
