@@ -15,7 +15,7 @@ use crate::{
 pub fn report(state: &State) -> Report {
     Report {
         position: state.position(),
-        observation: Observation { tip: Height(0), fee_rate: FeeRate(1) },
+        observation: Observation { tip: Height(0), fee_rate: Some(FeeRate::per_vb(1)) },
         relayed: PlanNumber(0),
         stuck: Vec::new(),
         watched_keys: 1,
