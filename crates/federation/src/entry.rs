@@ -115,12 +115,13 @@ impl Request {
     }
 }
 
-/// Whether these bytes claim to be a statement other than a report or a chunk, by the variant's number.
+/// Whether these bytes claim to be a statement other than a report, a chunk or a transaction's signatures, by the variant's number.
 pub(crate) fn concerns_succession(bytes: &[u8]) -> bool {
     const REPORT: u8 = 6;
     const CHUNK: u8 = 7;
+    const SIGNED: u8 = 10;
     bytes.first() == Some(&(Kind::Statement as u8))
-        && !matches!(bytes.get(BODY_AT), None | Some(&(REPORT | CHUNK)))
+        && !matches!(bytes.get(BODY_AT), None | Some(&(REPORT | CHUNK | SIGNED)))
 }
 
 fn frame(kind: u8, author: &Key, signature: &Signature, body: &[u8]) -> Vec<u8> {

@@ -77,7 +77,7 @@ impl State {
     }
 
     /// All that the books count on, and that descends from a deposit that is off the ledger. The good coins that a
-    /// stranded transaction spends are part of it, since P1 gives them to no other. A lost deposit that is still held was
+    /// transaction of ours spends with it are part of it, since P1 gives them to no other. A lost deposit that is still held was
     /// credited to nobody and cannot be released, so its debt is lost with it.
     pub(crate) fn missing(&self) -> Amount {
         if self.vault.orphans().next().is_none() {

@@ -74,12 +74,6 @@ impl State {
         urgent.into_iter().chain(others.into_iter().filter(|flight| self.may_bump_reshape(flight))).collect()
     }
 
-    /// What a member reports as stuck while it cannot tell what is mined: what most members have said.
-    pub fn stuck_as_tallied(&self) -> Vec<Stuck> {
-        let stuck = self.stuck().map(|(flight, missing)| Stuck { number: flight.planned.number, missing });
-        stuck.take(MAX_STUCK).collect()
-    }
-
     /// The flights that most members report as stuck, each with whether most miss it in their mempools.
     pub fn stuck(&self) -> impl Iterator<Item = (&Flight, bool)> {
         let stuck = self.settlement.stuck.iter();
