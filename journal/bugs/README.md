@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Some have [longer notes](notes.md). Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 122, 97 are fixed, 19 are partly fixed, and 6 are not fixed. What is left of those 25 is given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Of 122, 99 are fixed, 17 are partly fixed, and 6 are not fixed. What is left of those 23 is given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
@@ -14,7 +14,7 @@ The costs here are summaries, and most have not been measured.
 | 6 | [The log carries amendments that it should refuse](06-amendments-that-the-log-should-refuse.md) | fixed | Three new refusals in the rules. A new replica must run, and sign, before the motion is made. |
 | 7 | [One failed write made a gateway delete its index](07-a-full-disk-deleted-the-index.md) | fixed | A lasting I/O error stops the node. A damaged index uses disk until its operator deletes it. |
 | 8 | [`log export --out` overwrote a key file](08-export-overwrites-a-key.md) | fixed | An export replaces an earlier one only if it holds all of its blocks. |
-| 9 | [The grace window ended before the new key was active](09-grace-window.md) | partly fixed, and the rest given up | The last grace height can rise after an activation. On a public network a handover takes about three hours longer. New fields in reports, and a new event. |
+| 9 | [The grace window ended before the new key was active](09-grace-window.md) | fixed | The last grace height can rise after an activation. On a public network a handover takes about three hours longer. New fields in reports, and a new event. |
 | 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | partly fixed, and the rest given up | The recommended reserve is 35 BTC, and not 10. With too little, users prepay the highest rate, and a handover can wait for a top-up. A lone withdrawal's first child is two and a half times as dear. |
 | 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | fixed | A payment of less than 29,915 sat to the reserve is lost. |
 | 12 | [An epoch retired while a reorganisation could still undo its work](12-retirement-before-seasoning.md) | fixed | A handover takes `seasoning_blocks` longer, about 11 hours on Bitcoin. A lost deposit takes a vote before its epoch retires. |
@@ -119,7 +119,7 @@ The costs here are summaries, and most have not been measured.
 | 111 | [A retired key's signers called one another at endpoints that they had given up](111-old-endpoints-of-a-retired-key.md) | fixed | None. |
 | 112 | [A `start_height` above the ledger's tip lost deposits](112-a-start-height-in-the-future.md) | fixed | The first key waits until `start_height` lies `reorg_memory_blocks` below the confirmed blocks. |
 | 113 | [A replica that was killed just as a volume ended never started again](113-killed-while-forgetting-a-volume.md) | fixed | None. |
-| 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | partly fixed, and the rest given up | Nothing. |
+| 114 | [The proof of reserves counted one coin as often as the members had reported it](114-one-coin-counted-many-times.md) | fixed | Nothing. |
 | 115 | [`may-leave` lost a member's name, and answered for its replica](115-a-name-from-an-aborted-ceremony.md) | fixed | A member whose name another has had may have to ask by identity. |
 | 116 | [A full disk could not be pruned](116-a-full-disk-cannot-be-pruned.md) | fixed | None. |
 | 117 | [A running signer never opened a mended key file again](117-a-mended-key-file.md) | fixed | Nothing. |

@@ -102,8 +102,12 @@ impl Genesis {
         if rules.0 > RULES.0 {
             return Err(OtherRules(rules).into());
         }
-        let charter: Charter = toml::from_str(text)?;
-        charter.params.check()?;
+        let mut charter: Charter = toml::from_str(text)?;
+        if rules.0 < 3 {
+            // It was no parameter then.
+            charter.params.grace_margin_s = Params::least_grace_margin_s(charter.network);
+        }
+        charter.params.check_on(charter.network)?;
         charter.committee.check()?;
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
         let distinct = charter.replicas.iter().all(|r| names.insert(&r.name) && keys.insert(r.key));

@@ -17,13 +17,9 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::Network;
 use serde::{Deserialize, Serialize};
 
 use crate::{Committee, Epoch, Event, Height, Key, State, settlement::Summary};
-
-/// Bitcoin takes a block that is stamped up to two hours ahead. The third hour is for the clocks of its nodes and of the log.
-const MAX_STAMP_AHEAD_S: u64 = 3 * 3_600;
 
 /// The grace windows that may still be extended: those of the epochs from `oldest` up to the active one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,9 +57,7 @@ impl State {
             _ => (epoch, blocks),
         };
         self.epochs.extensible = Some(Extensible { oldest, blocks: longest, tips: BTreeMap::new() });
-        // On regtest nobody mines against us, and a block may come only on request, so a window cannot wait for more.
-        let later_s = (self.network == Network::Regtest).then_some(self.now.0 / 1_000);
-        self.epochs.unstarted.insert(epoch, Unstarted { blocks, later_s });
+        self.epochs.unstarted.insert(epoch, Unstarted { blocks, later_s: None });
         // Blocks that are agreed already may be above the tip of new members whose nodes lag.
         let last = tip.max(self.agreed_height()) + blocks;
         self.epochs.set_last_grace_height(epoch, last);
@@ -86,7 +80,7 @@ impl State {
         }
         if tips.len() >= committee.threshold() {
             for window in self.epochs.unstarted.values_mut() {
-                window.later_s.get_or_insert(self.now.0 / 1_000 + MAX_STAMP_AHEAD_S);
+                window.later_s.get_or_insert(self.now.0 / 1_000 + self.params.grace_margin_s);
             }
         }
         self.epochs.extensible = Some(windows);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::Amount;
+use bitcoin::{Amount, Network};
 use serde::{Deserialize, Serialize};
 
 use crate::{FeeRate, Height, Timestamp};
@@ -45,6 +45,9 @@ pub struct Params {
     pub confirmation_depth: u64,
     /// Blocks after activation in which deposits to the old address are still credited.
     pub grace_blocks: u64,
+    /// A block counts toward those only once one is stamped this long after the members reported the activation.
+    #[serde(default)]
+    pub grace_margin_s: u64,
     /// Settled blocks that custodians can rewind after a deep reorganisation.
     pub reorg_memory_blocks: u64,
     /// Blocks that must settle after a deposit's before its coin is spent, moved or released. A rewind of up to this
@@ -104,6 +107,7 @@ impl Default for Params {
             start_height: Height(0),
             confirmation_depth: 6,
             grace_blocks: 8,
+            grace_margin_s: 0,
             reorg_memory_blocks: 64,
             // Off here so that a devnet's timings stay comparable. `genesis assemble` turns it on; keep it on for
             // real coins. In 300 histories that end with a rewind of 10 blocks, 0 left 154 of 9,000 withdrawals
@@ -227,6 +231,7 @@ impl Params {
             ("start_height", self.start_height.0, 0, u32::MAX.into()),
             ("confirmation_depth", self.confirmation_depth, 1, 1_000),
             ("grace_blocks", self.grace_blocks, 0, 1_000_000),
+            ("grace_margin_s", self.grace_margin_s, 0, DAY_MS / 1_000),
             ("reorg_memory_blocks", self.reorg_memory_blocks, 1, 10_000),
             ("seasoning_blocks", self.seasoning_blocks, 0, 10_000),
             ("block_interval_ms", self.block_interval_ms, 0, DAY_MS),
@@ -257,6 +262,21 @@ impl Params {
             Some((name, value, min, max)) => Err(OutOfRange { name, value, min, max }),
             None => Ok(()),
         }
+    }
+
+    /// The least `grace_margin_s` on a network. Bitcoin takes a block that is stamped up to two hours ahead, and the third
+    /// hour is for the clocks of its nodes and of the log. On regtest nobody mines against us, and tests cannot wait.
+    pub fn least_grace_margin_s(network: Network) -> u64 {
+        if network == Network::Regtest { 0 } else { 3 * 3_600 }
+    }
+
+    /// Checks every range, and those that are narrower on this network.
+    pub fn check_on(&self, network: Network) -> Result<(), OutOfRange> {
+        let (value, min) = (self.grace_margin_s, Self::least_grace_margin_s(network));
+        if value < min {
+            return Err(OutOfRange { name: "grace_margin_s", value, min, max: DAY_MS / 1_000 });
+        }
+        self.check()
     }
 
     /// Whether a request made at `time` can no longer be decided.

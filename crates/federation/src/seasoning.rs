@@ -68,7 +68,11 @@ impl State {
 
     /// Starts the wait of a coin in the block that is being settled. One that settles again waits afresh.
     pub(crate) fn season(&mut self, epoch: Epoch, coin: Coin) {
-        self.young.coins.insert((self.settled_height(), coin.outpoint), (epoch, coin));
+        let place = (self.settled_height(), coin.outpoint);
+        if self.young.coins.contains_key(&place) {
+            return self.vault.copies.push((epoch, coin));
+        }
+        self.young.coins.insert(place, (epoch, coin));
         self.young.tallies.entry(epoch).or_default().add(coin.amount);
     }
 

@@ -109,7 +109,8 @@ impl Founding {
             readers,
             replicas: self.replicas.len(),
         };
-        let params = Params::recommended(&[&links.settings()[..], &self.settings].concat())?;
+        let margin = [("grace_margin_s".into(), Params::least_grace_margin_s(self.network).to_string())];
+        let params = Params::recommended(&[&links.settings()[..], &margin, &self.settings].concat())?;
         check_for_real_coins(self.network, &params, links.members)?;
         Ok(params)
     }
@@ -136,6 +137,7 @@ pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: u
 pub fn defaults() -> String {
     let text = toml::to_string(&Params::default()).expect("the parameters are plain numbers");
     text.replace("seasoning_blocks = 0", "seasoning_blocks = the value of reorg_memory_blocks")
+        .replace("grace_margin_s = 0", "grace_margin_s = 10800, or 0 on regtest")
         .replace("log_bytes_per_s = ", "log_bytes_per_s = what --link-mbit allows, and at most ")
 }
 

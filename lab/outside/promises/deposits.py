@@ -24,8 +24,8 @@ def check(facts):
 
 
 def check_grace(facts, old, new):
-    """The activation announces a height. Only the members' first tips after it, and blocks that are stamped before it,
-    raise that, before it has been passed."""
+    """The activation announces a height. Only the members' first tips after it, and blocks that are stamped before t
+    of those, raise that, before it has been passed."""
     ceremony, start, blocks = facts.ceremony_of(new["epoch"]), new["activated_at"], facts.params.grace_blocks
     steps = [event for event in facts.happened("activated") if event["epoch"] == new["epoch"]]
     steps += [event for event in facts.happened("grace_extended") if event["epoch"] == old["epoch"]]
@@ -45,7 +45,7 @@ def check_grace(facts, old, new):
             if report.position == first.position and report.attests > first.attests:
                 first_tips[report.author, report.epochs] = report
     yield "grace", min(report.tip for report in first_tips.values()) + blocks <= heights[-1], old
-    early = early_blocks(facts, start)
+    early = early_blocks(facts, start, reported_at(facts, first_tips.values()))
     for height, position in early:
         due = [step["last_grace_height"] for step in steps if step["position"] <= position][-1]
         yield "grace", height + blocks <= due, (old, height)
@@ -66,13 +66,27 @@ def check_grace(facts, old, new):
         yield "grace", read["items"][old["epoch"]]["last_grace_height"] == due, read
 
 
-def early_blocks(facts, start):
-    """The height and position of each block that settled from `start` on, up to the first that is stamped that late."""
+def reported_at(facts, first_reports):
+    """The first position by which t members of the active committee have given their tips."""
+    heard = defaultdict(set)
+    for report in sorted(first_reports, key=lambda report: report.position):
+        active = facts.epoch_at(report.position)
+        committee = facts.committee(facts.ceremony_of(active["epoch"]))
+        if report.epochs == active["epoch"] + 1 and any(card["identity"] == report.author for card in committee["members"]):
+            heard[report.epochs].add(report.author)
+            if len(heard[report.epochs]) >= committee["threshold"]:
+                return report.position
+    raise AssertionError("no threshold has reported the activation")
+
+
+def early_blocks(facts, start, reported):
+    """The height and position of each block that settled from `start` on, up to the first that is as late as `reported`."""
     stamps = {block: time for report in facts.entries["report"] for block, time in report.stamps.items()}
     for height, row in enumerate(facts.rows["block"]):
         stamps[height, facts.chain[height][0]] = int.from_bytes(bytes.fromhex(row["hex"][136:144]), "little")
     settled = (event for event in facts.happened("block_settled") if event["position"] >= start)
-    early = takewhile(lambda event: stamps[event["height"], event["hash"]] < facts.log[start].time // 1000, settled)
+    later = facts.log[reported].time // 1000
+    early = takewhile(lambda event: event["position"] < reported or stamps[event["height"], event["hash"]] < later, settled)
     return [(event["height"], event["position"]) for event in early]
 
 

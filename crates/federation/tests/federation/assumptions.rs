@@ -1,8 +1,8 @@
-//! What should still hold when an assumption of SECURITY.md fails, and does not.
+//! What should still hold when an assumption of SECURITY.md fails. Not all of it does.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
+use bitcoin::Amount;
 use federation::{Amendment, Event, Height, Params, RULES, governance::Action, settlement::Memo};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::world::World;
 
@@ -68,15 +68,78 @@ fn known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_rig
 
 /// No ledger has one transaction in two blocks of a chain, so every member that reports this one lies.
 #[test]
-#[should_panic(expected = "a repeated deposit stops the state machine")]
-fn known_bug_114_the_state_machine_outlives_a_threshold_that_reports_one_deposit_twice() {
+fn the_state_machine_outlives_a_threshold_that_reports_one_deposit_twice() {
     let mut world = World::small();
-    world.pay(&world.address(0), &[50_000], Some(Memo::Account(world.account())));
+    world.is_deceived = true;
+    let paid = world.pay(&world.address(0), &[50_000], Some(Memo::Account(world.account())));
     let deposit = world.mempool[0].0.clone();
     world.settle();
+    let assets = world.state.books().assets();
     world.mine_these(vec![deposit]);
-    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.settle())) else { return };
-    let is_this_bug = panic.downcast_ref::<String>().is_some_and(|it| it.contains("entered the pool twice"));
-    assert!(!is_this_bug, "a repeated deposit stops the state machine");
-    std::panic::resume_unwind(panic);
+    world.settle();
+    assert_eq!(world.count(|it| matches!(it, Event::CoinLeft { coin, .. } if coin.outpoint == paid)), 1);
+    assert!(world.state.books().assets() == assets && world.state.recount());
+    assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+}
+
+#[test]
+fn more_money_than_exists_is_neither_credited_nor_held() {
+    let mut world = World::small();
+    let (books, most) = (world.state.books(), Amount::MAX_MONEY.to_sat());
+    for memo in [None, Some(Memo::Reserve), Some(Memo::Account(world.account()))] {
+        world.pay(&world.address(0), &[most, u64::MAX], memo);
+    }
+    world.settle();
+    assert_eq!(world.state.books(), books);
+}
+
+/// The members report old transactions again, ours too, and amounts of any size. Life goes on around that.
+#[test]
+fn no_report_of_a_threshold_of_liars_stops_the_state_machine() {
+    for seed in 0..24 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut params =
+            Params { confirmation_depth: 1, grace_blocks: 1, pool_coins: 20, ..Params::default() };
+        (params.seasoning_blocks, params.reorg_memory_blocks) = (4, 4);
+        (params.fee_cover_percent, params.min_deposit) = (125, Amount::from_sat(100_000));
+        let mut world = World::funded(params, &[50_000_000; 20]);
+        world.is_deceived = true;
+        world.advance(8);
+        for _ in 0..120 {
+            let active = world.state.active().unwrap().epoch.0;
+            match rng.gen_range(0..12) {
+                0..=2 => {
+                    let memo = [None, Some(Memo::Reserve), Some(Memo::Account(world.account()))];
+                    let amount = u64::MAX >> rng.gen_range(0..64);
+                    let address = world.address(rng.gen_range(0..=active));
+                    world.pay(&address, &[amount, 400_000], *memo.choose(rng).unwrap());
+                }
+                3..=6 => {
+                    let all: Vec<_> = world.chain.iter().flat_map(|block| block.txdata.clone()).collect();
+                    let again = all.choose(rng).unwrap();
+                    world.mine_these(vec![again.clone(), all.choose(rng).unwrap().clone(), again.clone()]);
+                }
+                7 if active < 2 => world.rotate(0..4),
+                8 => {
+                    let held = world.state.held_deposits().find(|held| world.state.is_releasable(held));
+                    if let Some(deposit) = held.map(|held| held.deposit.outpoint) {
+                        world.vote(Action::Release(vec![(deposit, world.account())]));
+                    }
+                }
+                9 if !world.state.is_halted() => {
+                    let height = Height(world.state.settled_height().0.saturating_sub(2));
+                    world.reorganise((world.tip().0 - height.0) as usize);
+                    world.advance(3);
+                    world.vote(Action::Resume { height });
+                }
+                _ => {
+                    let request = world.request(rng.gen_range(10_000..100_000_000));
+                    world.post(&request);
+                }
+            }
+            world.advance(1);
+        }
+        assert!(world.state.books().assets() <= Amount::MAX_MONEY, "seed {seed}");
+        assert!(world.count(|it| matches!(it, Event::CoinLeft { .. })) > 0, "seed {seed} made no copy");
+    }
 }

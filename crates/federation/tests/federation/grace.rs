@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use federation::{
-    Epoch, Event, Genesis, Height, MemberIndex, Params, State, Statement,
+    Amendment, Epoch, Event, Genesis, Height, MemberIndex, Params, RULES, State, Statement,
     epochs::EpochState,
     settlement::{Memo, Observation, Report},
 };
@@ -159,8 +159,9 @@ fn the_next_activation_extends_a_window_only_if_that_has_not_had_its_tips() {
 }
 
 /// Three of four nodes answer at once after the activation, but with the tip from before the outage.
-fn nearly_all_nodes_lag(from_mining_to_activation_ms: u64) {
-    let mut world = proven_before_an_outage(World::small());
+fn nearly_all_nodes_lag(from_mining_to_activation_ms: u64, grace_margin_s: u64) {
+    let params = Params { grace_margin_s, ..Params::default() };
+    let mut world = proven_before_an_outage(World::funded(params, &[150_000; 40]));
     let stale = Height(world.tip().0 - OUTAGE);
     let paid = mine_a_deposit(&mut world);
     world.wait(from_mining_to_activation_ms);
@@ -172,14 +173,32 @@ fn nearly_all_nodes_lag(from_mining_to_activation_ms: u64) {
 
 #[test]
 fn the_window_starts_at_the_activation_even_if_nearly_all_nodes_lag() {
-    nearly_all_nodes_lag(1_000);
+    nearly_all_nodes_lag(1_000, 0);
 }
 
-/// Blocks are stamped in whole seconds, and regtest has no margin.
+/// Blocks are stamped in whole seconds, so this takes a margin of one.
 #[test]
-#[should_panic(expected = "it was mined before the activation, and is held as late")]
-fn known_bug_09_on_regtest_it_does_so_even_if_the_missed_blocks_are_of_the_activations_own_second() {
-    nearly_all_nodes_lag(0);
+fn it_does_so_even_if_the_missed_blocks_are_of_the_activations_own_second() {
+    nearly_all_nodes_lag(0, 1);
+}
+
+#[test]
+fn only_regtest_may_lower_the_margin() {
+    let mut world = founded_on_bitcoin();
+    for (margin, is_allowed) in [(10_799, false), (10_800, true)] {
+        let params = [("grace_margin_s".into(), margin)].into();
+        let amendment = Amendment { params, ..world.state.amendment() };
+        assert_eq!(world.state.check_amendment(&amendment).is_ok(), is_allowed);
+    }
+    world.genesis = world.genesis.replace("regtest", "bitcoin");
+    let text = world.genesis.replace("grace_margin_s = 10800", "grace_margin_s = 10799");
+    assert!(
+        Genesis::parse(&text).unwrap_err().to_string().contains("`grace_margin_s` must be between 10800")
+    );
+    // A file of the rules that had no such parameter keeps its three hours.
+    let text =
+        world.genesis.replace("grace_margin_s = 10800", "").replace(&format!("rules = {RULES}"), "rules = 2");
+    assert_eq!(Genesis::parse(&text).unwrap().charter.params.grace_margin_s, 10_800);
 }
 
 /// Every node gives the tip from before the outage. Gives the true one.
@@ -238,7 +257,7 @@ fn mine_stamped(world: &mut World, ahead_s: i64) {
 }
 
 fn founded_on_bitcoin() -> World {
-    let params = Params { grace_blocks: GRACE, ..Params::recommended(&[]).unwrap() };
+    let params = Params { grace_blocks: GRACE, grace_margin_s: 10_800, ..Params::recommended(&[]).unwrap() };
     let mut world = World::at_genesis(params, 0);
     let mut charter = Genesis::parse(&world.genesis).unwrap().charter;
     charter.network = bitcoin::Network::Bitcoin;

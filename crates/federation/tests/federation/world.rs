@@ -72,6 +72,8 @@ pub struct World {
     pub operators_leave: bool,
     /// Whether the custodians have voted for more than the reserve covered, and have not made up for that.
     pub is_underfunded: bool,
+    /// Whether the members report what no ledger holds. Nothing is then promised about money.
+    pub is_deceived: bool,
     history: History,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
@@ -126,6 +128,7 @@ impl World {
             unsigned: BTreeSet::new(),
             operators_leave: false,
             is_underfunded: false,
+            is_deceived: false,
             history: History::default(),
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
@@ -173,7 +176,7 @@ impl World {
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.apply(&hash_at(self.now), self.now, &entries).len(), events.len());
         }
-        assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
+        assert!(self.state.books().is_balanced() || self.is_deceived, "{:#?}", self.state.books());
         self.check_cover(&before, &events);
         for event in &events {
             if let Event::Planned { transaction } = event {
@@ -186,6 +189,9 @@ impl World {
 
     /// With prices on, no cost takes the reserve below zero. With flat fees, no cost of dust does.
     fn check_cover(&mut self, before: &State, events: &[Event]) {
+        if self.is_deceived {
+            return;
+        }
         let (state, is_priced) = (&self.state, before.params().are_prices_on());
         let mut reserve = before.reserve().to_sat();
         for event in events {
@@ -247,7 +253,7 @@ impl World {
     fn take(&mut self, planned: &Planned) {
         let signed = planned.signed(&vec![Signature::from_slice(&[1; 64]).unwrap(); planned.inputs.len()]);
         assert_eq!((signed.compute_txid(), signed.vsize() as u64), (planned.txid, planned.vbytes));
-        for coin in &planned.inputs {
+        for coin in planned.inputs.iter().filter(|_| !self.is_deceived) {
             assert!(self.spent.insert(coin.outpoint), "P1: {} is spent twice", coin.outpoint);
             assert_eq!(
                 self.made[&coin.outpoint],

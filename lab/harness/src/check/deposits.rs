@@ -170,14 +170,16 @@ fn lowest_proven_tip(history: &History, activated: Position) -> Height {
 }
 
 /// A window is extended only as far as more than n − t members have seen the ledger since the activation, or as it
-/// settles a block that is stamped before the activation. And nothing settles above it until t members have said where the
+/// settles a block that is stamped before t members reported the activation. And nothing settles above it until t members have said where the
 /// ledger then was, or with less room than all of them would leave.
 fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation], found: &mut Vec<String>) {
     // The lowest and the highest tip of each member, and the newest window's length and last height.
     let mut tips = BTreeMap::<Key, (Height, Height)>::new();
     let (mut epochs, mut longest, mut window) = (0_usize, 0, None);
-    // For each epoch, when it was activated and `grace_blocks` then.
-    let mut starts = Vec::new();
+    // For each epoch, the time from which blocks are later than its activation, and `grace_blocks` then.
+    let mut starts: Vec<(Option<u64>, u64)> = Vec::new();
+    // The position in each member's last report, and the members whose word on the activation the log has taken.
+    let (mut attested, mut heard) = (BTreeMap::new(), HashSet::new());
     let committee_of = |epochs: usize| activations.get(epochs.checked_sub(1)?)?.committee;
     for block in &history.log {
         for event in &block.events {
@@ -185,7 +187,8 @@ fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation]
                 let blocks = terms.at(block.position).grace_blocks;
                 (epochs, longest) = (epochs + 1, blocks.max(longest));
                 window = last_grace_height.map(|last| (blocks, last));
-                starts.push((block.stamp_us, blocks));
+                starts.push((None, blocks));
+                heard.clear();
                 tips.clear();
             }
         }
@@ -199,14 +202,29 @@ fn check_grace_tips(history: &History, terms: &Terms, activations: &[Activation]
                 (*lowest, *highest) = (tip.min(*lowest), tip.max(*highest));
             }
         }
+        for entry in &block.entries {
+            if let Body::Statement(Statement::Report(report)) = entry.body()
+                && attested.get(entry.author()).is_none_or(|last| *last < report.position)
+            {
+                attested.insert(*entry.author(), report.position);
+                if report.epochs == epochs as u64 && committee.member(entry.author()).is_some() {
+                    heard.insert(*entry.author());
+                }
+            }
+        }
+        if heard.len() >= committee.threshold() {
+            let later_us = block.stamp_us + terms.at(block.position).grace_margin_s * 1_000_000;
+            starts.iter_mut().for_each(|(later, _)| *later = later.or(Some(later_us)));
+        }
         for event in &block.events {
             match (event, &mut window) {
                 (&Event::GraceExtended { epoch, last_grace_height }, Some((_, last))) => {
                     let backers =
                         tips.values().filter(|(_, highest)| *highest + longest >= last_grace_height);
-                    let is_by_stamp = starts.get(epoch.0 as usize + 1).is_some_and(|&(time_us, blocks)| {
+                    let is_by_stamp = starts.get(epoch.0 as usize + 1).is_some_and(|&(later_us, blocks)| {
                         let height = Height(last_grace_height.0.saturating_sub(blocks));
-                        settled_stamp_us(history, block, height).is_some_and(|stamp| stamp < time_us)
+                        settled_stamp_us(history, block, height)
+                            .is_some_and(|stamp| later_us.is_none_or(|later| stamp < later))
                     });
                     if backers.count() <= committee.max_faulty() && !is_by_stamp {
                         found.push(format!(
