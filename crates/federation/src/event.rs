@@ -155,6 +155,13 @@ pub enum Event {
 
     /// A threshold of members has taken the same snapshot, so a wiped node may start from it.
     CheckpointSigned { checkpoint: Checkpoint },
+
+    /// The custodians moved this amount from the reserve to `account`.
+    Disbursed {
+        account: Key,
+        #[schema(value_type = u64)]
+        amount: Amount,
+    },
 }
 
 impl Event {

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{Amount, OutPoint, Txid};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,10 @@ pub enum Objection {
     NoPayout,
     #[error("no such deposit is lost and still waited for")]
     NotLost,
+    #[error("nothing is disbursed during a halt")]
+    Halted,
+    #[error("the reserve can disburse from 1 to {} sat now, and keep its floor and what it owes", .0.to_sat())]
+    Reserve(Amount),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -206,6 +210,12 @@ impl State {
             Action::Abandon { txid } => {
                 require(self.vault.lost_deposits().any(|lost| lost == txid), Objection::NotLost)
             }
+            Action::Disburse { account, amount } => {
+                require(account.point().is_some(), Objection::NoKey(*account))?;
+                require(!self.is_halted(), Objection::Halted)?;
+                let most = self.disbursable();
+                require((Amount::ONE_SAT..=most).contains(amount), Objection::Reserve(most))
+            }
         }
     }
 
@@ -277,6 +287,7 @@ impl State {
             Action::Release(releases) => releases.iter().for_each(|(deposit, to)| self.release(deposit, *to)),
             Action::Pass { txid } => self.pass(txid),
             Action::Abandon { txid } => self.abandon(txid),
+            Action::Disburse { account, amount } => self.disburse(account, amount),
             Action::Amend(amendment) => {
                 amendment.committee.iter().for_each(|committee| self.start_ceremony(Arc::clone(committee)));
                 self.carried_amendment = Some(amendment);

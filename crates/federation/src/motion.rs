@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{Amount, OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amendment, CeremonyId, Committee, Digest, Epoch, Height, Key, Timestamp};
@@ -37,6 +37,8 @@ pub enum Action {
     Abandon { txid: Txid },
     /// Ends the volume, and opens the next with other replicas, parameters or rules. It may also start a ceremony.
     Amend(Arc<Amendment>),
+    /// Moves money from the reserve to an account, such as a sponsor's. The credit seasons as a deposit's does.
+    Disburse { account: Key, amount: Amount },
 }
 
 impl Action {

@@ -16,8 +16,10 @@ const MAX_PACED_INTERVAL_MS: u64 = 10_000;
 pub(crate) const MAX_BATCH_INTERVAL_MS: u64 = 30_000;
 /// With this many pieces for each payout in flight, payouts tie up at most a fifth of the vault.
 const PIECES_PER_PAYOUT: u64 = 5;
-/// Beyond this, a handover would spend more on new coins than a quarter of what it spends on the old.
-const MAX_PACED_POOL_COINS: u64 = 12_000;
+/// Fifty withdrawals a second keep a fifth of these in flight on Bitcoin. With twice as many coins, a sweep fits one block.
+const MAX_PACED_POOL_COINS: u64 = 5_000;
+/// Blocks this far apart have little room, so the vault keeps its coins few.
+const SLOW_BLOCK_MS: u64 = 300_000;
 /// What `genesis assemble` chooses. The margin pays for handovers, and for rises after a charge is final.
 const FEE_COVER_PERCENT: u64 = 125;
 /// A week on Bitcoin, which is long enough to include a weekend's low fees.
@@ -200,12 +202,19 @@ impl Params {
         let paced_interval_ms = (self.block_interval_ms / BATCHES_PER_BLOCK)
             .clamp(usual.batch_interval_ms, MAX_PACED_INTERVAL_MS);
         let in_flight = settle_ms / paced_interval_ms;
-        let pool_coins = (in_flight * PIECES_PER_PAYOUT).clamp(usual.pool_coins, MAX_PACED_POOL_COINS);
+        let (pool_coins, max_coins) = match self.block_interval_ms < SLOW_BLOCK_MS {
+            true => (
+                (in_flight * PIECES_PER_PAYOUT).clamp(usual.pool_coins, MAX_PACED_POOL_COINS),
+                usual.max_coins,
+            ),
+            false => (MAX_PACED_POOL_COINS, 2 * MAX_PACED_POOL_COINS),
+        };
         // Random blocks take longer than this to settle a transaction less than once in a thousand times.
         let patience_ms = (settle_ms * 5 / 2).clamp(usual.liquidity_patience_ms, DAY_MS / 2);
         Self {
             batch_interval_ms: paced_interval_ms,
             pool_coins,
+            max_coins,
             liquidity_patience_ms: patience_ms,
             request_lifetime_s: usual.request_lifetime_s.max(patience_ms / 1_000 * 5 / 4),
             ..self

@@ -14,7 +14,7 @@ use crate::{
     Epoch, Event, Height, Planned, State,
     coin::Coin,
     epochs::{EpochRecord, EpochState},
-    vault::Flight,
+    vault::{Flight, Route},
 };
 
 /// What a retired key is still needed for.
@@ -37,7 +37,17 @@ pub enum Need {
 impl State {
     /// The flights that an epoch cannot retire without, oldest first.
     pub fn flights_awaited_by(&self, epoch: Epoch) -> impl Iterator<Item = &Flight> {
-        self.vault.flights().filter(move |flight| flight.needs(epoch) && !self.awaits_a_retired_key(flight))
+        self.vault.flights().filter(move |flight| self.is_awaited_by(epoch, flight.route()))
+    }
+
+    /// Whether this epoch's operators must stay for such a flight: to sign it, or to hand on what it brings them.
+    fn is_awaited_by(&self, epoch: Epoch, route: Route) -> bool {
+        self.is_awaited(route) && [route.signer, route.destination].contains(&epoch)
+    }
+
+    /// Nothing waits for a move, or for the sweep of coins that reached a key after it retired: its operators may have left.
+    pub(crate) fn is_awaited(&self, route: Route) -> bool {
+        !route.is_move && (route.is_orphan || !self.is_retired(route.signer))
     }
 
     /// The credited deposits to an epoch that a rewind has taken away, and that nobody has abandoned.
@@ -53,9 +63,9 @@ impl State {
         let emptied = |record: &&EpochRecord| {
             self.epoch_state(record) == EpochState::Sweeping
                 && self.vault.pool(record.epoch).is_none()
-                && self.seasoned_at(record.epoch).is_none()
+                && !self.young_tallies().contains_key(&record.epoch)
                 && !self.planner.is_batching(record.epoch)
-                && self.flights_awaited_by(record.epoch).next().is_none()
+                && !self.vault.loads().any(|(route, _)| self.is_awaited_by(record.epoch, route))
                 && self.deposits_awaited_by(record.epoch).next().is_none()
                 // P3: a rewind into the window can bring deposits that must be credited.
                 && record.last_awaited_spend.max(record.last_grace_height).and_then(|it| self.seasons_until(it)).is_none()
@@ -100,14 +110,18 @@ impl State {
         all.filter(|(epoch, _)| self.is_retired(*epoch)).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// The coins on the ledger that only a retired key can spend, apart from held ones that are kept apart. What a lost
-    /// deposit strands is missing instead.
+    /// The coins on the ledger that only a retired key can spend, apart from held ones that are kept apart.
     pub(crate) fn frozen_coins(&self) -> impl Iterator<Item = Coin> {
         let pools = self.vault.pools().filter(|(epoch, _)| self.is_retired(*epoch));
-        // Nearly always there is none, which saves a pass over the young coins.
+        // Nearly always there is none, which saves a pass over the young coins and the flights.
         let has_young = self.young_tallies().keys().any(|epoch| self.is_retired(*epoch));
         let young = has_young.then(|| self.young_coins()).into_iter().flatten();
-        let flights = self.vault.flights().filter(|flight| self.is_retired(flight.planned.signer));
+        let has_flights = self.vault.loads().any(|(route, _)| self.is_retired(route.signer));
+        let flights = has_flights
+            .then(|| self.vault.flights())
+            .into_iter()
+            .flatten()
+            .filter(|flight| self.is_retired(flight.planned.signer));
         let inputs = flights.flat_map(|flight| flight.planned.inputs.iter().copied());
         pools
             .flat_map(|(_, pool)| pool.largest_first())

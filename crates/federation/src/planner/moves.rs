@@ -1,44 +1,79 @@
-//! Moves held coins from old keys to the active one, so that their deposits can still be released when the old operators
-//! have gone. A move's outputs are ordinary coins, so a held deposit is moved once at most.
+//! A **move** is the reshape of held coins under an old key, so that their deposits can still be released when its
+//! operators have gone. It does not wait for cheap fees, since former members can spend those coins until then.
 //!
-//! Anyone can pay an old address for ever. So no epoch waits for a move, and it gets only what the reserve has to spare.
+//! Anyone can pay an old address for ever. So moves go apart from other coins, borrow nothing, and delay no retirement,
+//! and only valuable coins may take what the reserve needs for a handover.
+
+use std::collections::BTreeMap;
 
 use bitcoin::Amount;
 
+use super::{
+    draft::Draft,
+    pieces::{Bounds, Cut, cut},
+    reshape::MAX_RESHAPES_PER_BLOCK,
+};
 use crate::{
-    Purpose, State,
+    Epoch, FeeRate, Purpose, State,
+    coin::Coin,
     deposits::Place,
     transaction::{DUST, HOOK, Size},
 };
 
-/// A coin must be worth this many times a move of its own, or spam would drain the reserve cheaply.
-const MIN_WORTH: u64 = 4;
+/// A held coin must be worth this many times a move of its own, or spam would drain the reserve cheaply.
+pub(super) const MOVE_WORTH: u64 = 4;
+
+fn least_to_move(fee_rate: FeeRate) -> Amount {
+    (fee_rate.of(Size::of(1, 1).vbytes()) + HOOK) * MOVE_WORTH + DUST
+}
 
 impl State {
-    /// The least that a held coin must be worth to be moved.
+    /// The least that a held coin must be worth to be moved, now or once fees are back to their usual level.
     pub(crate) fn least_worth_moving(&self) -> Amount {
-        (self.sweep_fee_rate().of(Size::of(1, 1).vbytes()) + HOOK) * MIN_WORTH + DUST
+        let usual = self.planner.patience.usual_rate().map(|it| self.params.clamp(it + FeeRate::per_vb(1)));
+        least_to_move(usual.into_iter().fold(self.sweep_fee_rate(), FeeRate::min))
     }
 
-    /// P1: a held coin leaves its record here, once.
+    /// Looks at the largest held coins. P1: a held coin leaves its record here, once.
     pub(super) fn plan_moves(&mut self) {
-        let (to_move, least) = (self.held.to_move.clone(), self.least_worth_moving());
-        for &coin in to_move.iter().rev().take_while(|coin| coin.amount >= least) {
+        let (fee_rate, active) = (self.sweep_fee_rate(), self.active_epoch());
+        let for_handover = self.sweep_cost_at(fee_rate);
+        let least = least_to_move(fee_rate);
+        let largest = self.held.to_move.iter().rev().take_while(|coin| coin.amount >= least);
+        let largest: Vec<Coin> =
+            largest.take(MAX_RESHAPES_PER_BLOCK * self.params.max_inputs()).copied().collect();
+        let mut movable = BTreeMap::<Epoch, Vec<Coin>>::new();
+        for coin in largest {
             let held = &self.held.all[&coin.outpoint];
-            let epoch = self.epoch_of(held.key).map(|record| record.epoch);
-            let Some(epoch) = epoch.filter(|epoch| *epoch < self.active_epoch()) else {
-                self.held.to_move.remove(&coin);
-                continue;
-            };
-            if !held.is_mature(self.settled_height()) || self.vault.is_orphan(&coin.outpoint.txid) {
-                continue;
+            let is_ready =
+                held.is_mature(self.settled_height()) && !self.vault.is_orphan(&coin.outpoint.txid);
+            match self.epoch_of(held.key).map(|record| record.epoch).filter(|epoch| *epoch < active) {
+                Some(epoch) => movable.entry(epoch).or_default().extend(is_ready.then_some(coin)),
+                // The next activation puts it back.
+                None => {
+                    self.held.to_move.remove(&coin);
+                    self.planner.request_review();
+                }
             }
-            let purpose = Purpose::Move { deposits: vec![coin.outpoint], parent: None };
-            let draft = self.draft_pieces(purpose, epoch, vec![coin]);
-            let Some(draft) = draft.filter(|it| self.can_afford(it.fee() + HOOK)) else { break };
-            self.held.to_move.remove(&coin);
-            self.held.all[&coin.outpoint].place = Place::Moving;
-            self.launch(draft);
+        }
+        for (signer, mut coins) in movable {
+            loop {
+                let bounds = self.bounds(Amount::MAX_MONEY);
+                let lean =
+                    Bounds { budget: bounds.budget.checked_sub(for_handover).unwrap_or_default(), ..bounds };
+                let valuable = || cut(coins.iter().copied().take_while(|it| bounds.is_valuable(it)), bounds);
+                let Some(Cut { inputs, outputs }) = cut(coins.iter().copied(), lean).or_else(valuable) else {
+                    break;
+                };
+                for coin in coins.drain(..inputs.len()) {
+                    self.held.to_move.remove(&coin);
+                    self.held.all[&coin.outpoint].place = Place::Moving;
+                }
+                let purpose =
+                    Purpose::Move { deposits: inputs.iter().map(|it| it.outpoint).collect(), parent: None };
+                self.launch(Draft { purpose, signer, inputs, payments: Vec::new(), change: outputs });
+                self.planner.request_review();
+            }
         }
     }
 }

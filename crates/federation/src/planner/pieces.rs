@@ -1,38 +1,94 @@
-//! The size of the coins that the planner makes.
+//! Which coins a reshape spends, and how it cuts them. It is a function of its inputs.
 //!
 //! A payout ties up its whole coin until it settles, so coins must be small beside the vault. Each coin costs fees
-//! to make, to spend and to sweep, so they must be few. The planner aims for a **piece**: one part in `pool_coins`
-//! of the vault.
+//! to make, to spend and to sweep, so they must be few. Reshapes aim for a **piece**: one part in `pool_coins` of the vault.
 
 use bitcoin::Amount;
 
-use super::draft::Draft;
 use crate::{
-    Epoch, Purpose, State,
-    coin::{Coin, value_of},
+    FeeRate, Params,
+    coin::Coin,
     transaction::{DUST, HOOK, Size},
 };
 
 /// No piece is smaller: it would cost more than it is worth.
 const MIN_PIECE: Amount = Amount::from_sat(100_000);
+/// A further output must be worth this many times what it costs to make and to spend, or high fees would eat the vault.
+const MIN_WORTH: u64 = 20;
+/// A coin is valuable if it is worth more than this many times its fee. Former members should not keep it for a week.
+pub(super) const VALUABLE_FEES: u64 = 1_000;
 
-impl State {
-    pub(crate) fn piece(&self) -> Amount {
-        self.piece_of(self.planner.vault_value)
-    }
-
+impl Params {
+    /// The size of a piece in a vault of this value.
     pub(crate) fn piece_of(&self, vault: Amount) -> Amount {
-        (vault / self.params.pool_coins).max(MIN_PIECE)
+        (vault / self.pool_coins).max(MIN_PIECE)
     }
 
-    /// A transaction that turns `inputs` into pieces under the active key, unless they are not worth its fee.
-    pub(super) fn draft_pieces(&self, purpose: Purpose, signer: Epoch, inputs: Vec<Coin>) -> Option<Draft> {
-        let (value, size) = (value_of(&inputs), Size::of(inputs.len(), 0));
-        let room = (self.params.max_vbytes() - size.vbytes() - 2) / Size::CHANGE_VBYTES;
-        let count = (value.to_sat() / self.piece().to_sat()).clamp(1, room);
-        let rest = value.checked_sub(self.sweep_fee_rate().of(size.with_change(count).vbytes()) + HOOK)?;
-        let mut change = vec![Some(rest / count).filter(|each| *each >= DUST)?; count as usize];
-        change[0] += rest % count;
-        Some(Draft { purpose, signer, inputs, payments: Vec::new(), change })
+    /// The least that a further output must hold, if it is made at this rate.
+    pub(super) fn worth_making(&self, rate: FeeRate) -> Amount {
+        rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES) * MIN_WORTH + self.min_deposit
     }
+}
+
+/// What one reshape must keep to.
+#[derive(Clone, Copy)]
+pub(super) struct Bounds {
+    pub(super) fee_rate: FeeRate,
+    pub(super) piece: Amount,
+    /// It has further outputs only if each holds this much.
+    pub(super) least_output: Amount,
+    pub(super) max_inputs: usize,
+    pub(super) max_vbytes: u64,
+    /// The most that its inputs may hold.
+    pub(super) max_value: Amount,
+    /// The most that its fee and its hook may take.
+    pub(super) budget: Amount,
+}
+
+impl Bounds {
+    pub(super) fn is_valuable(&self, coin: &Coin) -> bool {
+        coin.amount > self.fee_rate.of(Size::INPUT_VBYTES) * VALUABLE_FEES
+    }
+}
+
+/// A reshape's inputs and outputs. What they differ by is its fee and its hook.
+pub(super) struct Cut {
+    pub(super) inputs: Vec<Coin>,
+    pub(super) outputs: Vec<Amount>,
+}
+
+impl Cut {
+    /// Whether it leaves fewer coins. Every merge does, so merging ends.
+    pub(super) fn is_merge(&self) -> bool {
+        self.outputs.len() < self.inputs.len()
+    }
+}
+
+/// Takes the first of `coins` for as long as they fit the bounds and pay for their input, and cuts them into equal
+/// outputs of about a piece. Gives nothing if they would leave only dust.
+pub(super) fn cut(coins: impl Iterator<Item = Coin>, bounds: Bounds) -> Option<Cut> {
+    let Bounds { fee_rate, piece, least_output, max_inputs, max_vbytes, max_value, budget } = bounds;
+    let cost = |inputs, outputs| fee_rate.of(Size::of(inputs, outputs).vbytes()) + HOOK;
+    let pieces = |value: Amount| ((value + piece / 2).to_sat() / piece.to_sat()).max(1);
+    let (mut inputs, mut value) = (Vec::new(), Amount::ZERO);
+    for coin in coins.take_while(|coin| coin.amount > fee_rate.of(Size::INPUT_VBYTES)).take(max_inputs) {
+        let (count, sum) = (inputs.len() + 1, value + coin.amount);
+        // One coin may hold more pieces than fit. Its outputs are then cut again.
+        let has_room = count == 1 || Size::of(count, pieces(sum)).vbytes() <= max_vbytes;
+        if !has_room || sum > max_value || cost(count, 1) > budget {
+            break;
+        }
+        inputs.push(coin);
+        value = sum;
+    }
+    let least_cost = cost(inputs.len(), 1);
+    let rest = value.checked_sub(least_cost).filter(|rest| *rest >= DUST)?;
+    // Further outputs take half of what is left of the budget at most, since other coins may need the rest.
+    let affordable = 1 + (budget - least_cost).to_sat() / 2 / fee_rate.of(Size::CHANGE_VBYTES).to_sat();
+    let room = (max_vbytes - Size::of(inputs.len(), 0).vbytes()) / Size::CHANGE_VBYTES;
+    let count = pieces(value).min(rest.to_sat() / least_output.to_sat()).min(affordable).min(room).max(1);
+    let rest = value - cost(inputs.len(), count);
+    let mut outputs = vec![rest / count; count as usize];
+    outputs[0] += rest % count;
+    Some(Cut { inputs, outputs })
 }

@@ -51,8 +51,13 @@ impl State {
                 // If there are too many, those that a sponsor can help come first: what a rewind has undone, then a payout
                 // that holds others back, and then the other payouts. Anyone can cause moves, so those come last.
                 let holds_back = missing && flight.holds_back_payouts() && planned.number >= self.relayed();
-                let rank =
-                    (self.is_unawaited(flight), !is_underpaid, !flight.orphaned, !holds_back, !is_payout);
+                let rank = (
+                    !self.is_awaited(flight.route()),
+                    !is_underpaid,
+                    !flight.orphaned,
+                    !holds_back,
+                    !is_payout,
+                );
                 listed.push((rank, Stuck { number: planned.number, missing }));
             }
         }

@@ -210,6 +210,7 @@ impl World {
                     (deposit.fee - paid, sats(0))
                 }
                 Event::ReserveFunded { deposit } => (deposit.amount, sats(0)),
+                Event::Disbursed { amount, .. } => (sats(0), *amount),
                 Event::Planned { transaction } => (sats(0), transaction.cost()),
                 Event::CoinLeft { coin, .. } => (sats(0), coin.amount),
                 _ => continue,

@@ -1,0 +1,232 @@
+//! Every transaction that pays nobody. A **reshape** spends coins of one key, and gives the active key [pieces](super::pieces).
+//!
+//! It has three [occasions](Work), and each has its [patience](super::patience). Beyond that nothing is remembered: each
+//! review looks at the coins as they are. So late change, deposits in a grace window and rotations on top of one another
+//! need no case of their own.
+//!
+//! A reshape **borrows** its coins until it settles, so reshapes leave a share of the vault free for withdrawals. The
+//! share is of value and does not follow demand, since a run on the bridge is just what demand does not predict.
+
+use bitcoin::Amount;
+
+use super::{
+    draft::Draft,
+    moves::MOVE_WORTH,
+    patience::Work,
+    pieces::{Bounds, Cut, VALUABLE_FEES, cut},
+};
+use crate::{
+    Epoch, Event, Height, Purpose, State,
+    books::{Tally, signed},
+    coin::{Coin, value_of},
+    epochs::EpochState,
+    transaction::Size,
+    vault::{Flight, Pool},
+};
+
+/// Planning a whole sweep in one block of the log would stall every node's payouts.
+pub(super) const MAX_RESHAPES_PER_BLOCK: usize = 8;
+/// What reshapes leave free: a third for a run, and the rest for the change that its payouts tie up. It is under half,
+/// so that what has settled under a new key is enough to let the rest of the old key's coins go.
+const FREE_PERCENT: u64 = 45;
+/// Unsettled reshapes fill this many blocks beyond `confirmation_depth`, so that the ledger limits a sweep, and not settlement.
+const WINDOW_BLOCKS: u64 = 2;
+/// A lack of coins hurries only a key that holds one part in this many of the vault. Dust would help no request, and
+/// whoever sent it could otherwise have it swept in a spike.
+const HELPFUL_PARTS: u64 = 10;
+/// A split that borrows most of the vault waits this long after a payout or a deposit, whose owner may want it back.
+const IDLE_MS: u64 = 30_000;
+
+impl State {
+    /// Runs at each review.
+    pub(super) fn plan_reshapes(&mut self) {
+        let (settled, market) = (self.settled_height(), self.market_fee_rate());
+        let due = self.due_work();
+        self.planner.patience.note_rate(settled, market);
+        self.planner.patience.note_due(settled, &due);
+        if self.are_fees_too_high() {
+            return;
+        }
+        self.plan_moves();
+        for _ in 0..MAX_RESHAPES_PER_BLOCK {
+            let Some(draft) = self.due_work().into_iter().find_map(|work| self.draft_reshape(work)) else {
+                return due.into_iter().for_each(|work| self.leave_what_cannot_pay(work));
+            };
+            self.vault.take(draft.signer, &draft.inputs);
+            self.launch(draft);
+        }
+        self.planner.request_review();
+    }
+
+    pub(crate) fn piece(&self) -> Amount {
+        self.params.piece_of(self.planner.vault_value)
+    }
+
+    fn due_work(&self) -> Vec<Work> {
+        let active = self.active_epoch();
+        let old = self.epochs().filter(|it| it.epoch < active);
+        let old = old.filter(|it| it.retired_time.is_none() || self.vault.pool(it.epoch).is_some());
+        let mut due: Vec<Work> = old.map(|record| Work::Sweep(record.epoch)).collect();
+        if let Some(pool) = self.vault.pool(active) {
+            let (giants, small, half) = self.misshapen(pool);
+            due.extend((giants + small > half).then_some(Work::Shape));
+            due.extend((pool.count() > self.params.max_coins).then_some(Work::Thin));
+        }
+        due
+    }
+
+    /// What the active key has in coins of more than two pieces, what in coins of less than half a piece, and half of its
+    /// value. Arriving coins count as in shape until they settle. It passes over twice `pool_coins` coins at most.
+    fn misshapen(&self, pool: &Pool) -> (Amount, Amount, Amount) {
+        let piece = self.piece();
+        let from = |least| pool.smallest_from(least).map(|coin| coin.amount).sum::<Amount>();
+        let giants = from(piece * 2 + Amount::ONE_SAT);
+        (giants, pool.value() - from(piece / 2), (pool.value() + self.arriving_value()) / 2)
+    }
+
+    fn draft_reshape(&self, work: Work) -> Option<Draft> {
+        let signer = if let Work::Sweep(epoch) = work { epoch } else { self.active_epoch() };
+        let pool = self.vault.pool(signer)?;
+        let is_hurried = work != Work::Thin
+            && self.lacks_liquidity()
+            && pool.value() >= self.planner.vault_value / HELPFUL_PARTS;
+        let is_time = is_hurried || self.is_time_for(self.planner.patience.due_since(work)?);
+
+        // A key that cannot sign takes nothing from payouts, and its flights must hold up no other key's.
+        let loads = || self.vault.loads().filter(|(it, _)| it.signer == signer || self.can_sign(it.signer));
+        let all = || loads().filter(|(route, _)| route.is_reshape);
+        // Nor may merges that wait for cheap fees hold up a sweep.
+        let ahead =
+            || all().filter(|(route, _)| signer == self.active_epoch() || route.signer != route.destination);
+        let window = (self.params.confirmation_depth + WINDOW_BLOCKS) * self.params.block_vbytes;
+        if ahead().map(|(_, load)| load.vbytes).sum::<u64>() + self.params.max_vbytes() > window {
+            return None;
+        }
+        let free: Amount = self.paying_pools().map(|(_, pool)| pool.value()).sum();
+        let kept = (free + all().map(|(_, load)| load.value).sum()) / 100 * FREE_PERCENT;
+        let spare = free.checked_sub(kept).unwrap_or_default();
+        let bounds = self.bounds(if self.can_sign(signer) { spare } else { Amount::MAX_MONEY });
+        let is_alone = ahead().next().is_none();
+
+        let Cut { inputs, outputs } = match work {
+            Work::Sweep(_) => self.choose_sweep(pool, bounds, is_time, is_alone)?,
+            _ if !is_time => return None,
+            Work::Shape => {
+                within_or_beyond(bounds, is_alone && self.may_borrow_all(), |it| self.choose_shape(pool, it))?
+            }
+            Work::Thin => {
+                let paying = pool.smallest_from(bounds.fee_rate.of(Size::INPUT_VBYTES) + Amount::ONE_SAT);
+                cut(paying.take_while(|coin| coin.amount < bounds.piece / 2), bounds).filter(Cut::is_merge)?
+            }
+        };
+        let purpose = match work {
+            Work::Sweep(_) => Purpose::Sweep,
+            _ if outputs.len() > inputs.len() => Purpose::Split,
+            _ => Purpose::Merge,
+        };
+        Some(Draft { purpose, signer, inputs, payments: Vec::new(), change: outputs })
+    }
+
+    pub(super) fn bounds(&self, max_value: Amount) -> Bounds {
+        let (params, fee_rate) = (&self.params, self.sweep_fee_rate());
+        let (max_inputs, max_vbytes) = (params.max_inputs(), params.max_vbytes());
+        let (piece, least_output, budget) =
+            (self.piece(), params.worth_making(fee_rate), self.spare_reserve());
+        Bounds { fee_rate, piece, least_output, max_inputs, max_vbytes, max_value, budget }
+    }
+
+    /// An old key's largest coins. Those that stay free for now are its pieces, since giants fund few payouts and small
+    /// coins dear ones. They go last, and are few, so the handover ends one settlement after the others have gone.
+    fn choose_sweep(&self, pool: &Pool, bounds: Bounds, is_time: bool, is_alone: bool) -> Option<Cut> {
+        let is_due = |coin: &Coin| is_time || bounds.is_valuable(coin);
+        let giants = pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * 2);
+        let mut lacking = pool.value().checked_sub(bounds.max_value).unwrap_or_default();
+        let mut staying = 0..self.params.pool_coins;
+        let others = pool.largest_to(bounds.piece * 2).skip_while(|coin| {
+            let stays = lacking > Amount::ZERO && staying.next().is_some();
+            lacking = lacking.checked_sub(coin.amount).unwrap_or_default();
+            stays
+        });
+        // A reserve that will run out saves the largest coins first.
+        let all = Tally { count: pool.count(), amount: pool.value() };
+        let is_funded = self.params.cost_to_sweep(all, bounds.fee_rate) <= bounds.budget;
+        let first =
+            || cut(giants.take_while(is_due), bounds).or_else(|| cut(others.take_while(is_due), bounds));
+        let largest = |bounds| cut(pool.largest_first().take_while(is_due), bounds);
+        is_funded.then(first).flatten().or_else(|| within_or_beyond(bounds, is_alone, largest))
+    }
+
+    /// The active key's largest coins that are out of shape. Small ones are merged only if splits cannot be enough.
+    fn choose_shape(&self, pool: &Pool, bounds: Bounds) -> Option<Cut> {
+        let giants = pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * 2);
+        cut(giants, bounds).filter(|it| it.outputs.len() > it.inputs.len()).or_else(|| {
+            let (_, small, half) = self.misshapen(pool);
+            let coins = pool.largest_to(bounds.piece / 2 - Amount::ONE_SAT);
+            cut(coins, bounds).filter(|it| it.is_merge() && small > half)
+        })
+    }
+
+    fn may_borrow_all(&self) -> bool {
+        let is_idle = |last| self.uptime.since(last) > IDLE_MS.max(self.planner.settle_ms);
+        self.lacks_liquidity() || self.planner.last_deposit.max(self.planner.last_close).is_none_or(is_idle)
+    }
+
+    /// Whether fees are low enough for work that has been due since then.
+    fn is_time_for(&self, due: Height) -> bool {
+        let (waited, patience) = (self.settled_height().since(due), self.params.sweep_patience_blocks);
+        self.planner.patience.accepts(self.market_fee_rate(), waited, patience)
+    }
+
+    /// Whether a sponsor may raise this stuck reshape now: if it would be planned now, or requests lack coins.
+    pub(crate) fn may_bump_reshape(&self, Flight { planned, .. }: &Flight) -> bool {
+        let (value, fee) = (value_of(&planned.inputs), self.sweep_fee_rate().of(planned.vbytes));
+        let due = self.planner.patience.due_since(Work::Sweep(planned.signer));
+        let is_urgent = match planned.purpose {
+            Purpose::Move { .. } => value >= fee * MOVE_WORTH,
+            _ => {
+                due.is_some() && value > fee * VALUABLE_FEES
+                    || self.lacks_liquidity() && value >= self.piece() / 2
+            }
+        };
+        !self.are_fees_too_high() && (is_urgent || self.is_time_for(due.unwrap_or(planned.planned_tip)))
+    }
+
+    /// Whether this old key has coins that wait for cheaper fees, and the settled height at which they stop waiting.
+    pub fn sweep_waits_until(&self, epoch: Epoch) -> Option<Height> {
+        let due = self.planner.patience.due_since(Work::Sweep(epoch))?;
+        let waits = self.vault.pool(epoch).is_some() && !self.is_time_for(due);
+        waits.then(|| due + self.params.sweep_patience_blocks)
+    }
+
+    /// Writes off an old key's coins if no sweep of them pays, once its patience and its grace window have ended.
+    fn leave_what_cannot_pay(&mut self, work: Work) {
+        let (Work::Sweep(epoch), Some(due)) = (work, self.planner.patience.due_since(work)) else { return };
+        let Some(pool) = self.vault.pool(epoch) else { return };
+        let unbounded = Bounds { budget: Amount::MAX_MONEY, ..self.bounds(Amount::MAX_MONEY) };
+        let most = MAX_RESHAPES_PER_BLOCK * self.params.max_inputs();
+        if self.settled_height() < due + self.params.sweep_patience_blocks
+            || self.epoch_state(self.activated(epoch)) == EpochState::Grace
+            || cut(pool.largest_first(), unbounded).is_some()
+        {
+            return;
+        }
+        let coins: Vec<Coin> = pool.largest_first().take(most).collect();
+        if self.can_afford(value_of(&coins)) {
+            self.vault.take(epoch, &coins);
+            self.reserve -= signed(value_of(&coins));
+            coins.into_iter().for_each(|coin| self.emit(Event::CoinLeft { epoch, coin }));
+            self.planner.request_review();
+        }
+    }
+}
+
+/// What `choose` finds within the bounds. If nothing could move otherwise, and `may_exceed`, it takes the fewest coins
+/// that will do, however little that leaves free.
+fn within_or_beyond(bounds: Bounds, may_exceed: bool, choose: impl Fn(Bounds) -> Option<Cut>) -> Option<Cut> {
+    let beyond = [1, 2, bounds.max_inputs].map(|max_inputs| Bounds {
+        max_inputs,
+        max_value: Amount::MAX_MONEY,
+        ..bounds
+    });
+    std::iter::once(bounds).chain(beyond.into_iter().filter(|_| may_exceed)).find_map(choose)
+}
