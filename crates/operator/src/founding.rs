@@ -12,6 +12,7 @@ use gateway::api::AccountName;
 use serde::Serialize;
 
 use crate::card::{self, Summary};
+use crate::defaults::{self, Listed};
 use crate::files::{self, Readers};
 use crate::links::{Links, least_phase_ms};
 use crate::words::sat;
@@ -27,6 +28,13 @@ const CHOSEN_OFF_REGTEST: [&str; 7] = [
     "outflow_limit",
 ];
 
+/// Enough for the payouts that full blocks keep in flight. With at most twice as many coins, a sweep usually fits one block.
+const REAL_POOL_COINS: u64 = 5_000;
+/// What neither a sweep nor a disbursement may spend, so that payouts can still follow a rise in fees.
+const REAL_RESERVE_FLOOR: Amount = Amount::from_int_btc(2);
+
+/// The slowest link's speed in Mbit/s, unless the founders know better.
+pub const USUAL_LINK_MBIT: u32 = 100;
 /// The log's budget leaves room for the committee to grow to this size, and for this many gateways and spares.
 const PLANNED_MEMBERS: usize = 64;
 const PLANNED_OTHER_READERS: usize = 4;
@@ -101,19 +109,35 @@ impl Founding {
                 unset.join(", ")
             );
         }
-        let members = self.members.len().max(PLANNED_MEMBERS);
-        let readers = self.readers.unwrap_or(members + PLANNED_OTHER_READERS).max(self.members.len());
-        let links = Links {
-            mbit: self.link_mbit,
-            members: members.min(readers),
-            readers,
-            replicas: self.replicas.len(),
-        };
-        let margin = [("grace_margin_s".into(), Params::least_grace_margin_s(self.network).to_string())];
-        let params = Params::recommended(&[&links.settings()[..], &margin, &self.settings].concat())?;
+        let links = plan_links(self.link_mbit, self.members.len(), self.readers, self.replicas.len());
+        let params = recommended(self.network, links, &self.settings)?;
         check_for_real_coins(self.network, &params, links.members)?;
         Ok(params)
     }
+}
+
+fn plan_links(mbit: u32, founders: usize, readers: Option<usize>, replicas: usize) -> Links {
+    let members = founders.max(PLANNED_MEMBERS);
+    let readers = readers.unwrap_or(members + PLANNED_OTHER_READERS).max(founders);
+    Links { mbit, members: members.min(readers), readers, replicas }
+}
+
+/// The one source of what is written, and of what the help lists.
+fn recommended(network: Network, links: Links, settings: &[(String, String)]) -> Result<Params> {
+    let choose = |usual: &[_]| Params::recommended(&[&links.settings()[..], usual, settings].concat());
+    let paced = choose(&[])?;
+    if network == Network::Regtest {
+        return Ok(paced);
+    }
+    let is_set = settings.iter().any(|(name, _)| name == "pool_coins");
+    let pool = if is_set { paced.pool_coins } else { paced.pool_coins.max(REAL_POOL_COINS) };
+    let real = [
+        ("pool_coins", pool),
+        ("max_coins", pool.max(REAL_POOL_COINS).saturating_mul(2)),
+        ("grace_margin_s", Params::least_grace_margin_s(network)),
+        ("reserve_floor", REAL_RESERVE_FLOOR.to_sat()),
+    ];
+    Ok(choose(&real.map(|(name, value)| (name.to_owned(), value.to_string())))?)
 }
 
 /// Fails for parameters that only a test can afford, with a committee of so many members.
@@ -121,24 +145,46 @@ pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: u
     if network == Network::Regtest {
         return Ok(());
     }
+    params.check_for(network).with_context(|| {
+        format!("on {network} no depositor may be able to drain the reserve, and no rewind to undo a deposit that is spent")
+    })?;
     let least_ms = least_phase_ms(members, params.log_bytes_per_s);
     ensure!(
         params.phase_deadline_ms >= least_ms,
         "with this `log_bytes_per_s`, `phase_deadline_ms` must be at least {least_ms}, or a busy log could abort a ceremony"
     );
-    ensure!(
-        params.are_prices_on(),
-        "`fee_cover_percent` must be at least 100, or any depositor could drain the reserve"
-    );
     Ok(())
+}
+
+/// The help's words for the default number of readers.
+pub fn usual_readers() -> String {
+    format!(
+        "{PLANNED_OTHER_READERS} more than the members, and at least {}",
+        PLANNED_MEMBERS + PLANNED_OTHER_READERS
+    )
 }
 
 /// Every parameter with its default, one a line.
 pub fn defaults() -> String {
-    let text = toml::to_string(&Params::default()).expect("the parameters are plain numbers");
-    text.replace("seasoning_blocks = 0", "seasoning_blocks = the value of reorg_memory_blocks")
-        .replace("grace_margin_s = 0", "grace_margin_s = 10800, or 0 on regtest")
-        .replace("log_bytes_per_s = ", "log_bytes_per_s = what --link-mbit allows, and at most ")
+    let links = plan_links(USUAL_LINK_MBIT, 0, None, MIN_REPLICAS);
+    let by_links = links.settings().map(|(name, _)| name);
+    let list = |network| defaults::list(|settings| recommended(network, links, settings).ok());
+    let line = |(Listed { name, value, follows }, real): (Listed, Listed)| {
+        let mut notes = Vec::new();
+        if by_links.contains(&name) {
+            notes.push(format!("follows the links, and assumes {MIN_REPLICAS} replicas"));
+        } else if !follows.is_empty() {
+            notes.push(format!("follows {}", follows.join(", ")));
+        }
+        if CHOSEN_OFF_REGTEST.contains(&&*name) {
+            notes.push("must be set off regtest".into());
+        } else if real.value != value {
+            notes.push(format!("{} off regtest", real.value));
+        }
+        let notes = if notes.is_empty() { String::new() } else { format!("  ({})", notes.join("; ")) };
+        format!("{name} = {value}{notes}\n")
+    };
+    list(Network::Regtest).into_iter().zip(list(Network::Bitcoin)).map(line).collect()
 }
 
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
@@ -221,6 +267,19 @@ pub(crate) fn put_first(replicas: &mut [Replica], leaders: &[String]) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn real_coins_get_the_sizes_and_the_floor_that_the_help_names_unless_those_are_set() {
+        let sizes = |settings: &[(&str, &str)]| {
+            let settings: Vec<_> =
+                settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+            let params = recommended(Network::Bitcoin, plan_links(100, 5, None, 7), &settings).unwrap();
+            [params.pool_coins, params.max_coins, params.reserve_floor.to_sat()]
+        };
+        assert_eq!(sizes(&[("block_interval_ms", "600000")]), [5_000, 10_000, 200_000_000]);
+        assert!(sizes(&[]).iter().all(|value| defaults().contains(&format!("{value} off regtest"))));
+        assert_eq!(sizes(&[("pool_coins", "8000"), ("reserve_floor", "0")]), [8_000, 16_000, 0]);
+    }
 
     #[test]
     fn leaders_are_listed_first_and_must_exist() {

@@ -30,8 +30,11 @@ pub struct Finding {
     decision: Option<Decision>,
     /// Whether it can no longer be decided.
     expired: bool,
-    /// The output that pays it, once that is planned.
+    /// The output that pays it, once that is planned, or its last part.
     output: Option<OutPoint>,
+    /// All the outputs, if it is paid in parts. Those are planned in one block.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    parts: Vec<OutPoint>,
 }
 
 /// It holds no [`Event`], since another release may have other ones.
@@ -130,7 +133,9 @@ impl Finding {
     fn take(&mut self, Update { state, events, hash, .. }: Update, account: Key, id: RequestId) {
         for event in events {
             if let (Event::Planned { transaction }, Some(sequence)) = (&event, self.sequence()) {
-                self.output = self.output.or(output_of(transaction, sequence));
+                let output = output_of(transaction, sequence);
+                self.parts.extend(output.filter(|_| transaction.part.is_some()));
+                self.output = output.or(self.output);
             } else if let Some(request) = event.decided().filter(|it| (it.account, it.id) == (account, id)) {
                 self.decision = Some(Decision::of(&event, request));
             }
@@ -179,6 +184,8 @@ impl fmt::Display for Finding {
             None if self.expired => writeln!(f, "It expired undecided, and will never be paid.")?,
             None => writeln!(f, "It is undecided at position {}, and may yet be paid.", self.position)?,
         }
-        self.output.map_or(Ok(()), |output| writeln!(f, "Output {output} pays it."))
+        self.parts.iter().try_for_each(|part| writeln!(f, "Output {part} pays part of it."))?;
+        let whole = self.output.filter(|_| self.parts.is_empty());
+        whole.map_or(Ok(()), |output| writeln!(f, "Output {output} pays it."))
     }
 }

@@ -24,7 +24,7 @@ pub(super) enum Work {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Patience {
+pub(crate) struct Patience {
     /// The market rate at each of the last settled blocks, oldest first, in whole satoshis so that noise does not count.
     rates: Arc<Vec<u64>>,
     /// The settled height at the last of them.
