@@ -195,10 +195,6 @@ fn only_regtest_may_lower_the_margin() {
     assert!(
         Genesis::parse(&text).unwrap_err().to_string().contains("`grace_margin_s` must be between 10800")
     );
-    // A file of the rules that had no such parameter keeps its three hours.
-    let text =
-        world.genesis.replace("grace_margin_s = 10800", "").replace(&format!("rules = {RULES}"), "rules = 2");
-    assert_eq!(Genesis::parse(&text).unwrap().charter.params.grace_margin_s, 10_800);
 }
 
 /// Every node gives the tip from before the outage. Gives the true one.

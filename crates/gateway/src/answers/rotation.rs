@@ -186,6 +186,9 @@ fn summary(action: &Action, today: &Committee) -> String {
         },
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
+        Action::Disburse { account, amount } => {
+            format!("Pay {} sat from the reserve to {}", amount.to_sat(), AccountName(*account))
+        }
         Action::Amend(amendment) => {
             let replicas: Vec<_> = amendment.replicas.iter().map(|replica| &*replica.name).collect();
             let params: String =

@@ -162,5 +162,6 @@ pub(super) fn describe(motion: &Motion) -> String {
         Action::Release(releases) => format!("Credit held deposits: {}", releases.len()),
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for lost deposit {txid}"),
+        Action::Disburse { amount, .. } => format!("Pay {} sat from the reserve", amount.to_sat()),
     }
 }

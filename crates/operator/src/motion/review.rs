@@ -106,6 +106,7 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
                 "Its {count} withdrawals, {paid} in all, stay owed and lose their place in the order."
             )]
         }
+        Action::Disburse { account, .. } => vec![format!("It is credited to {}.", AccountName(*account))],
         Action::Abandon { .. } => vec![
             "Make sure on your own ledger node that one of its inputs has been spent elsewhere.".into(),
             "No epoch will wait for it any longer. Its credit stands, at the reserve's expense.".into(),
