@@ -14,14 +14,19 @@ use signer::{
 
 use crate::{
     scenario::name,
-    world::{World, agenda::Due, chain::refusal, faults::Place, signers::Pid},
+    world::{
+        World,
+        agenda::Due,
+        chain::{SPONSOR_COINS, refusal},
+        faults::Place,
+        signers::Pid,
+    },
 };
 
 /// How long a signer waits for an answer that does not come.
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// The sponsor's wallet never runs short, and the payment to it fits the smallest block.
+/// The sponsor's wallet never runs short.
 const SPONSOR_SATS: u64 = 2_000_000_000;
-const SPONSOR_COINS: usize = 60;
 
 impl World {
     pub fn pay(&mut self, outputs: Vec<TxOut>) {

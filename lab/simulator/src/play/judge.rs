@@ -210,7 +210,8 @@ impl World {
         failures.append(&mut self.findings.failures);
         let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
-        counts.insert("children that the sponsor had mined", self.chain.sponsor.statement().len() as u64);
+        counts
+            .insert("children that the sponsor had mined", self.chain.sponsor.statement().items.len() as u64);
         counts.insert("partial signatures", nonce_uses.len() as u64);
         Outcome {
             climate: self.scenario.climate,

@@ -1,7 +1,7 @@
 //! The classic faults, while accounts transfer, the outflow limit is tight, and members pause and unpause.
 
 use federation::{Amount, Params};
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Scenario, pick};

@@ -19,7 +19,9 @@ const EXPIRY_BLOCKS: u64 = 30;
 /// That is never sooner than the classic faults end, or the founders' own payment could expire.
 const LEAST_EXPIRY: Duration = Duration::from_secs(60);
 /// The sponsor's user name at the ledger.
-pub(crate) const SPONSOR: &str = "p1";
+const SPONSOR: &str = "p1";
+/// As many as fit a payment in the smallest block.
+pub(crate) const SPONSOR_COINS: u64 = 60;
 
 pub(crate) struct Chain {
     pub ledger: Ledger,
@@ -52,7 +54,7 @@ impl Chain {
             highest_tip: Height(0),
             waiting: BTreeMap::new(),
             payments: 0,
-            sponsor: Modelled::new(SPONSOR, 1),
+            sponsor: Modelled::keeping(SPONSOR, 1, SPONSOR_COINS),
         }
     }
 
