@@ -37,6 +37,7 @@ pub(super) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     let Ok((mut state, [])) = postcard::take_from_bytes::<State>(snapshot) else { return None };
     state.params = named(state.old_params)?;
     state.params.min_deposit = state.params.min_deposit.max(state.params.least_min_deposit());
+    state.params.grace_margin_s = Params::least_grace_margin_s(state.network);
     state.refine_fee_rates();
     state.forget_votes_on_blocks();
     if state.network != Network::Regtest {
@@ -266,6 +267,10 @@ struct Planner {
     #[serde(skip_serializing)]
     _crumbs: Vec<Coin>,
     review_due: bool,
+    #[serde(skip_deserializing)]
+    last_deposit: Option<Uptime>,
+    #[serde(skip_deserializing)]
+    patience: crate::planner::Patience,
 }
 
 /// Its key, inputs, payments, fee rate, whether it was prepaid, its size, its surplus, and two times.

@@ -51,8 +51,13 @@ impl State {
                 // If there are too many, those that a sponsor can help come first: what a rewind has undone, then a payout
                 // that holds others back, and then the other payouts. Anyone can cause moves, so those come last.
                 let holds_back = missing && flight.holds_back_payouts() && planned.number >= self.relayed();
-                let rank =
-                    (self.is_unawaited(flight), !is_underpaid, !flight.orphaned, !holds_back, !is_payout);
+                let rank = (
+                    !self.is_awaited(flight.route()),
+                    !is_underpaid,
+                    !flight.orphaned,
+                    !holds_back,
+                    !is_payout,
+                );
                 listed.push((rank, Stuck { number: planned.number, missing }));
             }
         }
@@ -72,12 +77,6 @@ impl State {
             .map(|(flight, _)| flight)
             .partition(|flight| flight.planned.is_payout() || ancestors.contains(&flight.planned.txid));
         urgent.into_iter().chain(others.into_iter().filter(|flight| self.may_bump_reshape(flight))).collect()
-    }
-
-    /// What a member reports as stuck while it cannot tell what is mined: what most members have said.
-    pub fn stuck_as_tallied(&self) -> Vec<Stuck> {
-        let stuck = self.stuck().map(|(flight, missing)| Stuck { number: flight.planned.number, missing });
-        stuck.take(MAX_STUCK).collect()
     }
 
     /// The flights that most members report as stuck, each with whether most miss it in their mempools.

@@ -76,6 +76,8 @@ pub struct World {
     pub publishes: bool,
     /// Each epoch's shares that members sign with, once they have been needed.
     pub shares: BTreeMap<Epoch, Arc<Vec<(MemberIndex, Share)>>>,
+    /// Whether the members report what no ledger holds. Nothing is then promised about money.
+    pub is_deceived: bool,
     history: History,
     spent: BTreeSet<OutPoint>,
     made: BTreeMap<OutPoint, TxOut>,
@@ -132,6 +134,7 @@ impl World {
             sponsored: true,
             publishes: true,
             shares: BTreeMap::new(),
+            is_deceived: false,
             history: History::default(),
             spent: BTreeSet::new(),
             made: BTreeMap::new(),
@@ -197,8 +200,10 @@ impl World {
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.apply(&hash_at(self.now), self.now, &entries).len(), events.len());
         }
-        assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
-        self.check_reserve(&before, &events);
+        if !self.is_deceived {
+            assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());
+            self.check_reserve(&before, &events);
+        }
         for event in &events {
             if let Event::Planned { transaction } = event {
                 self.take(transaction);
@@ -222,6 +227,7 @@ impl World {
                     (deposit.fee - paid, sats(0))
                 }
                 Event::ReserveFunded { deposit } => (deposit.amount, sats(0)),
+                Event::Disbursed { amount, .. } => (sats(0), *amount),
                 Event::Planned { transaction } => (sats(0), transaction.cost()),
                 Event::CoinLeft { coin, .. } => (sats(0), coin.amount),
                 _ => continue,
@@ -256,7 +262,7 @@ impl World {
     fn take(&mut self, planned: &Planned) {
         let signed = planned.signed(&vec![Signature::from_slice(&[1; 64]).unwrap(); planned.inputs.len()]);
         assert_eq!((signed.compute_txid(), signed.vsize() as u64), (planned.txid, planned.vbytes));
-        for coin in &planned.inputs {
+        for coin in planned.inputs.iter().filter(|_| !self.is_deceived) {
             assert!(self.spent.insert(coin.outpoint), "P1: {} is spent twice", coin.outpoint);
             assert_eq!(
                 self.made[&coin.outpoint],
