@@ -12,7 +12,7 @@ use bitcoin::{
 };
 use federation::{
     Amount, Basis, Body, CeremonyId, Entry, Event, Height, Key, Planned, Sequence, Statement,
-    ceremony::AbortReason, deposits::HoldReason,
+    ceremony::AbortReason, deposits::HoldReason, governance::Action,
 };
 use gateway::api::SignedRequest;
 use harness::{
@@ -187,6 +187,21 @@ const LIES_WITH_PRICES: &[Lie] = &[
         Event::Accepted { fee, parts: 2.., .. } => Some(*fee *= 2),
         _ => None,
     })),
+    (Promise::P2, "without a vote", |history| repeat_first(history, |event| matches!(event, Event::Disbursed { .. }))),
+    (Promise::P2, "without a vote", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),
+    (Promise::P2, "without a vote", |history| change(history, |event| match event {
+        Event::Disbursed { amount, .. } => Some(*amount += SAT),
+        _ => None,
+    })),
+    (Promise::P4, "floor is used", |history| history.genesis.charter.params.reserve_floor = Amount::from_int_btc(100)),
+    (Promise::P4, "one coin into one", |history| change(history, |event| match event {
+        Event::Planned { transaction } if !transaction.is_payout() => {
+            let Planned { inputs, change, .. } = Arc::make_mut(transaction);
+            inputs.truncate(1);
+            Some(change.truncate(1))
+        }
+        _ => None,
+    })),
     (Promise::P4, "is paid twice", |history| change(history, |event| match event {
         Event::Accepted { parts: parts @ 2.., .. } => Some(*parts -= 1),
         _ => None,
@@ -292,6 +307,7 @@ async fn record_parts_and_a_rise() -> Result<History> {
     recorder
         .wait_for("the deposit", |state| state.accounts().balance(&depositors.account(1)).is_some())
         .await?;
+    devnet.vote(Action::Disburse { account: depositors.account(0), amount: Amount::ONE_BTC }).await?;
     withdraw(Amount::from_sat(100_000)).await;
     withdraw(Amount::from_int_btc(100)).await;
     devnet.ledger().mining(0).await?;

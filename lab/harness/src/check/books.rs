@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use federation::{Amount, Event, Planned};
 
+use super::amendments::Terms;
 use crate::History;
 
 /// In satoshis.
@@ -20,6 +21,23 @@ pub(crate) fn check(history: &History) -> Vec<String> {
     let overdrafts = overdrafts.filter(|(_, books)| books[0].reserve >= 0 && books[1].reserve < 0);
     overdrafts
         .map(|((block, _), _)| format!("the reserve goes below zero at position {}", block.position))
+        .collect()
+}
+
+/// Only payouts may use the reserve's floor.
+pub(super) fn check_floor(history: &History, terms: &Terms) -> Vec<String> {
+    let books = books(history);
+    let takers = history.events().zip(&books[1..]).filter(|((block, event), after)| {
+        let must_leave_it = match event {
+            Event::Planned { transaction } => !transaction.is_payout(),
+            _ => matches!(event, Event::Disbursed { .. }),
+        };
+        must_leave_it && after.reserve < terms.at(block.position).reserve_floor.to_sat() as i64
+    });
+    takers
+        .map(|((block, _), _)| {
+            format!("the reserve's floor is used at position {}, and for no payout", block.position)
+        })
         .collect()
 }
 
@@ -48,6 +66,7 @@ pub(crate) fn books(history: &History) -> Vec<Books> {
                 (sats(deposit.amount) - sats(deposit.fee), sats(deposit.fee) - paid)
             }
             Event::Accepted { request, fee, .. } => (-sats(request.amount) - sats(*fee), sats(*fee)),
+            Event::Disbursed { amount, .. } => (sats(*amount), -sats(*amount)),
             Event::Transferred { fee, .. } => (-sats(*fee), sats(*fee)),
             Event::Planned { transaction } => (0, -cost(transaction)),
             Event::CoinLeft { coin, .. } => (0, -sats(coin.amount)),

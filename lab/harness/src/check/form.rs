@@ -35,6 +35,11 @@ pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
                 if transaction.inputs.iter().any(|coin| unsettled.contains(&coin.outpoint.txid)) {
                     found.push(format!("{} spends a coin that has not settled", transaction.txid));
                 }
+                let is_idle = (transaction.inputs.len(), transaction.change.len()) == (1, 1)
+                    && transaction.signer == transaction.destination;
+                if is_idle && !transaction.is_payout() {
+                    found.push(format!("{} turns one coin into one under the same key", transaction.txid));
+                }
                 unsettled.insert(transaction.txid);
             }
             Event::Settled { transaction, .. } => drop(unsettled.remove(&transaction.txid)),

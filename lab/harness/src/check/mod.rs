@@ -8,6 +8,7 @@ pub(crate) mod books;
 mod brake;
 mod coins;
 mod deposits;
+mod disbursements;
 mod form;
 mod keys;
 mod prices;
@@ -30,7 +31,7 @@ pub enum Promise {
     /// A coin is spent by at most one signed transaction.
     P1,
     /// A key activates only once its transcript verifies and its committee has proven that it can sign. Only
-    /// custodians can ask for one, or for an amendment.
+    /// custodians can ask for one, for an amendment, or for money from the reserve.
     P2,
     /// A deposit is credited exactly once, less its fee, after the confirmation depth, or held and reported.
     P3,
@@ -63,7 +64,15 @@ pub fn check(history: &History) -> Vec<Violation> {
     let (terms, false_amendments) = amendments::follow(history, &ceremonies);
     let parts = [
         (Promise::P1, coins::check(history, &ledger)),
-        (Promise::P2, [keys::check(history, &terms, &ceremonies), false_amendments].concat()),
+        (
+            Promise::P2,
+            [
+                keys::check(history, &terms, &ceremonies),
+                false_amendments,
+                disbursements::check(history, &ceremonies),
+            ]
+            .concat(),
+        ),
         (
             Promise::P3,
             [deposits::check(history, &terms, &ceremonies), prices::check_deposits(history, &terms)].concat(),
@@ -74,6 +83,7 @@ pub fn check(history: &History) -> Vec<Violation> {
                 withdrawals::check(history, &ledger),
                 form::check(history, &ledger),
                 books::check(history),
+                books::check_floor(history, &terms),
                 prices::check_withdrawals(history, &terms),
                 prices::check_transfers(history, &terms),
                 brake::check_limit(history, &terms),

@@ -152,7 +152,9 @@ pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
     for (params, Rates(least, most), event) in events(history, terms) {
         match event {
             Event::DepositCredited { deposit } => credited.extend(deposit.account),
-            Event::DepositReleased { account, .. } => drop(credited.insert(*account)),
+            Event::DepositReleased { account, .. } | Event::Disbursed { account, .. } => {
+                drop(credited.insert(*account))
+            }
             Event::Transferred { request, to, sequence, fee } => {
                 let opens = credited.insert(*to) && history.opening.balance(to).is_none();
                 let [least, most] =
@@ -180,26 +182,32 @@ pub(super) struct YoungCredit {
     /// By the settled height from which they are available.
     credits: BTreeMap<Height, Vec<(Key, Amount)>>,
     sums: HashMap<Key, Amount>,
+    settled: Height,
 }
 
 impl YoungCredit {
     pub(super) fn follow(&mut self, event: &Event, params: &Params) {
         match event {
             Event::BlockSettled { height, .. } => {
+                self.settled = *height;
                 let young = self.credits.split_off(&(*height + 1));
                 for (account, credit) in std::mem::replace(&mut self.credits, young).into_values().flatten() {
                     *self.sums.entry(account).or_default() -= credit;
                 }
             }
-            Event::DepositCredited { deposit } if params.seasoning_blocks > 0 => {
-                let (account, credit) = (deposit.account.unwrap_or_default(), credit_for(deposit));
-                self.credits
-                    .entry(deposit.height + params.seasoning_blocks)
-                    .or_default()
-                    .push((account, credit));
-                *self.sums.entry(account).or_default() += credit;
+            Event::Resumed { height } => self.settled = *height,
+            Event::DepositCredited { deposit } => {
+                self.add(deposit.height, deposit.account.unwrap_or_default(), credit_for(deposit), params);
             }
+            Event::Disbursed { account, amount } => self.add(self.settled, *account, *amount, params),
             _ => {}
+        }
+    }
+
+    fn add(&mut self, height: Height, account: Key, credit: Amount, params: &Params) {
+        if params.seasoning_blocks > 0 {
+            self.credits.entry(height + params.seasoning_blocks).or_default().push((account, credit));
+            *self.sums.entry(account).or_default() += credit;
         }
     }
 

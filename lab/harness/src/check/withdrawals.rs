@@ -98,6 +98,7 @@ fn check_balances(history: &History, found: &mut Vec<String>) {
                 (deposit.account.unwrap_or_default(), credit_for(deposit), Amount::ZERO)
             }
             Event::DepositReleased { deposit, account } => (*account, credit_for(deposit), Amount::ZERO),
+            Event::Disbursed { account, amount } => (*account, *amount, Amount::ZERO),
             Event::Accepted { request, fee, .. } => (request.account, Amount::ZERO, request.amount + *fee),
             Event::Transferred { request, to, fee, .. } => {
                 let changes = changes.entry(*to).or_default();
