@@ -153,7 +153,7 @@ pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
         match event {
             Event::DepositCredited { deposit } => credited.extend(deposit.account),
             Event::DepositReleased { account, .. } | Event::Disbursed { account, .. } => {
-                drop(credited.insert(*account))
+                credited.insert(*account);
             }
             Event::Transferred { request, to, sequence, fee } => {
                 let opens = credited.insert(*to) && history.opening.balance(to).is_none();
