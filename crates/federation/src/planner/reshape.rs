@@ -135,6 +135,12 @@ impl State {
         Bounds { fee_rate, piece, least_output, max_inputs, max_vbytes, max_value, budget }
     }
 
+    /// Splits and moves add coins, so they leave the reserve what a handover would cost at today's rate.
+    pub(super) fn beside_a_handover(&self, bounds: Bounds) -> Bounds {
+        let budget = bounds.budget.checked_sub(self.sweep_cost_at(bounds.fee_rate)).unwrap_or_default();
+        Bounds { budget, ..bounds }
+    }
+
     /// An old key's largest coins. Those that stay free for now are its pieces, since giants fund few payouts and small
     /// coins dear ones. They go last, and are few, so the handover ends one settlement after the others have gone.
     fn choose_sweep(&self, pool: &Pool, bounds: Bounds, is_time: bool, is_alone: bool) -> Option<Cut> {
@@ -159,11 +165,13 @@ impl State {
     /// The active key's largest coins that are out of shape. Small ones are merged only if splits cannot be enough.
     fn choose_shape(&self, pool: &Pool, bounds: Bounds) -> Option<Cut> {
         let giants = pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * 2);
-        cut(giants, bounds).filter(|it| it.outputs.len() > it.inputs.len()).or_else(|| {
-            let (_, small, half) = self.misshapen(pool);
-            let coins = pool.largest_to(bounds.piece / 2 - Amount::ONE_SAT);
-            cut(coins, bounds).filter(|it| it.is_merge() && small > half)
-        })
+        cut(giants, self.beside_a_handover(bounds)).filter(|it| it.outputs.len() > it.inputs.len()).or_else(
+            || {
+                let (_, small, half) = self.misshapen(pool);
+                let coins = pool.largest_to(bounds.piece / 2 - Amount::ONE_SAT);
+                cut(coins, bounds).filter(|it| it.is_merge() && small > half)
+            },
+        )
     }
 
     fn may_borrow_all(&self) -> bool {
