@@ -10,7 +10,7 @@ use bitcoin::Amount;
 
 use super::{
     draft::Draft,
-    pieces::{Bounds, Cut, cut},
+    pieces::{Cut, cut},
     reshape::MAX_RESHAPES_PER_BLOCK,
 };
 use crate::{
@@ -37,7 +37,6 @@ impl State {
     /// Looks at the largest held coins. P1: a held coin leaves its record here, once.
     pub(super) fn plan_moves(&mut self) {
         let (fee_rate, active) = (self.sweep_fee_rate(), self.active_epoch());
-        let for_handover = self.sweep_cost_at(fee_rate);
         let least = least_to_move(fee_rate);
         let largest = self.held.to_move.iter().rev().take_while(|coin| coin.amount >= least);
         let largest: Vec<Coin> =
@@ -59,8 +58,7 @@ impl State {
         for (signer, mut coins) in movable {
             loop {
                 let bounds = self.bounds(Amount::MAX_MONEY);
-                let lean =
-                    Bounds { budget: bounds.budget.checked_sub(for_handover).unwrap_or_default(), ..bounds };
+                let lean = self.beside_a_handover(bounds);
                 let valuable = || cut(coins.iter().copied().take_while(|it| bounds.is_valuable(it)), bounds);
                 let Some(Cut { inputs, outputs }) = cut(coins.iter().copied(), lean).or_else(valuable) else {
                     break;

@@ -265,7 +265,8 @@ fn fractions_of_a_satoshi_count_and_nothing_pays_less_than_the_minimum() {
 
 #[test]
 fn real_coins_need_prices_and_seasoning_for_every_rewind() {
-    let (real, network) = (Params::recommended(&[]).unwrap(), bitcoin::Network::Bitcoin);
+    let (real, network) =
+        (Params { grace_margin_s: 10_800, ..Params::recommended(&[]).unwrap() }, bitcoin::Network::Bitcoin);
     assert_eq!(real.check_for(network), Ok(()));
     for lax in [
         Params { fee_cover_percent: 99, ..real.clone() },
