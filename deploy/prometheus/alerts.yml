@@ -163,7 +163,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "The reserve cannot pay for a handover at today's fees."
+          summary: "The reserve cannot pay for a handover at max_fee_rate."
           runbook: docs/runbook.md#the-reserve-is-low
       - alert: CustodyReserveDraining
         expr: max without (instance) (federation_alarm{code="reserve_draining"}) == 1

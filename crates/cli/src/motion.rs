@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{Amount, OutPoint, Txid};
 use federation::governance::Action;
 use federation::{Digest, Height, Key, Rules};
 use follower::Federation;
@@ -23,6 +23,7 @@ use crate::runtime::block_on;
 Examples:
   custody motion new rotate --remove dave --add erin.card --out rotate.motion
   custody motion new amend --remove-replica dave --add-replica erin.replica --out amend.motion
+  custody motion new disburse --account ll1… --amount 50000000 --out repay.motion
   custody motion show rotate.motion
   custody motion check rotate.motion
   custody motion approve rotate.motion --out alice.approval      (on the cold machine)
@@ -149,6 +150,15 @@ enum NewAction {
         #[arg(long, value_parser = crate::options::payee)]
         account: Option<Key>,
     },
+    /// Pay an account from the reserve, as to repay a sponsor. The money leaves as an ordinary withdrawal.
+    Disburse {
+        /// The account to credit, as `ll1…`.
+        #[arg(long, value_parser = crate::options::payee)]
+        account: Key,
+        /// The amount, in satoshis.
+        #[arg(long, value_name = "SAT", value_parser = clap::value_parser!(u64).range(1..=Amount::MAX_MONEY.to_sat()))]
+        amount: u64,
+    },
     /// Let later payouts pass one that cannot be signed or mined.
     Pass { txid: Txid },
     /// Stop waiting for a deposit that a deep reorganisation took away for good.
@@ -213,6 +223,9 @@ impl NewAction {
             Self::Release { all: true, .. } => motion::release_all(state)?,
             Self::Release { deposits, account, .. } => {
                 motion::release(state, deposits.into_iter().map(|(deposit, own)| (deposit, own.or(account))))?
+            }
+            Self::Disburse { account, amount } => {
+                Action::Disburse { account, amount: Amount::from_sat(amount) }
             }
             Self::Pass { txid } => Action::Pass { txid },
             Self::Abandon { txid } => motion::abandon(state, txid)?,

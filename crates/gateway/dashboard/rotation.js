@@ -87,7 +87,7 @@ function motionProgress({ summary, approvals, threshold, awaited }) {
   );
 }
 
-function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_flight, remaining, seasoned_at }, { params }) {
+function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_flight, remaining, seasoned_at, waits_until }, { params }) {
   // The window opens at the tip, and the settled height starts a confirmation depth behind that.
   const blocks = Math.max(params.grace_blocks + params.confirmation_depth, grace_blocks_left);
   const total = swept.count + in_flight.count + remaining.count;
@@ -105,6 +105,7 @@ function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_fligh
       legend("good", `${number(swept.count)} settled`),
       legend("busy", `${number(in_flight.count)} in flight`),
       legend("idle", `${number(remaining.count)} to go`),
+      waits_until !== null && h("p.note", `The rest waits for cheaper fees, until block ${number(waits_until)} at the latest.`),
       seasoned_at !== null && h("p.note", `Young coins must wait until block ${number(seasoned_at)} has settled.`),
     ),
   ];

@@ -157,7 +157,10 @@ fn handover_steps(status: &Status) -> Vec<Step> {
             let left = height.since(status.settled_height);
             steps.push(step("seasoning blocks", status.params.seasoning_blocks.saturating_sub(left), left));
         }
-        steps.push(step("coins swept", sweep.swept.count, sweep.remaining.count + sweep.in_flight.count));
+        let waiting =
+            sweep.waits_until.map(|height| format!("waiting for cheaper fees, until block {height}"));
+        let swept = step("coins swept", sweep.swept.count, sweep.remaining.count + sweep.in_flight.count);
+        steps.push(Step { waiting: waiting.unwrap_or_default(), ..swept });
     }
     if let (Some(last), Some(rotation)) = (steps.last_mut(), &status.rotation) {
         last.wait_for(&rotation.awaited, None);

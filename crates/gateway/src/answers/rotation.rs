@@ -87,6 +87,7 @@ pub(crate) fn sweeps(view: &View) -> Vec<Sweep> {
             grace_blocks_left: last_grace_height.since(state.settled_height()),
             remaining: Tally { count: count + young.count, amount: amount + young.amount },
             young,
+            waits_until: state.sweep_waits_until(epoch),
             seasoned_at: state.seasoned_at(epoch),
             in_flight: sweeping.flat_map(|planned| &planned.inputs).map(|coin| coin.amount).collect(),
             swept: view.index.swept(epoch),

@@ -124,7 +124,7 @@ pub struct Reserves {
     /// No sweep, disbursement or withdrawal that costs more than it pays may take the reserve below this.
     #[schema(value_type = u64)]
     pub reserve_floor: Amount,
-    /// What the reserve needs above its floor to sweep every coin to a new key, at today's fee rate.
+    /// What the reserve needs above its floor to sweep every coin to a new key, at `max_fee_rate`.
     #[schema(value_type = u64)]
     pub sweep_cost: Amount,
     /// Whether the equation holds. Its two sides are kept apart.

@@ -65,6 +65,8 @@ pub struct Sweep {
     pub young: Tally,
     /// The settled height at which its youngest coin, credited or held, can be handed over. Null if none is young.
     pub seasoned_at: Option<Height>,
+    /// If the remaining coins wait for cheaper fees, the settled height at which they go whatever those are.
+    pub waits_until: Option<Height>,
     /// Its coins in sweeps that have not settled.
     pub in_flight: Tally,
     /// Its coins in settled sweeps.

@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
 use federation::governance::{Action, Motion};
-use federation::{Amendment, Card, Rules, State, genesis::Replica};
+use federation::{Amendment, Amount, Card, FeeRate, Rules, State, genesis::Replica};
 use follower::replica::{Clock, Health, check_clock};
 use futures::future::join_all;
 
@@ -20,7 +20,7 @@ const LAG_BLOCKS: u64 = 100;
 
 /// Checks that the motion still applies. For a rotation it also calls every proposed member, and prices the sweep.
 /// For an amendment it calls every replica, and rehearses an upgrade. To pass a payout, there must be members who can
-/// sign those after it.
+/// sign those after it. For a disbursement it says what a handover would then cost.
 pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
     let (state, mut checks) = (log.state(), Checks::new());
     let standing = Standing::of(state, motion);
@@ -42,13 +42,26 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
         }
         // While nobody can sign, to pass a payout only lets in more requests that cannot be paid.
         Action::Pass { .. } => checks.require("active key", active_key_can_sign(state, "later payouts")),
+        // It only warns, since a sweep may be waiting for the very sponsor that this repays.
+        &Action::Disburse { amount, .. } if standing == Standing::Open => {
+            checks.advise("reserve afterwards", reserve_covers_sweep(state, state.sweep_fee_rate(), amount));
+            checks.advise(
+                "reserve, if fees rise",
+                reserve_covers_sweep(state, state.params().max_fee_rate, amount),
+            );
+        }
         _ => {}
     }
     if let Some(committee) = motion.action.committee() {
         let callees = committee.members.iter().map(|card| member(state, card, rules));
         call_all("members", callees, committee.min_ready.into(), &mut checks).await;
         checks.require("old key", active_key_can_sign(state, "the sweep"));
-        checks.require("reserve", reserve_covers_sweep(amended.as_ref().unwrap_or(state)));
+        let state = amended.as_ref().unwrap_or(state);
+        checks.require("reserve", reserve_covers_sweep(state, state.sweep_fee_rate(), Amount::ZERO));
+        checks.advise(
+            "reserve, if fees rise",
+            reserve_covers_sweep(state, state.params().max_fee_rate, Amount::ZERO),
+        );
     }
     checks
 }
@@ -253,13 +266,18 @@ fn active_key_can_sign(state: &State, what: &str) -> Result<String> {
     Ok(count)
 }
 
-fn reserve_covers_sweep(state: &State) -> Result<String> {
-    let (cost, rate, spare) = (state.sweep_cost(), state.sweep_fee_rate(), state.spare_reserve().to_sat());
+/// Whether the reserve could pay for a handover at `rate`, once it has paid out `spent`.
+fn reserve_covers_sweep(state: &State, rate: FeeRate, spent: Amount) -> Result<String> {
+    let (cost, spare) =
+        (state.sweep_cost_at(rate), state.spare_reserve().checked_sub(spent).unwrap_or_default());
     let sums = format!(
         "the sweep costs about {} at {rate} sat/vB, and it has {} to spare",
         sat(cost.to_sat()),
-        sat(spare)
+        sat(spare.to_sat())
     );
-    ensure!(state.can_afford(cost), "{sums}; pay it more first (`custody account deposit --reserve`)");
+    ensure!(
+        state.can_afford(cost + spent),
+        "{sums}; pay it more first (`custody account deposit --reserve`)"
+    );
     Ok(sums)
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{Approval, Standing};
 use crate::card::{Summary, replica_line};
 use crate::files::{self, check_federation};
-use crate::words::date;
+use crate::words::{date, sat};
 
 /// A motion, and the federation that it is for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -162,6 +162,8 @@ pub(super) fn describe(motion: &Motion) -> String {
         Action::Release(releases) => format!("Credit held deposits: {}", releases.len()),
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for lost deposit {txid}"),
-        Action::Disburse { amount, .. } => format!("Pay {} sat from the reserve", amount.to_sat()),
+        Action::Disburse { account, amount } => {
+            format!("Pay {} from the reserve to account {}", sat(amount.to_sat()), AccountName(*account))
+        }
     }
 }

@@ -106,7 +106,17 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
                 "Its {count} withdrawals, {paid} in all, stay owed and lose their place in the order."
             )]
         }
-        Action::Disburse { account, .. } => vec![format!("It is credited to {}.", AccountName(*account))],
+        Action::Disburse { account, amount } => {
+            let (reserve, floor) = (state.reserve().to_sat(), sat(state.params().reserve_floor.to_sat()));
+            let left = sat(i128::from(reserve) - i128::from(amount.to_sat()));
+            vec![
+                format!("Reserve: {} -> {left}, with a floor of {floor}", sat(reserve)),
+                match state.accounts().balance(account) {
+                    Some(balance) => format!("The account holds {} now.", sat(balance.to_sat())),
+                    None => "The account has never had a balance: make sure whose it is.".into(),
+                },
+            ]
+        }
         Action::Abandon { .. } => vec![
             "Make sure on your own ledger node that one of its inputs has been spent elsewhere.".into(),
             "No epoch will wait for it any longer. Its credit stands, at the reserve's expense.".into(),

@@ -1,8 +1,14 @@
 //! Requests that the account can pay, but the coins cannot.
 
 use anyhow::Result;
-use federation::Event;
+use bitcoin::OutPoint;
+use federation::{Amount, Event};
+use gateway::api::{
+    Withdrawal,
+    WithdrawalStatus::{Broadcast, Settled},
+};
 use harness::Options;
+use serde_json::json;
 
 use crate::bank::*;
 
@@ -19,21 +25,90 @@ async fn bank_with(count: usize, sats: u64, options: Options) -> Result<Bank> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_amount_that_no_transaction_can_fund_is_refused_and_costs_nothing() -> Result<()> {
-    // Half of such a block holds 33 inputs.
-    let bank = bank_with(200, 1_000_000, Options::quick().with("block_vbytes", 4_000)).await?;
-    let request = bank.request(0, 50_000_000);
+async fn an_amount_that_no_ten_payouts_can_fund_is_refused_and_costs_nothing() -> Result<()> {
+    // Half of such a block holds about 33 inputs.
+    let bank = bank_with(
+        1_000,
+        1_000_000,
+        Options::quick().with("block_vbytes", 4_000).with("liquidity_patience_ms", 0),
+    )
+    .await?;
+    let request = bank.request(0, 400_000_000);
     let before = bank.level(0).await?.account(&request.account).await?.balance;
+    let quote = bank.gateways[0].quote(&somebody(), request.amount).await.unwrap_err();
+    assert_eq!(quote.problem().map(|it| (it.status, &*it.code)), Some((422, "insufficient_liquidity")));
     for gateway in [0, 1] {
         assert_eq!(verdict(&bank.ask(gateway, &request).await), "422 insufficient_liquidity");
     }
     let alarms = bank.gateways[0].alarms().await?.items;
     assert!(alarms.iter().any(|alarm| alarm.code == "liquidity_short"), "{alarms:?}");
     assert_eq!(bank.gateways[0].account(&request.account).await?.balance, before);
-    for half in [bank.request(0, 25_000_000), bank.request(0, 25_000_000)] {
+    for half in [bank.request(0, 200_000_000), bank.request(0, 200_000_000)] {
         assert_eq!(verdict(&bank.ask(0, &half).await), "200");
     }
     bank.close(2).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withdrawal_in_parts_is_as_far_as_its_slowest_and_reads_the_same_after_a_rebuild() -> Result<()> {
+    let bank = bank_with(200, 1_000_000, Options::quick().with("block_vbytes", 4_000)).await?;
+    let (ledger, request) = (bank.devnet.ledger(), bank.request(0, 80_000_000));
+    ledger.mining(0).await?;
+    let before = bank.recorder.catch_up().await?.position();
+    bank.ask(0, &request).await?;
+    let read =
+        async |gateway: usize| bank.gateways[gateway].withdrawal(&request.account, request.id).await.ok()?;
+    let sent = eventually("its parts", async || read(0).await.filter(|it| it.status == Broadcast)).await?;
+    assert_eq!(sent.parts.len(), 3);
+    assert_eq!(sent.parts.iter().map(|part| part.amount).sum::<Amount>(), request.amount);
+    assert_eq!((sent.txid, sent.vout), (Some(sent.parts[2].txid), Some(0)));
+    for part in &sent.parts {
+        let output = ledger.client().get_tx_out(OutPoint::new(part.txid, part.vout), true).await?;
+        assert_eq!(output.map(|it| it.value), Some(part.amount));
+    }
+
+    // A block holds two parts at most, and only the first one settles.
+    ledger.mine(3).await?;
+    let is_begun = |it: &Withdrawal| it.parts.iter().any(|part| part.status == Settled);
+    let begun = eventually("some parts", async || read(0).await.filter(is_begun)).await?;
+    assert_eq!((begun.status, begun.height), (Broadcast, None));
+    ledger.mining(250).await?;
+    let paid = eventually("all parts", async || read(0).await.filter(|it| it.status == Settled)).await?;
+    assert_eq!(paid.height, paid.parts.iter().filter_map(|part| part.height).max());
+
+    bank.devnet.stop("g2").await?;
+    std::fs::remove_dir_all(bank.devnet.data_dir("g2"))?;
+    bank.devnet.start("g2").await?;
+    let again = eventually("the rebuild", async || read(1).await).await?;
+    assert_eq!(Withdrawal { position: paid.position, ..again }, paid);
+    let (mut events, mut parts, mut amounts) =
+        (bank.gateways[1].events(before).await?, json!(null), Vec::new());
+    while amounts.len() < 3 {
+        let event = events.next().await?;
+        if event["type"] == "accepted" {
+            parts = event["parts"].clone();
+        } else if event["type"] == "planned" && event["transaction"]["part"]["count"] == 3 {
+            amounts.push(event["transaction"]["payments"][0]["amount"].clone());
+        }
+    }
+    assert_eq!(json!([parts, amounts]), json!([3, Vec::from_iter(paid.parts.iter().map(|it| it.amount))]));
+
+    let finder = tokio::process::Command::new(env!("CARGO_BIN_EXE_custody"))
+        .args([
+            "log",
+            "find",
+            "--genesis",
+            "genesis.toml",
+            &request.account.to_string(),
+            &request.id.to_string(),
+        ])
+        .current_dir(bank.devnet.dir())
+        .output();
+    let found = String::from_utf8(finder.await?.stdout)?;
+    assert!(paid.parts.iter().all(|part| found.contains(&format!("{}:0 pays part", part.txid))), "{found}");
+    let audit = follower::audit::live(bank.devnet.federation(), None).await?;
+    assert_eq!(audit.failure, None);
+    bank.close(1).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

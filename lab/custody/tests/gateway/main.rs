@@ -1,5 +1,6 @@
 //! The HTTP API of real gateways, in front of a real federation.
 
+mod alarms;
 mod answers;
 mod bank;
 mod bookmark;

@@ -614,3 +614,28 @@ async fn a_former_member_keeps_its_custodians_key_while_a_motion_brings_it_back_
     // The old signer itself is not wanted again.
     founders.alice().run(&format!("custody may-leave --signer-only {old_identity}")).await;
 }
+
+#[tokio::test]
+async fn custodians_disburse_from_the_reserve_once_and_never_below_its_floor() {
+    let mut founders = Founders::found_with("--set reserve_floor=1000000").await;
+    let account = founders.account.clone();
+    let balance = async |founders: &Founders| {
+        founders.depositor.json(&format!("account balance {account}")).await["balance"].as_u64().unwrap()
+    };
+    let before = balance(&founders).await;
+    let reserve = founders.alice().json("status").await["reserves"]["reserve"].as_u64().unwrap();
+    founders.operators[0].hot.set("ACCOUNT", &account).set("AMOUNT", reserve - 999_999);
+    founders.alice().assert_fails(step("propose-disbursement"), "reserve").await;
+
+    let shown = founders.operators[0].hot.set("AMOUNT", 700_000).step("propose-disbursement").await;
+    assert!(shown.contains(&format!("Pay 700,000 sat from the reserve to account {account}")), "{shown}");
+    assert!(founders.alice().step("review").await.contains("reserve afterwards"));
+    founders.approve(0).await;
+    founders.alice().run("mv alice.approval kept-approval").await;
+    founders.operators[0].cold.discard(".approval");
+    founders.vote([0, 1, 2]).await;
+    assert!(founders.alice().run("custody motion submit kept-approval").await.contains("is carried"));
+    assert_eq!(balance(&founders).await, before + 700_000);
+    founders.assert_pays().await;
+    founders.alice().run("custody audit --genesis genesis.toml --ledger \"$LEDGER\"").await;
+}

@@ -127,12 +127,21 @@ async fn a_handover_that_waits_for_seasoning_is_not_called_stalled() -> Result<(
     scenario.ledger().mining(0).await?;
     scenario.rotate("s2-s5").await?;
     scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
+    let idle_heights = std::sync::Mutex::new(HashSet::new());
     let has_retired = async || {
-        let alarms = scenario.api.alarms().await?.items;
-        assert!(alarms.iter().all(|it| !it.message.contains("its last coins wait")), "{alarms:?}");
-        Ok(scenario.api.status().await?.sweeps.is_empty().then_some(()))
+        let (alarms, status) = (scenario.api.alarms().await?.items, scenario.api.status().await?);
+        assert!(alarms.iter().all(|it| it.code != "retirement_stalled"), "{alarms:?}");
+        if status.sweeps.iter().any(|it| it.grace_blocks_left == 0 && it.in_flight.count == 0) {
+            idle_heights.lock().expect("no test thread panics").insert(status.settled_height);
+        }
+        Ok(status.sweeps.is_empty().then_some(()))
     };
     eventually("the old epoch to retire", has_retired).await?;
+    let idle_blocks = idle_heights.into_inner()?.len() as u64;
+    assert!(
+        idle_blocks > federation::settlement::MAX_BLOCKS_TO_MINE + 1,
+        "it has waited only {idle_blocks} blocks"
+    );
     scenario.await_retirement().await.map(drop)
 }
 
