@@ -257,6 +257,28 @@ groups:
         annotations:
           summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer."
           runbook: docs/runbook.md#a-node-will-not-start
+      - alert: CustodySponsorNotReady
+        expr: sponsor_ready == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The sponsor at {{ $labels.instance }} cannot raise fees. Its /readyz says why."
+          runbook: docs/runbook.md#a-sponsor-cannot-help
+      - alert: CustodySponsorWalletLow
+        expr: sponsor_balance_sats < sponsor_low_balance_sats
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The sponsor at {{ $labels.instance }} has only {{ $value }} sat."
+          runbook: docs/runbook.md#a-sponsor-cannot-help
+      # A wallet may need a block to split its coins.
+      - alert: CustodyPayoutWithoutChild
+        expr: sponsor_unhelped_transactions{kind="payout"} > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} stuck payouts pay too little, and the sponsor at {{ $labels.instance }} can give them no child."
+          runbook: docs/runbook.md#a-sponsor-cannot-help
       - alert: CustodyReplicaWaits
         expr: bulletin_awaited_replicas > 0
         for: 1m

@@ -346,6 +346,35 @@ tests:
       - { expr: *firing, eval_time: 11m, exp_samples: [] }
       - { expr: *firing, eval_time: 12m, exp_samples: [{ labels: '{alertname="CustodyNodeDown"}', value: 1 }] }
 
+  - name: CustodySponsorNotReady
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x21 }
+      - { series: 'sponsor_ready{job="custody-x",instance="a"}', values: 1x9 0x11 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 19m, exp_samples: [] }
+      - { expr: *firing, eval_time: 20m, exp_samples: [{ labels: '{alertname="CustodySponsorNotReady"}', value: 1 }] }
+
+  - name: CustodySponsorWalletLow
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'sponsor_balance_sats{job="custody-x",instance="a"}', values: 500x9 499x2 }
+      - { series: 'sponsor_low_balance_sats{job="custody-x",instance="a"}', values: 500x12 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodySponsorWalletLow"}', value: 1 }] }
+
+  - name: CustodyPayoutWithoutChild
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x26 }
+      - { series: 'sponsor_unhelped_transactions{job="custody-x",instance="a",kind="reshape"}', values: 5x26 }
+      - { series: 'sponsor_unhelped_transactions{job="custody-x",instance="a",kind="payout"}', values: 0x9 2x16 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyPayoutWithoutChild"}', value: 1 }] }
+
   - name: CustodyReplicaWaits
     interval: 1m
     input_series:

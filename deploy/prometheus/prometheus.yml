@@ -16,3 +16,6 @@ scrape_configs:
   - job_name: custody-gateway
     static_configs:
       - targets: ["127.0.0.1:7001"]
+  - job_name: custody-sponsor
+    static_configs:
+      - targets: ["127.0.0.1:7301"]

@@ -54,7 +54,11 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
         Command::Check { role, file, handover } => {
             service::harden();
             let mut scratch = handover.scratch();
-            let checks = finish(block_on(config::check(role, &file, &mut scratch)), scratch)?;
+            let mut checks = block_on(config::check(role, &file, &mut scratch));
+            if matches!(role, Role::Sponsor) {
+                checks = checks.map_err(crate::sponsor::without_older_releases);
+            }
+            let checks = finish(checks, scratch)?;
             format.print(&checks)?;
             checks.verdict()
         }

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bitcoin::{Address, address::NetworkUnchecked};
 use clap::{CommandFactory, error::ErrorKind};
+use federation::rules::OtherRules;
 use serde_json::json;
 use sponsor::{
     Wallet,
@@ -13,6 +14,8 @@ use sponsor::{
 use tokio::runtime::Runtime;
 
 use crate::{node, print::Format};
+
+const FIRST_RULES: u32 = 3;
 
 #[derive(clap::Parser)]
 #[command(
@@ -120,5 +123,16 @@ pub fn run(Args { command, config, format }: Args) -> Result<()> {
 /// The worker's thread may be in a call, and is not waited for.
 fn serve(file: &Path) -> Result<()> {
     let runtime = Box::leak(Box::new(Runtime::new()?));
-    runtime.block_on(sponsor::process::run(file))
+    runtime.block_on(sponsor::process::run(file)).map_err(without_older_releases)
+}
+
+/// Other nodes hand the old volumes to the release that knows their rules. Before rules 3, that has no sponsor.
+pub(crate) fn without_older_releases(error: anyhow::Error) -> anyhow::Error {
+    match error.chain().find_map(|cause| cause.downcast_ref()) {
+        Some(OtherRules(rules)) if rules.0 < FIRST_RULES => anyhow!(
+            "a sponsor cannot replay the log under rules {rules}. Once the federation has upgraded, make a bookmark \
+             beside the genesis file with `custody log bookmark`, and start again"
+        ),
+        _ => error,
+    }
 }

@@ -1,7 +1,10 @@
 //! Whether a transaction needs a child, and what that pays.
 
 use bitcoin::Amount;
-use federation::{FeeRate, Height, State, transaction::MAX_CHILD_VBYTES};
+use federation::{
+    FeeRate, Height, State,
+    transaction::{MAX_CHILD_VBYTES, MAX_VBYTES},
+};
 
 use crate::{key::child_vbytes, needs::Need};
 
@@ -21,6 +24,8 @@ pub(crate) struct Market {
     enough: FeeRate,
     /// What a sponsor offers.
     pub bid: FeeRate,
+    /// What reshapes must leave in the wallet: the most that one payout can cost.
+    pub kept_for_payouts: Amount,
     tip: Height,
     patience_blocks: u64,
 }
@@ -31,6 +36,7 @@ impl Market {
         Self {
             enough: state.market_fee_rate().min(bid),
             bid,
+            kept_for_payouts: cap(state.params().max_fee_rate, MAX_VBYTES),
             tip: state.tip(),
             patience_blocks: state.params().fee_patience_blocks,
         }

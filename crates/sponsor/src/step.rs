@@ -62,6 +62,8 @@ pub struct Report {
 pub enum Problem {
     /// The wallet's free, confirmed coins do not cover the fee.
     NoCoins,
+    /// No withdrawal waits for it, and the rest of the wallet is kept for payouts.
+    KeptForPayouts,
     /// The mempool lacks the transaction, and the log lacks its signatures.
     Unsigned,
     /// The ledger node refused the child, in these words.
@@ -177,18 +179,24 @@ impl Sponsor {
     }
 
     fn jobs<'a>(&self, needs: &'a [Need], market: &Market, report: &mut Report) -> Vec<Job<'a>> {
-        let mut jobs = Vec::new();
+        let ours = |need: &'a Need| need.children.iter().find(|(txid, _)| self.children.contains_key(txid));
+        let fee_so_far = |need: &'a Need| ours(need).map_or(Amount::ZERO, |(_, entry)| entry.fees.base);
+        let (mut jobs, mut pledged) = (Vec::new(), needs.iter().map(fee_so_far).sum::<Amount>());
+        let for_reshapes = self.wallet.balance().checked_sub(market.kept_for_payouts).unwrap_or_default();
         for need in needs.iter().filter(|need| !market.is_met_by(need)) {
-            let own = need.children.iter().find_map(|(txid, _)| self.children.get(txid));
-            let Some(bid) = market.bid_for(need, own.is_some()) else { continue };
-            match self.refused.get(&need.flight.planned.txid) {
-                _ if !need.is_pooled && need.flight.signatures().is_none() => {
-                    report.give_up(need, Problem::Unsigned)
-                }
-                Some((fee, reason)) if *fee == bid.fee(1) => {
-                    report.give_up(need, Problem::Refused(reason.clone()))
-                }
-                _ => jobs.push(Job { need, bid, replaced: own.cloned().unwrap_or_default() }),
+            let Some(bid) = market.bid_for(need, ours(need).is_some()) else { continue };
+            let with_this = pledged - fee_so_far(need) + bid.fee(1);
+            let refusal = self.refused.get(&need.flight.planned.txid).filter(|(fee, _)| *fee == bid.fee(1));
+            if !need.is_pooled && need.flight.signatures().is_none() {
+                report.give_up(need, Problem::Unsigned);
+            } else if let Some((_, reason)) = refusal {
+                report.give_up(need, Problem::Refused(reason.clone()));
+            } else if !need.is_urgent && with_this > for_reshapes {
+                report.give_up(need, Problem::KeptForPayouts);
+            } else {
+                let replaced = ours(need).map(|(txid, _)| self.children[txid].clone()).unwrap_or_default();
+                jobs.push(Job { need, bid, replaced });
+                pledged = with_this;
             }
         }
         jobs

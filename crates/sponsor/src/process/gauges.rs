@@ -8,10 +8,10 @@ use crate::{Report, Wallet};
 pub(super) fn describe() {
     describe_gauge!("sponsor_ready", "1 while it follows both the log and the ledger, and so can act.");
     describe_gauge!("sponsor_wallet_height", "The last block of the ledger that the wallet has read.");
-    describe_gauge!("sponsor_balance_satoshis", "The wallet's confirmed coins.");
-    describe_gauge!("sponsor_low_balance_satoshis", "The balance below which the wallet is low.");
+    describe_gauge!("sponsor_balance_sats", "The wallet's confirmed coins.");
+    describe_gauge!("sponsor_low_balance_sats", "The balance below which the wallet is low.");
     describe_gauge!("sponsor_coins", "How many confirmed coins the wallet has.");
-    describe_gauge!("sponsor_spent_satoshis", "What mined children and upkeep have cost the wallet.");
+    describe_gauge!("sponsor_spent_sats", "What mined children and upkeep have cost the wallet.");
     describe_gauge!("sponsor_unhelped_transactions", "Stuck transactions that need a child and got none.");
     describe_counter!("sponsor_children_total", "Children that the ledger node took, replacements included.");
     describe_counter!("sponsor_upkeep_total", "Splits and merges of the wallet that the ledger node took.");
@@ -30,13 +30,13 @@ pub(super) fn height(height: u32) {
 /// Only for a wallet that has reached the tip, so that one which is still reading is not called low.
 pub(super) fn wallet(wallet: &Wallet) {
     let statement = wallet.statement(0);
-    gauge!("sponsor_balance_satoshis").set(statement.balance.to_sat() as f64);
-    gauge!("sponsor_spent_satoshis").set(statement.spent.to_sat() as f64);
+    gauge!("sponsor_balance_sats").set(statement.balance.to_sat() as f64);
+    gauge!("sponsor_spent_sats").set(statement.spent.to_sat() as f64);
     gauge!("sponsor_coins").set(wallet.coins().count() as f64);
 }
 
 pub(super) fn low_balance(amount: Amount) {
-    gauge!("sponsor_low_balance_satoshis").set(amount.to_sat() as f64);
+    gauge!("sponsor_low_balance_sats").set(amount.to_sat() as f64);
 }
 
 pub(super) fn report(report: &Report) {

@@ -131,6 +131,9 @@ impl Worker {
         {
             let why = match problem {
                 Problem::NoCoins => "the wallet's free, confirmed coins do not cover the fee".into(),
+                Problem::KeptForPayouts => {
+                    "it is a reshape, and the rest of the wallet is kept for payouts".into()
+                }
                 Problem::Unsigned => "the mempool lacks it, and the log lacks its signatures".into(),
                 Problem::Refused(reason) => format!("the ledger node refuses the child: {reason}"),
             };

@@ -40,6 +40,7 @@ fn every_block_in_the_documents_is_named_by_a_test() {
         include_str!("repairs.rs"),
         include_str!("replacement.rs"),
         include_str!("amendments.rs"),
+        include_str!("sponsors.rs"),
         include_str!("upgrade.rs"),
         include_str!("archives.rs"),
     ]

@@ -12,4 +12,5 @@ mod payer;
 mod released;
 mod repairs;
 mod replacement;
+mod sponsors;
 mod upgrade;

@@ -134,3 +134,21 @@ fn an_overtaken_sweep_gets_a_child_and_its_key_retires() {
     assert!(town.children.iter().any(|(parent, ..)| *parent == sweep.txid));
     assert!(town.world.is_retired(0));
 }
+
+#[test]
+fn a_sweep_does_not_get_the_last_of_the_wallet_and_a_later_payout_does() {
+    let mut town = Town::unsponsored(Params { sweep_patience_blocks: 0, ..params() });
+    town.add_sponsor(500 * 11_153, 2);
+    town.world.rotate(4..8);
+    town.relay();
+    let payouts = [town.withdraw(1_000_000)];
+    town.relay();
+    town.market(100);
+    town.mine();
+    let report = town.step(0);
+    assert_eq!((report.children.len(), report.unhelped_payouts), (1, 0));
+    assert!(
+        !report.unhelped.is_empty() && report.unhelped.iter().all(|(_, why)| *why == Problem::KeptForPayouts)
+    );
+    assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+}

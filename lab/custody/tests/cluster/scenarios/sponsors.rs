@@ -172,7 +172,7 @@ async fn a_drained_sponsor_raises_its_alarms_and_one_coin_from_anyone_puts_it_ba
     scenario.mine(1).await?;
     scenario.devnet.start("p1").await?;
     scenario.devnet.await_ready("p1").await?;
-    scenario.await_gauge("p1", "sponsor_balance_satoshis", |balance| balance == 0.0).await?;
+    scenario.await_gauge("p1", "sponsor_balance_sats", |balance| balance == 0.0).await?;
 
     let (payout, txid) = scenario.overtake(60.0).await?;
     scenario.await_gauge("p1", UNHELPED, |count| count > 0.0).await?;
@@ -224,7 +224,7 @@ async fn a_sponsor_outlasts_a_damaged_wallet_file_and_a_ledger_that_is_down_and_
     devnet.start("ledger").await?;
     devnet.await_ready("p1").await?;
     assert_eq!(balance(), before);
-    assert_eq!(Metrics::of(sponsor).await?.value("sponsor_balance_satoshis"), before.as_f64());
+    assert_eq!(Metrics::of(sponsor).await?.value("sponsor_balance_sats"), before.as_f64());
     json(&mut devnet.custody(&["config", "check", "sponsor", "p1/config.toml"]));
     Ok(())
 }
