@@ -24,7 +24,7 @@ pub struct Config {
     /// How many transactions it is ready to help in one block.
     #[serde(default = "default_coins")]
     pub coins: NonZero<u16>,
-    /// The wallet is low below this. Without it, that is the most that three transactions can cost.
+    /// The wallet is low below this. Without it, that is the most that twenty transactions can cost.
     pub low_balance: Option<Amount>,
     /// The first block that may hold coins of the wallet. Without it, that is the genesis file's `start_height`.
     pub first_block: Option<u32>,

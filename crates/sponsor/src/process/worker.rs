@@ -24,8 +24,9 @@ const MIN_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-/// By default a wallet is low once it cannot pay the cap for this many of the largest transactions.
-const LOW_BALANCE_CAPS: u64 = 3;
+/// By default a wallet is low once it cannot pay the cap for this many of the largest transactions. That is about what
+/// two hours of a spike cost (journal/50-sponsors.md).
+const LOW_BALANCE_CAPS: u64 = 20;
 
 pub(super) struct Worker {
     sponsor: Sponsor,
