@@ -105,7 +105,7 @@ impl Genesis {
         let charter: Charter = toml::from_str(text)?;
         // Earlier rules had other ranges, and only their release applies a block under these parameters.
         if rules == RULES {
-            charter.params.check()?;
+            charter.params.check_on(charter.network)?;
         }
         charter.committee.check()?;
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());

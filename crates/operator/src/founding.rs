@@ -134,6 +134,7 @@ fn recommended(network: Network, links: Links, settings: &[(String, String)]) ->
     let real = [
         ("pool_coins", pool),
         ("max_coins", pool.max(REAL_POOL_COINS).saturating_mul(2)),
+        ("grace_margin_s", Params::least_grace_margin_s(network)),
         ("reserve_floor", REAL_RESERVE_FLOOR.to_sat()),
     ];
     Ok(choose(&real.map(|(name, value)| (name.to_owned(), value.to_string())))?)

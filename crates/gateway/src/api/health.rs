@@ -72,7 +72,15 @@ pub struct Status {
     pub sweeps: Vec<Sweep>,
     /// The parameters, as amended.
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "known_params")]
     pub params: Params,
+}
+
+/// A gateway under later rules may have more, and a client must go on working with it.
+fn known_params<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Params, D::Error> {
+    let (mut given, known) = (serde_json::Map::deserialize(from)?, serde_json::json!(Params::default()));
+    given.retain(|name, _| known.get(name).is_some());
+    serde_json::from_value(given.into()).map_err(serde::de::Error::custom)
 }
 
 /// How the vote to pause stands.
@@ -273,4 +281,17 @@ pub enum Severity {
     Critical,
     /// It can wait for working hours.
     Warning,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_skips_the_parameters_of_later_rules() {
+        let params = Params { grace_blocks: 77, ..Params::default() };
+        let mut later = serde_json::json!(params);
+        later["novelty"] = 1.into();
+        assert_eq!(known_params(later).unwrap(), params);
+    }
 }
