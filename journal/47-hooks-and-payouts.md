@@ -25,6 +25,7 @@ Reserved coins are out of the pool, so reshaping and `disburse` cannot be wrong 
 **A payout still cuts large change.** With one change output, a vault of a few giant coins stays one under steady demand, since payouts take each coin as it settles. So change of three pieces or more is cut, if the reserve can spare it.
 
 **Withdrawals no longer pay for splits.** The surcharge could make a price many times its block space. Deposits pay for their pieces as before. So an owner of opening balances who leaves in steps now costs the reserve the splits, which `pool_coins` bounds.
+That first let a depositor of 255 times the vault, who left in steps, cost the reserve 0.003 BTC a round at 10 sat/vB, since a split into two takes 144 vB for each new coin. Splitting only once coins hold three pieces turned that into a gain of 0.003 to 0.005 BTC.
 
 **Ten parts at most.** That keeps the former bound of about 1,640 inputs. With at most two unsigned turns, it also bounds the signing that any withdrawal waits for, so the limits of 40 payouts and 4,096 inputs went, with the rule that stretched batches behind a long queue.
 All parts are under one key, so that one committee signs the turn.
@@ -65,3 +66,10 @@ All are in `crates/federation/tests/federation`. The test world now signs every 
 | `amendments.rs`: `a_higher_max_fee_rate_is_no_spike_either_…`; `limits.rs`: the two tests of merges' limits | `a_payout_that_fees_have_left_behind_is_mined_once_the_maximum_is_raised`; the tests of reshaping | Spikes and those limits are gone |
 
 `no_request_is_accepted_behind_a_withdrawal_whose_coin_a_rewind_has_undone` now keeps its payout from the ledger, as a real node would, because a resume closes the batch that used to stay open.
+
+Three tests kept their assertions, and needed other vaults so that reshaping leaves the coins that they are about: `a_burst_of_withdrawals_that_take_few_coins_each_…` and `whatever_an_account_does_…` have a `pool_coins` that makes their coins pieces, and `whoever_takes_the_large_coin_…` has a floor that stops a split.
+`a_young_coin_is_credited_…` now sees the seasoned coin split for the request that had lacked coins, where it saw the next withdrawal accepted.
+
+## On real processes
+
+With Bitcoin's parameters, 40,000 coins, 1 BTC above the floor and no block, four signers took 400 withdrawals a second for 66 s, which was all that their one shared core could carry. The price stayed at 1,930 sat, and 26,188 withdrawals made 94 payouts.

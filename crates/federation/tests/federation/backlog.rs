@@ -34,7 +34,8 @@ fn a_burst_of_large_withdrawals_is_accepted_only_as_fast_as_it_is_signed() {
 
 #[test]
 fn a_burst_of_withdrawals_that_take_few_coins_each_is_bounded_too() {
-    let mut world = World::funded(Params::default(), &[COIN; 8_000]);
+    // Its coins are pieces, so nothing merges them.
+    let mut world = World::funded(Params { pool_coins: 8_000, ..Params::default() }, &[COIN; 8_000]);
     world.unsigned.insert(Epoch(0));
     for _ in 0..6_000 {
         let request = world.request(COIN * 9 / 10);

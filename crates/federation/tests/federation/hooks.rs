@@ -151,7 +151,9 @@ fn whoever_takes_the_large_coin_takes_no_price_above_its_quote() {
     for (small, count, reserve) in
         [(500_000, 14, 0), (500_000, 100, 0), (1_200_000, 40, 0), (200_000, 400, 500_000)]
     {
-        let mut world = vault(&[vec![BTC], vec![small; count]].concat(), reserve);
+        // The reserve has too little above its floor to split the large coin.
+        let params = Params { reserve_floor: sats(u64::saturating_sub(reserve, 40_000)), ..priced() };
+        let mut world = vault_with(params, &[vec![BTC], vec![small; count]].concat(), reserve);
         let request = world.request(5_000_000);
         assert!(matches!(world.withdraw(BTC - 400_000), Event::Accepted { .. }));
         let decision = (0..100).find_map(|_| {

@@ -148,7 +148,11 @@ fn whatever_an_account_does_in_an_unchanged_market_the_reserve_gains() {
             withdraw(world, 300 * 39_000);
         }),
     ];
-    let start = priced(&[BTC / 100; 1_000]);
+    // Its coins are pieces. Else the reserve would be merging them, and no deposit has paid for that.
+    let params = Params { pool_coins: 1_000, ..priced(&[BTC; 2]).state.params().clone() };
+    let mut start = World::funded(params, &[BTC / 100; 1_000]);
+    start.market = FeeRate::per_vb(10);
+    come_to_rest(&mut start);
     for (name, abuse) in abuses {
         let mut world = start.clone();
         abuse(&mut world);

@@ -86,7 +86,7 @@ fn play_every_history() -> BTreeSet<String> {
 fn a_short_life_plans_every_kind_of_transaction() {
     let world = a_short_life();
     let purposes: Vec<_> = world.planned().map(|planned| format!("{:?}", planned.purpose)).collect();
-    for purpose in ["Payout", "Sweep", "Split", "Child", "Move"] {
+    for purpose in ["Payout", "Sweep", "Split", "Move"] {
         assert!(purposes.iter().any(|planned| planned.starts_with(purpose)), "no {purpose}");
     }
 }
@@ -113,7 +113,7 @@ fn a_short_life() -> World {
     let held = world.pay(&old, &[400_000], None);
     pay_for_a_while(&mut world, 2);
 
-    // Blocks pass a payout over until it has had both of its children.
+    // Blocks pass a payout over until a sponsor raises it.
     world.withdraw(10_000);
     world.wait(1_000);
     world.market = FeeRate::per_vb(40);
