@@ -33,6 +33,11 @@ impl Complaints {
             1
         })
     }
+
+    #[cfg(test)]
+    pub fn reasons(&self) -> impl Iterator<Item = &String> {
+        self.0.keys()
+    }
 }
 
 #[cfg(test)]

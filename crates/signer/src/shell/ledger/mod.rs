@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     sync::{
-        Arc, Mutex, PoisonError,
+        Mutex, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -11,7 +11,7 @@ use std::{
 use bitcoin::{BlockHash, Network, OutPoint, Transaction, consensus::deserialize};
 use chain::{Client, Error, check_block, code};
 use federation::{
-    FeeRate, Height, Key, Planned,
+    FeeRate, Height, Key,
     settlement::{Chunk, Summary, scan},
 };
 use serde_json::{Value, json};
@@ -71,19 +71,16 @@ impl Node {
                 )
             }
             Question::Find(plans) => {
-                let found = find(client, &plans).await;
+                let sought: Vec<_> =
+                    plans.iter().map(|it| (it.inputs[0].outpoint, first_change(it))).collect();
+                let found = find(client, &sought).await;
                 let what = "the ledger node did not say which transactions it has";
                 Answer::Find(found.inspect_err(|why| self.complain(what, why)))
             }
-            Question::Submit { planned, transaction } => {
-                let verdict = submit(&client.with_timeout(SUBMIT_TIMEOUT), &planned, &transaction).await;
-                if let Some(why) =
-                    verdict.as_ref().err().filter(|it| it.code() != Some(code::ALREADY_IN_CHAIN))
-                {
-                    self.complain(&format!("the ledger node did not take {}", planned.txid), why);
-                }
-                Answer::Submit(planned.number, verdict)
-            }
+            Question::Submit { planned, transaction } => Answer::Submit(
+                planned.number,
+                self.submit(client, &transaction, first_change(&planned)).await,
+            ),
         }
     }
 
@@ -92,6 +89,25 @@ impl Node {
         if let Some(times) = complaints.admit(Instant::now(), &format!("{what} {why}")) {
             tracing::warn!(%why, times, "{what}");
         }
+    }
+
+    /// A node may say yes and keep nothing, as with `-privatebroadcast`. So the same round trip asks whether it has it now.
+    async fn submit(
+        &self,
+        client: &Client,
+        transaction: &Transaction,
+        change: OutPoint,
+    ) -> Result<(), Error> {
+        let [pooled, mined] = traces(change);
+        let found =
+            exist(&client.with_timeout(SUBMIT_TIMEOUT), &[chain::submission(transaction), pooled, mined])
+                .await;
+        let verdict =
+            found.and_then(|found| if found[1..].contains(&true) { Ok(()) } else { Err(Error::NotKept) });
+        if let Some(why) = verdict.as_ref().err().filter(|it| it.code() != Some(code::ALREADY_IN_CHAIN)) {
+            self.complain(&format!("the ledger node did not take {}", change.txid), why);
+        }
+        verdict
     }
 
     async fn tip(&self, client: &Client, block_vbytes: u64, known: Option<BlockHash>) -> Result<Tip, Error> {
@@ -145,11 +161,12 @@ impl Node {
     }
 }
 
-async fn find(client: &Client, plans: &[Arc<Planned>]) -> Result<Vec<Found>, Error> {
-    let inputs: Vec<_> = plans.iter().map(|planned| output(planned.inputs[0].outpoint, true)).collect();
+/// Each transaction is `sought` by its first input and its first change.
+async fn find(client: &Client, sought: &[(OutPoint, OutPoint)]) -> Result<Vec<Found>, Error> {
+    let inputs: Vec<_> = sought.iter().map(|(input, _)| output(*input, true)).collect();
     let are_unspent = exist(client, &inputs).await?;
-    let spent = plans.iter().zip(&are_unspent).filter(|(_, is_unspent)| !**is_unspent);
-    let traces: Vec<_> = spent.flat_map(|(planned, _)| traces(planned)).collect();
+    let spent = sought.iter().zip(&are_unspent).filter(|(_, is_unspent)| !**is_unspent);
+    let traces: Vec<_> = spent.flat_map(|((_, change), _)| traces(*change)).collect();
     let traced = exist(client, &traces).await?;
     let mut traced = traced.chunks(2).map(|pair| Found::of_spent(pair[0], pair[1]));
     Ok(are_unspent
@@ -158,18 +175,9 @@ async fn find(client: &Client, plans: &[Arc<Planned>]) -> Result<Vec<Found>, Err
         .collect())
 }
 
-/// A node may say yes and keep nothing, as with `-privatebroadcast`. So the same round trip asks whether it has it now.
-async fn submit(client: &Client, planned: &Planned, transaction: &Transaction) -> Result<(), Error> {
-    let [pooled, mined] = traces(planned);
-    match exist(client, &[chain::submission(transaction), pooled, mined]).await?[1..].contains(&true) {
-        true => Ok(()),
-        false => Err(Error::NotKept),
-    }
-}
-
-/// Asks for its entry in the mempool, and then for its change in a block.
-fn traces(planned: &Planned) -> [(&'static str, Value); 2] {
-    [("getmempoolentry", json!([planned.txid])), output(first_change(planned), false)]
+/// Asks for a transaction's entry in the mempool, and then for its change in a block.
+fn traces(change: OutPoint) -> [(&'static str, Value); 2] {
+    [("getmempoolentry", json!([change.txid])), output(change, false)]
 }
 
 fn output(outpoint: OutPoint, with_mempool: bool) -> (&'static str, Value) {
@@ -189,59 +197,4 @@ async fn exist(client: &Client, calls: &[(&str, Value)]) -> Result<Vec<bool>, Er
 }
 
 #[cfg(test)]
-mod tests {
-    use axum::{Json, Router, routing::post};
-
-    use super::*;
-
-    /// Reads a block of three transactions from a node that does this to it.
-    async fn read(garble: fn(&mut Vec<Transaction>)) -> Result<(Summary, Vec<Chunk>), Error> {
-        let mut served = bitcoin::constants::genesis_block(Network::Regtest);
-        for version in [2, 3] {
-            let version = bitcoin::transaction::Version(version);
-            served.txdata.push(Transaction { version, ..served.txdata[0].clone() });
-        }
-        served.header.merkle_root = served.compute_merkle_root().unwrap();
-        garble(&mut served.txdata);
-        let (hash, hex) = (served.block_hash(), bitcoin::consensus::encode::serialize_hex(&served));
-        let answer = move |Json(call): Json<Value>| async move {
-            Json(json!({ "result": if call["method"] == "getblock" { hex } else { hash.to_string() } }))
-        };
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = Client::new(&format!("http://s1:secret@{}", listener.local_addr().unwrap())).unwrap();
-        tokio::spawn(axum::serve(listener, Router::new().route("/", post(answer))).into_future());
-        Node::new(Network::Regtest).block(&client, Height(1), Vec::new()).await
-    }
-
-    #[tokio::test]
-    async fn a_block_whose_transactions_do_not_match_its_header_is_not_taken() {
-        assert!(read(|_| {}).await.is_ok());
-        let garbles: [fn(&mut Vec<Transaction>); 3] = [
-            |all| all[1].output[0].value = bitcoin::Amount::ONE_SAT,
-            |all| all.push(all[2].clone()),
-            Vec::clear,
-        ];
-        for garble in garbles {
-            let refusal = read(garble).await.expect_err("a garbled block was taken");
-            assert!(refusal.to_string().contains("do not match its header"), "{refusal}");
-        }
-    }
-
-    /// The check at the start passes while the node is down.
-    #[tokio::test]
-    async fn no_tip_is_taken_from_a_node_on_another_network() {
-        let hash = "0".repeat(64);
-        let result = json!({
-            "chain": "signet", "blocks": 7, "headers": 7, "bestblockhash": hash, "initialblockdownload": false,
-            "feerate": 0.0001,
-        });
-        let node = Router::new().route("/", post(Json(json!({ "result": result }))));
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = Client::new(&format!("http://s1:secret@{}", listener.local_addr().unwrap())).unwrap();
-        tokio::spawn(axum::serve(listener, node).into_future());
-
-        assert_eq!(Node::new(Network::Signet).tip(&client, 0, None).await.unwrap().height, Height(7));
-        let refusal = Node::new(Network::Bitcoin).tip(&client, 0, None).await.unwrap_err();
-        assert!(refusal.to_string().contains("another network"), "{refusal}");
-    }
-}
+mod tests;
