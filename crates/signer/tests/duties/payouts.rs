@@ -173,10 +173,14 @@ fn passed_payouts_of_a_frozen_committee_hold_up_no_others() {
     world.run_for(ms(5_000));
     world.loaded = false;
     world.fund(200);
-    for (_, payout) in world.planned.clone().into_iter().filter(|(_, planned)| planned.is_payout()) {
-        world.vote(federation::governance::Action::Pass { txid: payout.txid });
+    // The first vote lets the batch close that was waiting for a turn, and that has the frozen key's coins too.
+    for _ in 0..2 {
+        let unpassed = world.state.vault().flights().filter(|flight| flight.holds_back_payouts());
+        for txid in Vec::from_iter(unpassed.map(|flight| flight.planned.txid)) {
+            world.vote(federation::governance::Action::Pass { txid });
+        }
+        world.run_for(ms(500));
     }
-    world.run_for(ms(1_000));
     assert!(worst(&world.waits_over(ms(4_000))) <= 12);
 }
 
