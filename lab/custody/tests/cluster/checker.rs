@@ -159,6 +159,15 @@ const LIES: &[Lie] = &[
         Event::Planned { transaction } if transaction.is_payout() => Some(Arc::make_mut(transaction).inputs[0].amount += Amount::MAX_MONEY),
         _ => None,
     })),
+    (Promise::P4, "one coin into one", |history| change(history, |event| match event {
+        Event::Planned { transaction } if !transaction.is_payout() => {
+            let Planned { inputs, change, signer, destination, .. } = Arc::make_mut(transaction);
+            *destination = *signer;
+            inputs.truncate(1);
+            Some(change.truncate(1))
+        }
+        _ => None,
+    })),
     (Promise::P4, "waited", |history| history.submissions.iter_mut().for_each(|it| it.time_us += 121_000_000)),
 
     (Promise::P5, "share a nonce", |history| {
@@ -194,14 +203,6 @@ const LIES_WITH_PRICES: &[Lie] = &[
         _ => None,
     })),
     (Promise::P4, "floor is used", |history| history.genesis.charter.params.reserve_floor = Amount::from_int_btc(100)),
-    (Promise::P4, "one coin into one", |history| change(history, |event| match event {
-        Event::Planned { transaction } if !transaction.is_payout() => {
-            let Planned { inputs, change, .. } = Arc::make_mut(transaction);
-            inputs.truncate(1);
-            Some(change.truncate(1))
-        }
-        _ => None,
-    })),
     (Promise::P4, "is paid twice", |history| change(history, |event| match event {
         Event::Accepted { parts: parts @ 2.., .. } => Some(*parts -= 1),
         _ => None,
@@ -292,9 +293,12 @@ fn assert_each_is_caught(history: &History, lies: &[Lie]) {
     }
 }
 
-/// The large withdrawal takes a fifth of the vault. Fees rise only after the last acceptance.
+/// The large withdrawal takes over 200 of the equal coins. Fees rise only after the last acceptance.
 async fn record_parts_and_a_rise() -> Result<History> {
-    let options = Options { depositors: 2, ..Options::quick() }.with("pool_coins", 2_000);
+    let coins = tempfile::NamedTempFile::new()?;
+    std::fs::write(&coins, "50000000\n".repeat(1_000))?;
+    let options = Options { depositors: 2, coins_file: Some(coins.path().into()), ..Options::quick() }
+        .with("pool_coins", 1_000);
     let devnet = Devnet::temporary(CUSTODY, &options.priced()).await?;
     let (recorder, depositors) = (Recorder::start(&devnet).await?, devnet.depositors()?);
     let withdraw = async |amount| {
