@@ -12,7 +12,7 @@ use bitcoin::{
 };
 use federation::{
     Amount, Basis, Body, CeremonyId, Entry, Event, Height, Key, Planned, Sequence, Statement,
-    ceremony::AbortReason, deposits::HoldReason,
+    ceremony::AbortReason, deposits::HoldReason, governance::Action,
 };
 use gateway::api::SignedRequest;
 use harness::{
@@ -159,6 +159,15 @@ const LIES: &[Lie] = &[
         Event::Planned { transaction } if transaction.is_payout() => Some(Arc::make_mut(transaction).inputs[0].amount += Amount::MAX_MONEY),
         _ => None,
     })),
+    (Promise::P4, "one coin into one", |history| change(history, |event| match event {
+        Event::Planned { transaction } if !transaction.is_payout() => {
+            let Planned { inputs, change, signer, destination, .. } = Arc::make_mut(transaction);
+            *destination = *signer;
+            inputs.truncate(1);
+            Some(change.truncate(1))
+        }
+        _ => None,
+    })),
     (Promise::P4, "waited", |history| history.submissions.iter_mut().for_each(|it| it.time_us += 121_000_000)),
 
     (Promise::P5, "share a nonce", |history| {
@@ -187,6 +196,13 @@ const LIES_WITH_PRICES: &[Lie] = &[
         Event::Accepted { fee, parts: 2.., .. } => Some(*fee *= 2),
         _ => None,
     })),
+    (Promise::P2, "without a vote", |history| repeat_first(history, |event| matches!(event, Event::Disbursed { .. }))),
+    (Promise::P2, "without a vote", |history| silence(history, |said| matches!(said, Statement::Approve(_)))),
+    (Promise::P2, "without a vote", |history| change(history, |event| match event {
+        Event::Disbursed { amount, .. } => Some(*amount += SAT),
+        _ => None,
+    })),
+    (Promise::P4, "floor is used", |history| history.genesis.charter.params.reserve_floor = Amount::from_int_btc(100)),
     (Promise::P4, "is paid twice", |history| change(history, |event| match event {
         Event::Accepted { parts: parts @ 2.., .. } => Some(*parts -= 1),
         _ => None,
@@ -277,9 +293,12 @@ fn assert_each_is_caught(history: &History, lies: &[Lie]) {
     }
 }
 
-/// The large withdrawal takes a fifth of the vault. Fees rise only after the last acceptance.
+/// The large withdrawal takes over 200 of the equal coins. Fees rise only after the last acceptance.
 async fn record_parts_and_a_rise() -> Result<History> {
-    let options = Options { depositors: 2, ..Options::quick() }.with("pool_coins", 2_000);
+    let coins = tempfile::NamedTempFile::new()?;
+    std::fs::write(&coins, "50000000\n".repeat(1_000))?;
+    let options = Options { depositors: 2, coins_file: Some(coins.path().into()), ..Options::quick() }
+        .with("pool_coins", 1_000);
     let devnet = Devnet::temporary(CUSTODY, &options.priced()).await?;
     let (recorder, depositors) = (Recorder::start(&devnet).await?, devnet.depositors()?);
     let withdraw = async |amount| {
@@ -292,6 +311,7 @@ async fn record_parts_and_a_rise() -> Result<History> {
     recorder
         .wait_for("the deposit", |state| state.accounts().balance(&depositors.account(1)).is_some())
         .await?;
+    devnet.vote(Action::Disburse { account: depositors.account(0), amount: Amount::ONE_BTC }).await?;
     withdraw(Amount::from_sat(100_000)).await;
     withdraw(Amount::from_int_btc(100)).await;
     devnet.ledger().mining(0).await?;
