@@ -1,5 +1,7 @@
 # Raising a fee without replacing anything
 
+Version 3 of the rules replaced all this with [hooks](47-hooks-and-payouts.md).
+
 ## The problem
 
 P1 allows no replacement, so a transaction that pays too little can be helped only by a *child*: a second transaction that spends its change
@@ -22,7 +24,7 @@ Each row is one run, and has a test in `federation/tests/federation/costs.rs` th
 
 ## The choice
 
-[protocol.md](../docs/protocol.md#children) has the rules exactly. They came with `b45ad23` and `a1158e4`.
+protocol.md, at `e6a74625`, has the rules exactly. They came with `b45ad23` and `a1158e4`.
 
 - **A payout carries the money for its own children.** It always has two change outputs, and each can pay for a child at `max_fee_rate`. A request is
   accepted only with coins for that, so no amount is special. This also ended the shredding: a batch with poor change used to be closed in favour of another key.

@@ -10,7 +10,7 @@ its epoch had retired kept the next epoch from retiring too.
 **Cause.** A sweep is sure to be mined only if there are coins for a last child at `max_fee_rate`, under the key that it pays. Nothing saw to that: earlier children spent them, dust made the sweep too large for them, or the key never had any.
 The returning deposit made its sweep awaited again, although nobody who still ran had its signatures.
 
-**Fix.** `federation/src/planner/last_bid.rs` holds the rules, and [the protocol](../../docs/protocol.md#the-last-bid) their figures.
+**Fix.** `federation/src/planner/last_bid.rs` holds the rules, and the protocol, at `e6a74625`, their figures.
 
 - A sweep's first output holds the last bid, and dust is swept apart from the coins that it would drag down.
 - A sweep that is too poor for that waits until the active key has, or is being sent, coins that can pay for it. A vault's last coins pay the maximum at once, if the reserve may.
