@@ -34,3 +34,28 @@ The help printed `Params::default()` with two patches, while the command called 
 
 It was inferred from a missing record in the index, and invites a second payment. It now takes a sheet that shows the expiry. Closed sheets alone would have given 503 for up to 5 s after each expiry, so the state's open sheet counts too.
 The 404 of a single withdrawal or transfer had the same flaw, and has the same check. `custody log find`, balances and `unknown_account` come from the log or the state, and were sound.
+`motion check` for an abandonment did infer from missing data: a ledger node that was behind "did not have" the deposit. It now says that it cannot tell.
+
+## Parts and fractions in the API
+
+- **The index only gained a table,** for parts. A new kind of stored event was the obvious way to keep their number, but the release of rules 2 reads the same index whenever a gateway replays old blocks, and would have panicked on it.
+- **`parts` is left out where there is one,** in a withdrawal and in its event. So all that was decided before the upgrade reads as it did, with no knowledge of where the upgrade was.
+- **`fee_rate` is rounded down,** and `fee_rate_kvb` is exact. Rounding up is how 0.2 became 1, and a fraction in the old field would break typed clients.
+- **`stranded` stays** in `/v1/transactions`. Generated clients require it, and a devnet without seasoning can still show it. `child` was optional, and is gone.
+
+## Alarms for a service that has stopped
+
+`ledger_stalled` goes by the time since a block last settled, which the state already had. Timing the tips in the gateway would have begun afresh at each restart.
+At twelve intervals, Bitcoin raises it by chance with a probability of e⁻¹² for each block, which is about once in three years.
+`payouts_behind` used to follow the deferral, which a pause hides. It now looks at the oldest payout, and says whether that lacks signatures or a mempool.
+`transaction_stuck` and `retirement_stalled` leave out what only waits for cheap fees, or each handover would raise them for a week.
+
+## Fault tests that changed
+
+| Test | Change | Why |
+|---|---|---|
+| `a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retires` | The same fork, with seasoning equal to the memory. The withdrawal of the doomed deposit must be refused, where it was accepted and stranded. | Passing stranded payouts is deleted, since seasoning leaves none. |
+| `an_amount_that_no_transaction_can_fund_is_refused_and_costs_nothing` | It is `an_amount_that_no_ten_payouts_…`, with five times the coins and eight times the amount, and it checks the quote too. | The old amount is now paid in parts, which has a test of its own. |
+| `a_handover_that_waits_for_seasoning_is_not_called_stalled` | It forbids the alarm's code, and not one wording, and demands that the handover really stood idle. | It passed once the alarm was reworded. |
+| `operators_see_a_high_outflow_…` | The withdrawal over the limit fails at its quote, with 400, and nothing is signed. | Quotes check the limit now. |
+| the example bridge's check | Dust must be refused at the quote. A new order, a transfer to oneself, must be refused after signing. | The same. |

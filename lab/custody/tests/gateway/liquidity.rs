@@ -84,7 +84,7 @@ async fn a_withdrawal_in_parts_is_as_far_as_its_slowest_and_reads_the_same_after
     let (mut events, mut parts, mut amounts) =
         (bank.gateways[1].events(before).await?, json!(null), Vec::new());
     while amounts.len() < 3 {
-        let event = events.next().await?;
+        let event = json!(events.next().await?);
         if event["type"] == "accepted" {
             parts = event["parts"].clone();
         } else if event["type"] == "planned" && event["transaction"]["part"]["count"] == 3 {

@@ -44,7 +44,7 @@ async fn one_vote_replaces_an_operator_and_its_replica_and_another_changes_the_f
     founders.alice().await_json("status", "/volume", 2).await;
     let status = founders.alice().step("status").await;
     assert!(["volume 2", "withdrawal_fee=2000", "\nerin "].iter().all(|it| status.contains(it)), "{status}");
-    assert!(founders.assert_pays().await.contains("Its price was 2,911 sat"));
+    assert!(founders.assert_pays().await.contains("Its price was 2,930 sat"));
 }
 
 /// The newcomer must sign for the amendment, and must be able to while the log has no replica to spare.

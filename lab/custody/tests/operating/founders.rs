@@ -17,8 +17,20 @@ const NAMES: [&str; 5] = ["alice", "bob", "carol", "dave", "erin"];
 const PORTS_EACH: usize = 5;
 pub const RECIPIENT: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
-/// What the first deposit of 1,000,000 sat leaves, once it has paid for its input and ten pieces at 3 sat/vB.
-pub const FIRST_BALANCE: u64 = 1_000_000 - 3 * (58 + 10 * 101) * 125 / 100;
+/// What the first deposit of 1,000,000 sat leaves, once it has paid for its input and ten pieces.
+pub const FIRST_BALANCE: u64 = 1_000_000 - deposit_fee(10 * 101);
+/// The same under the last release, which charged 3 sat/vB for all of it.
+const RELEASED_FIRST_BALANCE: u64 = 1_000_000 - 3 * (58 + 10 * 101) * 125 / 100;
+
+/// What payouts bid for this size in the calm, which is 3.25 sat/vB.
+pub const fn bid(vbytes: u64) -> u64 {
+    (vbytes * 13).div_ceil(4)
+}
+
+/// A deposit pays for its input at a tenth of `max_fee_rate`, and for its share of the pieces.
+pub const fn deposit_fee(vbytes_of_pieces: u64) -> u64 {
+    (58 * 50 + bid(vbytes_of_pieces)) * 125 / 100
+}
 
 pub struct Operator {
     pub name: &'static str,
@@ -190,7 +202,12 @@ impl Founders {
 
     pub async fn fund_account(&self) {
         self.pay(&self.depositor.step("deposit").await, 1_000_000).await;
-        self.await_balance(FIRST_BALANCE).await;
+        self.await_balance(if documents::released().is_some() {
+            RELEASED_FIRST_BALANCE
+        } else {
+            FIRST_BALANCE
+        })
+        .await;
     }
 
     pub fn alice(&self) -> &Machine {

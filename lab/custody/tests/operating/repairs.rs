@@ -9,7 +9,7 @@ use gateway::api::{SignedRequest, Withdrawal, WithdrawalQuery, WithdrawalStatus}
 use keys::{AccountKey, KeyFile, Passphrase};
 
 use crate::documents::step;
-use crate::founders::{FIRST_BALANCE, Founders, Operator, RECIPIENT};
+use crate::founders::{FIRST_BALANCE, Founders, Operator, RECIPIENT, deposit_fee};
 use crate::machine::{Machine, eventually, labelled};
 
 const BOB: usize = 1;
@@ -345,16 +345,17 @@ async fn a_deep_reorganisation_halts_until_the_custodians_resume() {
 
 #[tokio::test]
 async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retires() {
-    let mut founders = Founders::found().await;
+    let mut founders = Founders::found_with("--set reorg_memory_blocks=4 --set seasoning_blocks=4").await;
     founders.alice().assert_fails(step("propose-abandon"), "no such deposit").await;
     // Blocks are mined by hand, so that the fork is three deep however long each step takes.
     founders.sim.mining(0).await.unwrap();
     let deposit = founders.pay(&founders.depositor.step("deposit").await, 100_000_000).await;
     let lost_block = founders.sim.mine(3).await.unwrap()[0];
-    founders.await_balance(FIRST_BALANCE + 100_000_000 - 3 * (58 + 500 * 101) * 125 / 100).await;
+    founders.await_balance(FIRST_BALANCE + 100_000_000 - deposit_fee(500 * 101)).await;
     let withdraw =
         format!("custody account withdraw --to {RECIPIENT} --amount 50000000 --request lost.request");
-    founders.depositor.run(&withdraw).await;
+    // It is young, so the fork can strand no withdrawal.
+    founders.depositor.assert_fails(&format!("{withdraw} 2> >(tail -1 >&2)"), "not_available").await;
     founders.sim.client().invalidate_block(lost_block).await.unwrap();
     founders.sim.evict(Some(&[deposit.txid])).await.unwrap();
     founders.sim.mining(200).await.unwrap();
@@ -363,7 +364,7 @@ async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retire
     founders.vote([BOB, CAROL, DAVE]).await;
 
     let motion = founders.alice().step("propose-abandon").await;
-    assert!(motion.contains(&deposit.txid.to_string()) && motion.contains("strands 1 of"), "{motion}");
+    assert!(motion.contains(&deposit.txid.to_string()) && motion.contains("Its credit stands"), "{motion}");
     // For a moment the deposit is back in the mempool.
     founders.sim.mining(0).await.unwrap();
     let lost = founders.sim.client().get_block(lost_block).await.unwrap().txdata;
@@ -439,8 +440,8 @@ async fn the_evidence_is_saved_while_the_log_stands_still() {
 async fn a_rotation_that_the_reserve_cannot_pay_for_fails_its_check_until_it_is_topped_up() {
     let founders = Founders::found_without_money().await;
     founders.pay(&founders.depositor.step("deposit").await, 1_000_000).await;
-    // With no reserve, it prepays its input at the highest rate. That does not pay for the rest of a sweep.
-    founders.await_balance(1_000_000 - (58 * 500 + 1_010 * 3) * 125 / 100).await;
+    // Its fee is all the reserve, which does not pay for a sweep once fees have risen.
+    founders.await_balance(FIRST_BALANCE).await;
     founders.sim.fee_market(50.0, 0.0).await.unwrap();
     founders.alice().await_json("status", "/fee_rate", 50).await;
     let instructions = founders.alice().step("top-up").await;

@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 
 use crate::documents::step;
-use crate::founders::{FIRST_BALANCE, Founders, RECIPIENT};
+use crate::founders::{FIRST_BALANCE, Founders, RECIPIENT, bid, deposit_fee};
 use crate::machine::labelled;
 
 const BOB: usize = 1;
@@ -12,7 +12,7 @@ const DAVE: usize = 3;
 const ERIN: usize = 4;
 
 /// What a withdrawal costs on a quiet ledger.
-const PRICE: u64 = 1_000 + 3 * 243 * 125 / 100;
+const PRICE: u64 = 1_000 + (bid(124 + 31) + 240) * 125 / 100;
 
 #[tokio::test]
 async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
@@ -48,7 +48,7 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     founders.alice().assert_fails(&format!("custody motion new release {late} {late}"), "only once").await;
     founders.operators[0].hot.set("DEPOSIT", deposit).step("propose-release").await;
     founders.vote([0, BOB, ERIN]).await;
-    founders.await_balance(FIRST_BALANCE - 150_000 - PRICE + 70_000 - 3 * (58 + 70) * 125 / 100).await;
+    founders.await_balance(FIRST_BALANCE - 150_000 - PRICE + 70_000 - deposit_fee(70)).await;
 
     founders.assert_pays().await;
     founders.alice().step("evidence").await;
@@ -100,8 +100,8 @@ async fn withdraw_twice_and_be_paid_once(founders: &Founders) {
     let first = founders.assert_pays().await;
     assert_eq!(founders.depositor.step("withdraw").await, first);
     assert!(first.ends_with(&format!("\n{}\n", FIRST_BALANCE - 150_000 - PRICE)), "{first}");
-    assert!(first.contains("Its price was 1,911 sat\nThe members vouch for that."), "{first}");
-    assert!(founders.depositor.step("quote").await.starts_with("The price is 1,911 sat now"));
+    assert!(first.contains("Its price was 1,930 sat\nThe members vouch for that."), "{first}");
+    assert!(founders.depositor.step("quote").await.starts_with("The price is 1,930 sat now"));
     let thrifty = format!(
         "custody account withdraw --to {RECIPIENT} --amount 5000 --max-fee 1910 --request no.request"
     );
