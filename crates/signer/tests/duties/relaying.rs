@@ -216,3 +216,34 @@ fn a_stuck_payout_is_announced_again_after_each_block() {
     let again = mine(5) - before;
     assert!((5..=10).contains(&again), "{again} submissions");
 }
+
+/// Every node verifies what is posted, and payouts wait meanwhile.
+#[test]
+fn a_stuck_sweep_reaches_the_log_a_few_transactions_at_a_time_without_signing_again() {
+    let mut world = World::funded(7, 7, 6_000);
+    world.mining = false;
+    world.rotate(0..7);
+    world.run_for(ms(3_000));
+    let (sweeps, sessions) = (world.state.vault().flights().count(), world.net.total(|s| s.sessions));
+    let published =
+        |world: &World| world.state.vault().flights().filter(|it| it.signatures().is_some()).count();
+    assert!(sweeps >= 15 && published(&world) == 0 && is_all_there(&world));
+    world.ledger.set_fee_market(FeeMarket { rate: Rate(20_000), share: 1.0 });
+    world.ledger.mine(world.now_us());
+    for _ in 0..80 {
+        let before = published(&world);
+        world.run_for(ms(100));
+        assert!(published(&world) - before <= 3);
+    }
+    assert_eq!((published(&world), world.net.total(|s| s.sessions)), (sweeps, sessions));
+}
+
+#[test]
+fn a_stuck_sweep_whose_makers_have_restarted_is_signed_again_for_the_log() {
+    let mut world = with_a_full_mempool();
+    (0..4).for_each(|node| world.net.restart(node));
+    world.ledger.set_fee_market(FeeMarket { rate: Rate(20_000), share: 1.0 });
+    world.ledger.mine(world.now_us());
+    let is_published = |world: &World| world.state.vault().flights().all(|it| it.signatures().is_some());
+    assert!(!is_published(&world) && world.run_until("the signatures", is_published) < ms(5_000));
+}

@@ -21,7 +21,8 @@ pub(super) struct Publisher {
     reviewed_at: Time,
     waves: LogWaves<PlanNumber>,
     posts: BTreeMap<PlanNumber, Retry>,
-    reshape_due_at: Time,
+    /// When we may next post a reshape's, while any are wanted.
+    reshape_due_at: Option<Time>,
 }
 
 impl Publisher {
@@ -69,11 +70,15 @@ impl Publisher {
         }
         // A rise in fees can leave a whole sweep stuck, and every node verifies what is posted. So members post one
         // reshape at a time. Most have one holder; where there are more, each begins at another.
-        if step.now >= self.reshape_due_at {
+        let wanted = self.wanted[Lane::Background as usize].len();
+        let first_at = step.now + RESHAPE_POST_GAP * (role.place % wanted.max(1)) as u32;
+        self.reshape_due_at = (wanted > 0).then(|| self.reshape_due_at.unwrap_or(first_at));
+        if self.reshape_due_at.is_some_and(|at| step.now >= at) {
             let reshapes: Vec<_> = held(Lane::Background).collect();
             let own = reshapes.iter().find(|(_, it)| it.is_ours);
             let chosen = own.or_else(|| reshapes.get(role.place % reshapes.len().max(1)));
-            self.reshape_due_at = step.now + RESHAPE_POST_GAP * members(state);
+            self.reshape_due_at =
+                Some(step.now + RESHAPE_POST_GAP * if chosen.is_some() { members(state) } else { 1 });
             chosen.into_iter().for_each(|(number, it)| post(step, **number, it));
         }
     }
