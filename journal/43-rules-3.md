@@ -8,7 +8,7 @@ The mechanism of [entry 37](37-upgrades-and-the-decade.md) had only ever been tr
 | Option | Verdict |
 |---|---|
 | Build the release from the repository's history | It fails in a checkout without history, such as a source archive |
-| Commit its binary | 20 MB, for one platform, and nobody can review it |
+| Commit its binary | 41 MB, for one platform, and nobody can review it |
 | **Commit its source as an archive** | 1 MB. It builds in 22 processor-minutes, beside CI's other builds. Chosen |
 
 The tests follow the old release's own guides, read from that archive, so they also show that its documented commands still work.
