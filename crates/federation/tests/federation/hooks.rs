@@ -151,7 +151,9 @@ fn whoever_takes_the_large_coin_takes_no_price_above_its_quote() {
     for (small, count, reserve) in
         [(500_000, 14, 0), (500_000, 100, 0), (1_200_000, 40, 0), (200_000, 400, 500_000)]
     {
-        let mut world = vault(&[vec![BTC], vec![small; count]].concat(), reserve);
+        // The reserve has too little above its floor to split the large coin.
+        let params = Params { reserve_floor: sats(u64::saturating_sub(reserve, 40_000)), ..priced() };
+        let mut world = vault_with(params, &[vec![BTC], vec![small; count]].concat(), reserve);
         let request = world.request(5_000_000);
         assert!(matches!(world.withdraw(BTC - 400_000), Event::Accepted { .. }));
         let decision = (0..100).find_map(|_| {
@@ -265,7 +267,8 @@ fn fractions_of_a_satoshi_count_and_nothing_pays_less_than_the_minimum() {
 
 #[test]
 fn real_coins_need_prices_and_seasoning_for_every_rewind() {
-    let (real, network) = (Params::recommended(&[]).unwrap(), bitcoin::Network::Bitcoin);
+    let (real, network) =
+        (Params { grace_margin_s: 10_800, ..Params::recommended(&[]).unwrap() }, bitcoin::Network::Bitcoin);
     assert_eq!(real.check_for(network), Ok(()));
     for lax in [
         Params { fee_cover_percent: 99, ..real.clone() },
