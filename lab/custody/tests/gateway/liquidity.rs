@@ -12,14 +12,14 @@ use serde_json::json;
 
 use crate::bank::*;
 
-/// One depositor, who owns 45% of these coins.
+/// One depositor, who owns 45% of these coins. They are the pool's size, so none is merged.
 async fn bank_with(count: usize, sats: u64, options: Options) -> Result<Bank> {
     let coins = tempfile::NamedTempFile::new()?;
     std::fs::write(&coins, format!("{sats}\n").repeat(count))?;
     Bank::open(Options {
         coins_file: Some(coins.path().into()),
         depositors: 1,
-        ..options.with("pool_coins", 20)
+        ..options.with("pool_coins", count.max(20))
     })
     .await
 }
