@@ -56,5 +56,6 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 43 | [From rules 2 to rules 3](43-rules-3.md) | The upgrade is tested from the real release, one struct reads the old bytes and writes the new, and an owner is never guessed from memos. |
 | 51 | [Wrong answers at the surface](51-wrong-answers.md) | Quotes, reports of cover, motions, help and `expired` each ask the one place that knows, or say that they cannot tell. |
 | 47 | [Hooks, turns and parts](47-hooks-and-payouts.md) | Every transaction has an output from which anyone can raise its fee, so the reserve insures nothing. Payouts are signed in turn, and large withdrawals are paid in parts. |
+| 49 | [Signing in turn](49-signing-in-turn.md) | A member signs a payout once its own node has the one before, every member submits each at once, and an unspent input shows what must be sent again. |
 | 50 | [Sponsors](50-sponsors.md) | A sponsor finds its wallet and even its waiting children again from its key and the ledger, and splits its coins both ahead and on demand. |
 | 52 | [Five providers](52-five-providers.md) | The benchmark loses a provider by cutting its links, and times acknowledgements and reads on a schedule. |

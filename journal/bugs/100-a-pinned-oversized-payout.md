@@ -1,6 +1,8 @@
 # 100. With flat fees, a recipient can pin an oversized payout
 
-**Status:** given up
+**Status:** fixed
+
+**Under rules 3.** No payout is oversized. A large withdrawal is paid in parts of version 3, which take one small child that a sponsor outbids. The test is `a_pin_does_not_hold_up_a_withdrawal_in_parts`. The rest of this page is about rules 2.
 
 **Found by:** taking out the excuses X7 and X13 ([bug 48](48-checkers-that-excuse-bugs.md)). SECURITY.md had the weakness, but no test played it.
 

@@ -1,6 +1,8 @@
 # 107. Raising `max_fee_rate` does nothing for what has made its last bid
 
-**Status:** partly fixed, and the rest given up
+**Status:** fixed
+
+**Under rules 3.** There is no last bid: a sponsor replaces its child at the new maximum. The tests are `a_payout_that_has_bid_the_maximum_is_mined_once_the_maximum_is_raised` and its twin for a sweep. The rest of this page is about rules 2.
 
 **Found by:** an independent tester of the money rules, on real processes.
 

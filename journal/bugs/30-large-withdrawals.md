@@ -1,6 +1,8 @@
 # 30. Withdrawals waited over two minutes behind other payouts
 
-**Status:** partly fixed, and the rest given up
+**Status:** fixed
+
+**Under rules 3.** A payout has at most 165 inputs, only two turns are unsigned at a time, and a withdrawal's parts are signed one by one, each putting off the stand-bys. The test is `stand_bys_do_not_pile_in_on_members_that_are_short_of_processors`, which waits 6 s where it waited 35. It was not run again on four real cores. [Signing in turn](../49-signing-in-turn.md) has the numbers. The rest of this page is about rules 2.
 
 **Found by:** an independent tester of large withdrawals, at `d894cfd`.
 

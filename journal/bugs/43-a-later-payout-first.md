@@ -1,6 +1,8 @@
 # 43. One lying member has a later payout mined first
 
-**Status:** given up
+**Status:** fixed
+
+**Under rules 3.** A member signs a payout only once the ledger has taken those before it, and batches stay open so that no queue forms. The tests are `one_lying_member_cannot_have_a_later_payout_broadcast_and_mined_first`, those of `turns.rs`, and the simulator's lie `ReorderedPayouts`. [Signing in turn](../49-signing-in-turn.md) has the waits. The rest of this page is about rules 2.
 
 **Found by:** our own list of known weaknesses. An independent tester of the signer reproduced it at `d894cfd`.
 

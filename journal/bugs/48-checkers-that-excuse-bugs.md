@@ -38,12 +38,13 @@
 | X14: histories that amend keep `grace_blocks` low, and end with prices on | New ones draw up to 3,000 blocks and any patience, and end with any prices. Only a retirement may wait for its window | [bug 101](101-a-higher-lowest-rate-was-a-spike.md) |
 | `form` in `lab/outside` took any dear payment to an old key for a backing | It needs a parent in flight, the money for its last bid, and a reserve that covers it. Six of seven new falsifications passed before. No recorded run has had a real backing | nothing |
 
-**What is left** is given up: X13, the easing of bug 83's test, and the limits below. Each stands for something that the system cannot do, so all but one of the expected failures are those bugs' own.
+**Under rules 3,** X13 is gone with oversized payouts, and the simulator no longer lowers fees for an orphan: its mempools expire what is in a child's way. The four seeds that needed that pass, in `no_seed_needs_fees_lowered_for_an_orphan`.
+
+**What is left** is given up: the easing of bug 83's test, and the limits below. Each stands for something that the system cannot do, so all but one of the expected failures are those bugs' own.
 
 | Limit | Its bug |
 |---|---|
 | X5: an amendment stops the log for up to 3.5 s | none. It misses a target of speed, and H6 holds |
 | X6: former replicas' keys give a false present | 47. No rule can prevent it, but a forged copy is no longer served |
 | X8: a flood keeps a gateway behind | 40 and 18. No rule can empty a full link |
-| The simulator lowers fees for an orphan that can get no child | 17. It does so in 10 of the first 400 seeds of `hostile-ledger`, and without that 5 of them never complete their handover: `known_bug_48_no_seed_needs_fees_lowered_for_an_orphan` |
 | Only `lab/promises` judges whether a balance is stale | 18 |

@@ -1,6 +1,8 @@
 # 92. After an outage, an accepted payout waited until every old block was read
 
-**Status:** partly fixed, and the rest given up
+**Status:** fixed
+
+**Under rules 3.** An unspent first input shows that a transaction is missing, with no block read, and the log has every payout's signatures. Both expected failures are ordinary tests in `outages.rs`, beside `a_dropped_payout_is_sent_again_with_no_sponsor_no_signing_and_no_block_read`. See [Signing in turn](../49-signing-in-turn.md). The rest of this page is about rules 2.
 
 **Found by:** an independent tester of the clients and connectors, on real processes.
 

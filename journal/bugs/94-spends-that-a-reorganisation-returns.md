@@ -1,6 +1,8 @@
 # 94. After a shallow reorganisation, recipients' spends keep a payout's child out
 
-**Status:** given up
+**Status:** the delay is given up, and now ends
+
+**Under rules 3.** The spends keep a sponsor's child out too. But once mempools expire them, after 14 days, they cannot come back, and the sponsor submits the payout with its child. `a_payout_whose_child_is_kept_out_is_paid_once_when_mempools_expire_the_spends` shows that, and `known_bug_94_…` still shows the delay. The rest of this page is about rules 2.
 
 **Found by:** an independent tester of the core, on real processes.
 

@@ -35,7 +35,7 @@ The costs here are summaries, and most have not been measured.
 | 27 | [`motion check` passes what cannot work, and the cold machine signs what it does not show](27-motion-check-passes-what-cannot-work.md) | fixed | A new question on the peer port, and nodes run the next release's `--version`. |
 | 28 | [Small wrong answers](28-small-wrong-answers.md) | fixed | A new rule for payees. Checking an `abandon` takes a ledger node. |
 | 29 | [A carried amendment was reported as refused, and an eviction was not shown](29-a-carried-amendment-was-reported-as-refused.md) | fixed | A refusal at a change of volume can come 5 s later. An eviction stays shown while most members cannot look. |
-| 30 | [Withdrawals waited over two minutes behind other payouts](30-large-withdrawals.md) | partly fixed, and the rest given up | A burst of large withdrawals, or of more than about 9,000 small ones, is deferred as `awaiting_signatures`. |
+| 30 | [Withdrawals waited over two minutes behind other payouts](30-large-withdrawals.md) | fixed | A request that finds no turn is deferred as `awaiting_signatures`. |
 | 31 | [Liars held a payout for over two minutes](31-poisoned-sessions.md) | fixed | A member that was late once is asked last for two minutes. |
 | 32 | [One replica's dead name server stopped all entries](32-a-dead-name-server.md) | fixed | One thread for each lookup. |
 | 33 | [A clock that was put right muted its replica](33-a-clock-that-was-put-right.md) | fixed | Replicas cannot link to those of an older build. |
@@ -44,11 +44,11 @@ The costs here are summaries, and most have not been measured.
 | 36 | [Fewer than a third could abort a ceremony](36-fewer-than-a-third-abort-a-ceremony.md) | fixed | A key can activate with no margin, until the other members prove their shares. |
 | 37 | [The brake and the way back after an upgrade](37-after-an-upgrade.md) | fixed | After the first amendment, one more snapshot in each handover. |
 | 38 | [A lower outflow limit locks the vault, and a liar can have a handover end a pause](38-the-brake-across-votes.md) | fixed | After a handover that drops a voter, t members must end a pause. |
-| 39 | [What miners had lost was not announced again, and two smaller stalls](39-not-announced-again.md) | fixed | More submissions and reports. Signers also call their ledger node's `getrawtransaction`. |
+| 39 | [What miners had lost was not announced again, and two smaller stalls](39-not-announced-again.md) | fixed | More submissions and reports. |
 | 40 | [What a stranger can make a node hold](40-what-a-stranger-can-make-a-node-hold.md) | fixed | Sheets have pages, and the index is rebuilt once. A client that stalls in a long answer can lose it. |
 | 41 | [A solvent vault deferred requests when blocks slowed down](41-slow-blocks.md) | fixed | While a payout is stuck, batches close less often. |
 | 42 | [A node that could not start did not say why](42-a-node-that-cannot-start-does-not-say-why.md) | fixed | A predecessor that takes over two minutes to die fails the start. |
-| 43 | [One lying member has a later payout mined first](43-a-later-payout-first.md) | given up |  |
+| 43 | [One lying member has a later payout mined first](43-a-later-payout-first.md) | fixed | Under load a withdrawal waits up to three round trips of a quorum, and every member submits every payout. |
 | 44 | [Three copies of a signer's memory give its share away](44-restored-memory.md) | partly fixed, and the rest given up | A sweep makes its nonces as it goes. |
 | 45 | [One owner of many accounts keeps larger withdrawals out](45-many-accounts-shut-out-a-larger-withdrawal.md) | given up |  |
 | 46 | [Whoever pays can keep requests out of the log, and a lying leader can overspend](46-filling-the-log.md) | partly fixed, and the rest given up | A request can lose its place in a full queue by lot. Accounts with few refusals are sure of a sixteenth of the log, where it was an eighth. |
@@ -97,22 +97,22 @@ The costs here are summaries, and most have not been measured.
 | 89 | [An undone payment to the next key froze a sweep for good](89-a-payment-to-the-next-key.md) | fixed | Nothing. |
 | 90 | [`motion check` priced a sweep with the parameters that its amendment replaced](90-a-sweep-priced-with-old-parameters.md) | fixed | Nothing. |
 | 91 | [After a renewal of keys, the old signer hid the new one from the alerts](91-an-old-signer-hid-the-new-one.md) | fixed | Nothing. |
-| 92 | [After an outage, an accepted payout waited until every old block was read](92-a-payout-waited-for-old-blocks.md) | partly fixed, and the rest given up | After an outage, mined payouts that were stuck or not yet reported can be signed and submitted once more. |
+| 92 | [After an outage, an accepted payout waited until every old block was read](92-a-payout-waited-for-old-blocks.md) | fixed | Signers call `gettxout`. |
 | 93 | [A block that took over 10 s to come from the ledger node was never read](93-a-slow-block-was-never-read.md) | fixed | A node that takes a request and never answers is given up on later, by a second for each 4 kB of the request. |
-| 94 | [After a shallow reorganisation, recipients' spends keep a payout's child out](94-spends-that-a-reorganisation-returns.md) | given up | Nothing. |
+| 94 | [After a shallow reorganisation, recipients' spends keep a payout's child out](94-spends-that-a-reorganisation-returns.md) | the delay is given up, and now ends | Nothing. |
 | 95 | [If members missed the snapshot after an upgrade, nobody could make a motion for hours](95-no-bookmark-after-an-upgrade.md) | fixed | While too few members sign after an amendment, nodes write a snapshot every few minutes. |
 | 96 | [During a halt, a mined payout was shown as evicted](96-a-mined-payout-shown-as-evicted.md) | fixed | After a deep reorganisation, signers also read the blocks that replaced settled ones. |
 | 97 | [A garbled block was believed, and kept](97-a-garbled-block-was-believed.md) | fixed | Signers and audits hash every transaction of every block. |
 | 98 | [A signer that restarted without its ledger node named no sheets](98-no-reports-without-a-ledger-node.md) | fixed | Such a member counts in the medians with an old tip and fee estimate, as one that kept running always did. |
 | 99 | [On a thin log, requests used up what was saved for a ceremony's entries](99-one-queue-spent-anothers-savings.md) | fixed | On a thin log a doubtful request waits a few blocks. |
-| 100 | [With flat fees, a recipient can pin an oversized payout](100-a-pinned-oversized-payout.md) | given up | Nothing. |
+| 100 | [With flat fees, a recipient can pin an oversized payout](100-a-pinned-oversized-payout.md) | fixed | A recipient of a large withdrawal gets several outputs. |
 | 101 | [An amendment that raised `min_fee_rate` passed for a spike in fees](101-a-higher-lowest-rate-was-a-spike.md) | fixed | Nothing. |
 | 102 | [A stale or overtaken resume ended a halt](102-a-resume-is-bound-to-no-halt.md) | fixed | A halt lasts one round of reports longer. It voids earlier motions to resume, release, pass or abandon. |
 | 103 | [An upgrade during a dispute failed every later audit](103-an-upgrade-during-a-dispute.md) | fixed | Nothing. |
 | 104 | [While settlement waited for a member, the reports of the others kept it from catching up](104-reports-kept-a-member-behind.md) | fixed | While settlement is 32 blocks behind, the log's tip can be a third of `presence_ms` old. |
 | 105 | [`may-leave` freed a former replica that an open amendment adds again](105-a-replica-that-comes-back.md) | fixed | An open motion withholds that yes until it expires. |
 | 106 | [After a power cut, `status` said nothing of the replicas that wait](106-no-status-after-a-power-cut.md) | fixed | One more parameter in the API. |
-| 107 | [Raising `max_fee_rate` does nothing for what has made its last bid](107-a-last-bid-before-a-raise.md) | partly fixed, and the rest given up | The reserve pays for a grandchild. |
+| 107 | [Raising `max_fee_rate` does nothing for what has made its last bid](107-a-last-bid-before-a-raise.md) | fixed | Sponsors pay for it. |
 | 108 | [`custody list withdrawals` and the dashboard passed a part of a list off as the whole](108-a-part-of-a-list-passed-for-the-whole.md) | fixed | A list that reaches back to a bookmark asks every gateway. |
 | 109 | [After a restart, a gateway said that no withdrawal waits](109-waits-after-a-restart.md) | fixed | One look in the index for each waiting withdrawal, at a start. |
 | 110 | [The audit passed books that lacked a deposit](110-a-deposit-left-out-of-a-block.md) | fixed | An audit with `--ledger` reads every settled block, or with `--progress` each one once. |
