@@ -54,6 +54,7 @@ impl State {
     pub(crate) fn retire_emptied_epochs(&mut self) {
         let emptied = |record: &&EpochRecord| {
             self.epoch_state(record) == EpochState::Sweeping
+                && self.is_relieved(record)
                 && self.vault.pool(record.epoch).is_none()
                 && self.seasoned_at(record.epoch).is_none()
                 && !self.planner.is_batching(record.epoch)

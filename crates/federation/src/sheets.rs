@@ -228,9 +228,16 @@ impl State {
         self.sheets.last.as_deref().filter(|sheet| sheet.header.position == self.position)
     }
 
-    /// The sheet that a member's next report should name, if there is one.
+    /// The sheet that waits for the members to name it. The reports in a proof must confirm its sheet, so there is none
+    /// while two committees confirm.
     pub fn wanted_sheet(&self) -> Option<SheetName> {
         self.sheets.wanted.as_ref().map(|(name, _)| *name)
+    }
+
+    /// The sheet that this member's next report should name. Any other committee's reports would pass for a proof too,
+    /// and confirm nothing, so only the active one names a sheet.
+    pub fn sheet_for(&self, identity: &Key) -> Option<SheetName> {
+        self.active()?.committee.member(identity).and(self.wanted_sheet())
     }
 
     pub(crate) fn take_sheet_name(&mut self, seal: Seal, report: &Report) {
@@ -261,6 +268,9 @@ impl State {
         }
         if self.sheets.last.as_ref().is_none_or(|last| self.now.since(last.header.time) >= SHEET_MS) {
             self.close_sheet(Digest(*block));
+        }
+        if self.sheets.wanted.is_some() && self.confirmers().nth(1).is_some() {
+            self.sheets.wanted = None;
         }
     }
 

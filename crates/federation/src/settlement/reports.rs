@@ -63,7 +63,7 @@ pub struct Report {
     pub attestation: Attestation,
     /// The flights that it sees in trouble: [`State::stuck_flights`].
     pub stuck: Vec<Stuck>,
-    /// The sheet that its state wanted named: [`State::wanted_sheet`].
+    /// The sheet that its state wanted named: [`State::sheet_for`].
     pub sheet: Option<SheetName>,
     /// Its unretired epochs that cannot count on it now: it lacks its share, the other members do not reach it, or its
     /// ledger node does not keep up.

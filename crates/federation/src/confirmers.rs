@@ -1,0 +1,72 @@
+//! Whose disks a block must be on before it counts.
+//!
+//! The founders confirm from the start, and any other committee from the block that activates its key. A committee is
+//! **relieved** once the log holds reports of t of its members from its successor's activation on. Until then a
+//! **quorum** is t members of *each* committee, or the old and the new could confirm one branch each.
+//!
+//! A member reports only what it has on disk, and its reports only move on. So the relief follows from the latest
+//! reports, and is never undone.
+
+use std::sync::Arc;
+
+use crate::{Card, Committee, Epoch, Key, Position, State, epochs::EpochRecord};
+
+impl State {
+    /// The committees that are not relieved, oldest first. There is always one.
+    pub fn confirmers(&self) -> impl Iterator<Item = &Arc<Committee>> {
+        let founders = self.active().is_none().then(|| &self.newest_ceremony().committee);
+        let unrelieved = self.unretired_epochs().filter(|record| !self.is_relieved(record));
+        founders.into_iter().chain(unrelieved.map(|record| &record.committee))
+    }
+
+    /// Whether the member with this identity counts toward a quorum.
+    pub fn is_confirmer(&self, identity: &Key) -> bool {
+        self.confirmers().any(|committee| committee.member(identity).is_some())
+    }
+
+    /// The highest value that a quorum has reached, given what each member has reached, if anything.
+    pub fn reached_by_quorum<T: Ord>(&self, mut reached: impl FnMut(&Card) -> Option<T>) -> Option<T> {
+        self.confirmers().map(|committee| reached_by_threshold(committee, &mut reached)).min().flatten()
+    }
+
+    /// The last block that the reports on the log confirm. It can fall at an activation, which takes nothing back.
+    pub fn confirmed_by_reports(&self) -> Position {
+        self.reached_by_quorum(|card| self.reported_position(card)).unwrap_or_default()
+    }
+
+    /// Whether this epoch's committee no longer confirms.
+    pub fn is_relieved(&self, record: &EpochRecord) -> bool {
+        let reported = || reached_by_threshold(&record.committee, |card| self.reported_position(card));
+        let successor = self.epoch(record.epoch + 1);
+        record.retired_time.is_some() || successor.is_some_and(|next| reported() >= Some(next.activated_at))
+    }
+
+    /// The activation that this member has yet to report, if a relief waits for that.
+    pub fn unreported_activation(&self, identity: &Key) -> Option<Position> {
+        let own = self.unretired_epochs().filter(|it| it.committee.member(identity).is_some());
+        let awaited = own.filter(|it| !self.is_relieved(it)).filter_map(|it| self.epoch(it.epoch + 1));
+        let reported = self.heard(identity).map(|heard| heard.report.position);
+        awaited.map(|next| next.activated_at).next_back().filter(|it| reported < Some(*it))
+    }
+
+    /// Tells of a member whether it may sign with this epoch's key before the transaction's block is confirmed.
+    ///
+    /// A signature shows that t shares took part, and not whose: a coordinator can reweight the answers, and do without
+    /// members that it has named. So each member answers for itself. If all who take part serve in every committee that
+    /// confirms, and none of those has a higher threshold, then they are a quorum, and the signature confirms its block.
+    pub fn confirms_by_signing(&self, epoch: Epoch) -> impl Fn(&Key) -> bool {
+        let threshold = self.epoch(epoch).map_or(0, |record| record.committee.threshold);
+        let confirmers: Vec<_> = self.confirmers().collect();
+        move |identity| confirmers.iter().all(|it| it.threshold <= threshold && it.member(identity).is_some())
+    }
+
+    fn reported_position(&self, card: &Card) -> Option<Position> {
+        self.heard(&card.identity).map(|heard| heard.report.position)
+    }
+}
+
+fn reached_by_threshold<T: Ord>(committee: &Committee, reached: impl FnMut(&Card) -> Option<T>) -> Option<T> {
+    let mut values: Vec<T> = committee.members.iter().filter_map(reached).collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(committee.threshold() - 1)
+}
