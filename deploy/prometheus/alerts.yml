@@ -28,6 +28,19 @@ groups:
         annotations:
           summary: "No gateway has had a block of the log for {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#the-log-stands-still
+      - alert: CustodyUnconfirmed
+        expr: min without (instance) (gateway_unconfirmed) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Too few members confirm the log, so requests and reads get 503."
+          runbook: docs/runbook.md#nothing-is-confirmed
+      - alert: CustodyLogForked
+        expr: max without (instance) (federation_alarm{code="log_forked"}) == 1 or signer_log_forked == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The replicas have certified two branches of the log."
+          runbook: docs/runbook.md#the-log-has-forked
       - alert: CustodyNoGateway
         expr: absent(federation_position)
         for: 5m

@@ -31,6 +31,26 @@ tests:
       - { expr: *firing, eval_time: 10m, exp_samples: [] }
       - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyLogStalled"}', value: 1 }] }
 
+  - name: CustodyUnconfirmed
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'gateway_unconfirmed{job="custody-x",instance="a"}', values: 1x12 }
+      - { series: 'gateway_unconfirmed{job="custody-x",instance="b"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyUnconfirmed"}', value: 1 }] }
+
+  - name: CustodyLogForked
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x11 }
+      - { series: 'federation_alarm{code="log_forked",job="custody-x",instance="a"}', values: 0x9 1x1 }
+      - { series: 'signer_log_forked{job="custody-x",instance="b"}', values: 0x9 1x1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - { expr: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="CustodyLogForked"}', value: 2 }] }
+
   - name: CustodyLogCongested
     interval: 1m
     input_series:

@@ -238,25 +238,25 @@ pub fn run(Args { command, genesis, config, format }: Args) -> Result<()> {
 
 async fn run_online(command: Command, federation: Federation, format: Format) -> Result<()> {
     let ours = federation.genesis.id;
-    let save = |log: &Log, proposal: Proposal, out: &Path| {
+    let save = async |log: &Log, proposal: Proposal, out: &Path| {
         proposal.write(out)?;
-        format.print(&Review::of(log.state(), &proposal.motion))
+        format.print(&log.mark(Review::of(log.state(), &proposal.motion)).await)
     };
     match command {
         Command::New { action, out, valid_for } => {
             let log = Log::open_at_present(federation).await?;
-            save(&log, Proposal::new(log.state(), action.resolve(&log).await?, valid_for)?, &out)
+            save(&log, Proposal::new(log.state(), action.resolve(&log).await?, valid_for)?, &out).await
         }
         Command::Fetch { id, out } => {
             let log = Log::open_at_present(federation).await?;
             let (_, open) =
                 log.state().open_motions().find(|open| *open.0 == id).context("no such motion is open")?;
-            save(&log, Proposal::of(log.state(), open.motion.clone()), &out)
+            save(&log, Proposal::of(log.state(), open.motion.clone()), &out).await
         }
         Command::Show { motion } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
             proposal.check_basis(log.state())?;
-            format.print(&Review::of(log.state(), &proposal.motion))
+            format.print(&log.mark(Review::of(log.state(), &proposal.motion)).await)
         }
         Command::Check { motion, ledger } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
@@ -269,12 +269,17 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
                 checks.require("block", motion::check_fork(log.state(), *height, ledger).await);
             }
             format.print(&checks)?;
+            if !log.is_confirmed().await {
+                eprintln!("{}", operator::log::UNCONFIRMED);
+            }
             checks.verdict()
         }
         Command::Submit { approvals } => {
             let votes =
                 approvals.iter().map(|path| Approval::read(path, &ours)).collect::<Result<Vec<_>>>()?;
-            format.print(&motion::submit(&mut Log::open_at_present(federation).await?, &votes).await?)
+            let mut log = Log::open_at_present(federation).await?;
+            let submitted = motion::submit(&mut log, &votes).await?;
+            format.print(&log.mark(submitted).await)
         }
         Command::Approve { .. } => unreachable!("it runs offline"),
     }

@@ -30,7 +30,7 @@ pub(crate) fn bulletin(file: &Path) -> Result<()> {
 }
 
 pub(crate) fn gateway(file: &Path) -> Result<()> {
-    Ok(Runtime::new()?.block_on(gateway::run(file))?)
+    Ok(Runtime::new()?.block_on(gateway::run(file, crate::release::start_anew))?)
 }
 
 pub(crate) fn signer(file: &Path) -> Result<()> {

@@ -51,7 +51,7 @@ pub fn run(Args { config: file, withdraw, handover, passphrase, format }: Args) 
         if needs_another_release(&vote) {
             log.into_last_snapshot().await?.save_as_signer(scratch.create()?, &keys.identity)?;
         }
-        format.print(&vote?)
+        format.print(&log.mark(vote?).await)
     });
     finish(outcome, scratch)
 }

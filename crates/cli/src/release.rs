@@ -15,6 +15,10 @@ use operator::scratch::Scratch;
 const WENT_BACK_TO: &str = "HANDED_BACK_TO";
 /// The one that holds `PID:RULES:STAMPS:FILE` of the program that was started. The id keeps other processes from believing it.
 const STARTED_AS: &str = "HANDED_OVER_BY";
+/// The one that holds when this process last started anew, in milliseconds since the Unix epoch.
+const STARTED_ANEW_AT: &str = "STARTED_ANEW_AT";
+/// A fault that is back so soon is not one that a start mends: a full disk, say.
+const LEAST_RUN_MS: u64 = 60_000;
 
 /// The option of a command that can hand its work on.
 #[derive(clap::Args)]
@@ -66,6 +70,22 @@ pub(crate) fn hand_over(error: anyhow::Error, more: &[&OsStr]) -> anyhow::Error 
     command.env(WENT_BACK_TO, went_back_to).envs(follower::replica::for_the_next_release());
     let failure = command.args(arguments).args(more).exec();
     error.context(format!("cannot run `{}`: {failure}", program.display()))
+}
+
+/// Replaces this process with a new start of the same program, as an upgrade does. It returns if that would be a loop.
+pub(crate) fn start_anew() {
+    let (now, last) = (service::now_ms(), env::var(STARTED_ANEW_AT).ok().and_then(|it| it.parse().ok()));
+    if last.is_some_and(|last| now.abs_diff(last) < LEAST_RUN_MS) {
+        return;
+    }
+    let mut arguments = env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    let mut command =
+        Command::new(env::current_exe().ok().filter(|it| it.exists()).unwrap_or(name.clone().into()));
+    // A rebuild may have to pass through the earlier releases again.
+    command.arg0(name).args(arguments).env(STARTED_ANEW_AT, now.to_string()).env_remove(WENT_BACK_TO);
+    eprintln!("starting anew");
+    eprintln!("cannot start anew: {}", command.exec());
 }
 
 fn started_as() -> OsString {

@@ -1,5 +1,8 @@
 //! Takes each block of the log into the index, publishes the new view, and only then wakes the requests that the
 //! block decided. So a client that has its answer finds it in every later read.
+//!
+//! The follower gives only confirmed blocks, so a losing branch never gets here. The exception is the last blocks before
+//! a change of the rules, which only the next release can see confirmed. They are indexed for it, and not shown.
 
 use std::{pin::pin, sync::Arc};
 
@@ -45,14 +48,21 @@ impl Indexer {
         tokio::task::spawn_blocking(|| Handle::current().block_on(work))
     }
 
-    fn take(&mut self, Update { state, hash, events, caught_up, .. }: &Update) -> Result<(), Error> {
+    fn take(
+        &mut self,
+        Update { state, hash, events, caught_up, confirmed, .. }: &Update,
+    ) -> Result<(), Error> {
         let (position, time) = (state.position(), state.now());
         if let Some(sheet) = state.closed_sheet() {
             self.index.add_sheet(sheet)?;
         }
         self.index.add(position, time, *hash, events)?;
-        let started = self.gateway.view().started || (*caught_up && position == self.index.position());
+        let is_level = position == self.index.position();
+        let started = self.gateway.view().started || (*confirmed && *caught_up && is_level);
         self.gateway.waits.lock().take(time, events, started);
+        if !confirmed {
+            return Ok(());
+        }
         self.gateway.places.fit(state.params().log_bytes_per_s);
         let view = View { state: Arc::clone(state), index: self.index.snapshot(), started };
         self.gateway.views.send_replace(Arc::new(view));

@@ -18,7 +18,10 @@ const CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 const READINESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs the gateway that this file configures, until SIGINT or SIGTERM.
-pub async fn run(file: &Path) -> Result<(), Error> {
+///
+/// When the index fails, it calls `start_anew`, from any thread. That should replace the process with a new one, whose start
+/// mends the index. If it returns, the gateway ends.
+pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
     let shutdown = service::shutdown();
     let config: Config = service::config::load(file)?;
     let federation = config.follower.load(file)?;
@@ -28,7 +31,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
     let probes = Probes::install();
     gauges::describe();
 
-    let mut index = Index::open(data.path())?;
+    let mut index = Index::open(data.path())?.on_failure(start_anew);
     // A later start would leave a hole in the index, and a request in that hole would seem never to have been made.
     // Only the operator, with a bookmark, may let a new index lack the past.
     let is_new = index.position() == Position(0);
@@ -66,7 +69,7 @@ pub async fn run(file: &Path) -> Result<(), Error> {
         stopped = indexer => stopped.expect("a panic ends the process"),
         Err(error) = service::http::serve_apart(listener, http::router(&gateway, &probes), limits) => Err(error.into()),
         never = gateway.replica_watch.run() => match never {},
-        never = gateway.present.run(&federation, &gateway.views) => match never {},
+        never = gateway.present.run(&gateway.progress, &gateway.views) => match never {},
         never = report_readiness(&gateway, &probes) => never,
     }
 }

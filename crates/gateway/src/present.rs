@@ -1,107 +1,79 @@
-//! Whether a view is the present: whether it has all that was final, and so all that any gateway had confirmed, when a
-//! call came. [`Voter`] says what proves that.
-//!
-//! While calls wait, each replica is asked one question at a time. An answer serves every call that came before its
-//! question, so no number of calls costs a replica more than a hundred signatures a second.
+//! Whether a view is the present: whether it has all that any gateway had shown when a call came. A poll of the members
+//! proves that. This bounds the wait for it, and knows why it fails.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use federation::Volume;
-use follower::{Federation, Voter};
-use futures::future::join_all;
+use federation::Position;
+use follower::Progress;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::view::View;
 
 /// How long a call waits. It outlasts a change of leader, and is less than a client waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(3);
-const ASK_AT_MOST_EVERY: Duration = Duration::from_millis(10);
-const ASK_AGAIN_AFTER_FAILURE: Duration = Duration::from_millis(50);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 type Views = watch::Sender<Arc<View>>;
 
-/// The calls that wait for the present, and how much of it is proven.
+/// What keeps this gateway from the present, if anything.
 #[derive(Default)]
 pub(crate) struct Present {
-    /// When the newest call came.
-    wanted: watch::Sender<Option<Instant>>,
-    /// The newest view has all that was final at this moment.
-    proven: watch::Sender<Option<Instant>>,
+    /// The last confirmed block, and since when a later one has waited, if one does.
+    waiting: Mutex<Option<(Position, Instant)>>,
+    /// Whether the log stands still, and the last poll has failed too.
+    is_cut_off: Mutex<bool>,
 }
 
 impl Present {
-    /// Waits until the newest view has all that is final now, and says whether that came about in time.
-    pub async fn is_reached(&self) -> bool {
-        let now = Some(Instant::now());
-        self.wanted.send_modify(|wanted| *wanted = now.max(*wanted));
-        timeout(PATIENCE, self.proven.subscribe().wait_for(|proven| *proven >= now)).await.is_ok()
+    /// Waits until the newest view is the present, and says whether that came about in time. A client of a gateway that
+    /// is known to have lost the log or the members should go elsewhere at once.
+    pub async fn is_reached(&self, progress: &Progress, views: &Views) -> bool {
+        let is_hopeless = *self.is_cut_off.lock() || self.unconfirmed_for().is_some();
+        !is_hopeless && poll(progress, views).await
     }
 
-    /// Asks the replicas of whichever volume the newest view is in.
-    pub async fn run(&self, federation: &Federation, views: &Views) -> Infallible {
-        loop {
-            let volume = Arc::clone(views.borrow().state.volume());
-            let cluster = federation.cluster_of(&volume);
-            let quorum = cluster.replicas.len() - cluster.max_faulty();
-            let vouched = Mutex::new(vec![None; cluster.replicas.len()]);
-            let ask = async |(index, replica)| {
-                let (mut voter, mut last) = (Voter::new(&cluster, replica), None);
-                loop {
-                    last = Some(self.next_word(&mut voter, last, &volume, views).await);
-                    let mut vouched = vouched.lock();
-                    vouched[index] = last;
-                    let proven = reached_by(quorum, vouched.clone());
-                    self.proven.send_modify(|known| *known = proven.max(*known));
-                }
-            };
-            let mut turns = views.subscribe();
-            tokio::select! {
-                _ = join_all(cluster.replicas.iter().enumerate().map(ask)) => {}
-                _ = turns.wait_for(|view| view.state.volume().number != volume.number) => {}
-            }
+    /// For how long the members have confirmed nothing although blocks wait, if that is longer than any call waits.
+    pub fn unconfirmed_for(&self) -> Option<Duration> {
+        self.waiting.lock().map(|(_, since)| since.elapsed()).filter(|waited| *waited >= PATIENCE)
+    }
+
+    pub async fn run(&self, progress: &Progress, views: &Views) -> Infallible {
+        tokio::select! {
+            never = self.watch_confirmations(progress) => never,
+            never = self.watch_stalls(progress, views) => never,
         }
     }
 
-    /// Waits for a call that came after `last`, and gives a later moment at which this replica had voted for no block that
-    /// the newest view lacks. A vote for the volume's last block never counts, since the log has gone on elsewhere.
-    async fn next_word(
-        &self,
-        voter: &mut Voter<'_>,
-        last: Option<Instant>,
-        volume: &Volume,
-        views: &Views,
-    ) -> Instant {
-        let mut not_before = last.map_or_else(Instant::now, |last| last + ASK_AT_MOST_EVERY);
+    async fn watch_confirmations(&self, progress: &Progress) -> Infallible {
         loop {
-            let is_waiting =
-                |came: &Option<Instant>| *came > last && came.is_some_and(|at| at.elapsed() < PATIENCE);
-            drop(self.wanted.subscribe().wait_for(is_waiting).await);
-            if Instant::now() < not_before {
-                sleep_until(not_before).await;
+            let confirmed = progress.confirmed();
+            let same = self.waiting.lock().filter(|(position, _)| *position == confirmed);
+            let waits = progress.newest().position() > confirmed;
+            *self.waiting.lock() = waits.then(|| same.unwrap_or((confirmed, Instant::now())));
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// A poll needs no new block, so silence alone does not show that reads must fail.
+    async fn watch_stalls(&self, progress: &Progress, views: &Views) -> Infallible {
+        loop {
+            let is_cut_off = progress.stalled_for().is_some() && !poll(progress, views).await;
+            *self.is_cut_off.lock() = is_cut_off;
+            if !is_cut_off {
+                sleep(PATIENCE / 3).await;
             }
-            let asked = Instant::now();
-            let reach_its_vote = async {
-                let height = voter.highest_vote().await.ok()??.get();
-                let has_it = |view: &Arc<View>| {
-                    view.state.volume().number == volume.number
-                        && view.state.position().since(volume.base) >= height
-                };
-                views.subscribe().wait_for(has_it).await.ok().map(drop)
-            };
-            if let Ok(Some(())) = timeout(PATIENCE, reach_its_vote).await {
-                return asked;
-            }
-            not_before = asked + ASK_AGAIN_AFTER_FAILURE;
         }
     }
 }
 
-/// The latest moment that `count` of these have reached.
-fn reached_by(count: usize, mut moments: Vec<Option<Instant>>) -> Option<Instant> {
-    moments.sort_unstable();
-    moments[moments.len() - count]
+async fn poll(progress: &Progress, views: &Views) -> bool {
+    let reach = async {
+        let present = progress.present().await;
+        views.subscribe().wait_for(|view| view.state.position() >= present).await.is_ok()
+    };
+    timeout(PATIENCE, reach).await.unwrap_or(false)
 }

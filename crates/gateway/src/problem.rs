@@ -44,6 +44,10 @@ pub(crate) enum Fault {
     Deferred(Deferral),
     #[error("this gateway is catching up, or cannot reach the log")]
     CatchingUp,
+    #[error(
+        "too few members confirm this gateway's log; a request may still be accepted, so sign no other in its place"
+    )]
+    Unconfirmed,
     #[error("this gateway has too many calls in progress")]
     Busy,
     #[error("this gateway did not get the body in time, so it knows nothing of the request")]
@@ -70,7 +74,7 @@ impl Fault {
             Self::Refused(reason) => (422, name_of(reason)),
             Self::Expired => (422, "expired".into()),
             Self::Deferred(reason) => (503, name_of(reason)),
-            Self::CatchingUp => (503, "catching_up".into()),
+            Self::CatchingUp | Self::Unconfirmed => (503, "catching_up".into()),
             Self::Busy | Self::SlowBody => (503, "busy".into()),
             Self::Undecided => (503, "undecided".into()),
             Self::Archived(_) => (503, "archived".into()),

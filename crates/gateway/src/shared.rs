@@ -2,12 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use federation::State;
 use follower::{Progress, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    answers,
+    answers::{self, doubt::Doubt},
     api::{Problem, Replicas},
     places::Places,
     present::Present,
@@ -20,7 +21,7 @@ use crate::{
 
 /// One running gateway.
 pub(crate) struct Gateway {
-    /// The indexer publishes one for each block.
+    /// The indexer publishes one for each confirmed block.
     pub views: watch::Sender<Arc<View>>,
     pub waiters: Waiters,
     pub places: Places,
@@ -40,9 +41,30 @@ impl Gateway {
         Arc::clone(&self.views.borrow())
     }
 
-    /// Whether the newest view is recent. It stops being so by itself when the log is out of reach.
+    /// Whether the newest view is recent. It stops being so by itself when the log or the members are out of reach.
     pub fn is_caught_up(&self) -> bool {
-        self.views.borrow().started && self.progress.is_caught_up()
+        self.views.borrow().started
+            && self.progress.is_caught_up()
+            && self.present.unconfirmed_for().is_none()
+    }
+
+    /// What is wrong with our hold on the log, given whether the caller has reached the present.
+    pub fn doubt(&self, is_present: bool) -> Doubt {
+        let unconfirmed_for = self.present.unconfirmed_for();
+        let lags = match unconfirmed_for {
+            Some(_) => self.progress.stalled_for().is_some(),
+            None => !(is_present && self.is_caught_up()),
+        };
+        Doubt { lags, unconfirmed_for, cause: self.progress.doubt() }
+    }
+
+    /// What alarms and members' health are read from. Once the members have stopped confirming, only the unconfirmed
+    /// blocks can tell which of them are missing. Nothing about a request or a deposit may be read from it.
+    pub fn state_to_diagnose(&self) -> Arc<State> {
+        match self.present.unconfirmed_for() {
+            Some(_) => self.progress.newest(),
+            None => Arc::clone(&self.view().state),
+        }
     }
 
     /// The replicas, as they are now.
@@ -50,11 +72,9 @@ impl Gateway {
         answers::replicas::replicas(&self.view().state, &self.replica_watch)
     }
 
-    /// A view that has all that any gateway had confirmed when this was called.
+    /// A view that has all that any gateway had shown when this was called.
     pub async fn present(&self) -> Result<Arc<View>, Problem> {
-        // A client of a gateway that has lost the log should go elsewhere at once.
-        let may_reach_it = self.view().started && self.progress.stalled_for().is_none();
-        if may_reach_it && self.present.is_reached().await {
+        if self.view().started && self.present.is_reached(&self.progress, &self.views).await {
             Ok(self.view())
         } else {
             Err(self.problem(Fault::CatchingUp))
@@ -78,6 +98,7 @@ impl Gateway {
 
     /// The problem to answer with, at the newest position.
     pub fn problem(&self, fault: Fault) -> Problem {
-        fault.at(self.view().state.position())
+        let is_unconfirmed = matches!(fault, Fault::CatchingUp) && self.present.unconfirmed_for().is_some();
+        if is_unconfirmed { Fault::Unconfirmed } else { fault }.at(self.view().state.position())
     }
 }

@@ -10,12 +10,13 @@ use crate::{
     problem::Fault,
 };
 
-/// The federation at one position of the log. Each answer is made from one view.
+/// The federation at one position of the log, which is confirmed once `started`. Each answer is made from one view.
 pub(crate) struct View {
     pub state: Arc<State>,
     /// Never behind `state`, and level with it once `started`.
     pub index: Snapshot,
-    /// Whether the gateway has caught up since it started. Until then, a read could go back on an earlier answer.
+    /// Whether the gateway has caught up since it started. Until then, a read could go back on an earlier answer, or
+    /// show what was indexed and never confirmed.
     pub started: bool,
 }
 

@@ -116,9 +116,9 @@ impl Finding {
     async fn read(&mut self, follower: &mut Follower, account: Key, id: RequestId) -> Result<()> {
         loop {
             let update = next_update(follower).await?;
-            let caught_up = update.caught_up;
+            let Update { caught_up, confirmed, .. } = update;
             self.take(update, account, id);
-            if self.is_final() {
+            if confirmed && self.is_final() {
                 return Ok(());
             }
             if caught_up {

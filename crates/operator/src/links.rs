@@ -2,7 +2,7 @@
 
 use federation::Params;
 
-/// Entries may fill this much of a replica's link. The rest is for packet headers, certificates, votes and polls.
+/// Entries may fill this much of a replica's link. The rest is for packet headers, certificates and votes.
 const USABLE_PERCENT: u64 = 85;
 /// Beside its share of the readers, a replica sends the log about this many times: as proposals, and to a replica that
 /// catches up.
@@ -45,7 +45,10 @@ impl Links {
         let link_bytes_per_s = u64::from(self.mbit) * 1_000_000 / 8 * USABLE_PERCENT / 100;
         let copies = self.readers.div_ceil(self.replicas.max(1)) as u64 + COPIES_FOR_REPLICAS;
         let for_proposals = (link_bytes_per_s / LEAST_COPIES).max(SMALL_BYTES_PER_S);
-        (link_bytes_per_s / copies).min(for_proposals).min(Params::default().log_bytes_per_s)
+        // Signers ask for few polls. Where answers would take over half of a link, they come less often.
+        let pollers = self.readers.saturating_sub(self.members).max(1).div_ceil(self.replicas.max(1));
+        let for_polls = (follower::poll_bytes_per_s(self.members) * pollers as u64).min(link_bytes_per_s / 2);
+        ((link_bytes_per_s - for_polls) / copies).min(for_proposals).min(Params::default().log_bytes_per_s)
     }
 }
 
@@ -63,14 +66,14 @@ mod tests {
     fn a_thin_link_gets_a_smaller_budget_and_a_longer_deadline() {
         let derive =
             |mbit| Links { mbit, members: 64, readers: 68, replicas: 4 }.settings().map(|(_, value)| value);
-        assert_eq!(derive(20), ["111842", "70316"]);
-        assert_eq!(derive(100), ["559210", "14063"]);
+        assert_eq!(derive(20), ["91631", "85826"]);
+        assert_eq!(derive(100), ["539000", "14590"]);
         assert_eq!(derive(10_000), ["8000000", "10000"]);
     }
 
     #[test]
     fn few_readers_do_not_earn_a_budget_whose_blocks_would_time_out() {
         let budget = |mbit| Links { mbit, members: 7, readers: 12, replicas: 4 }.log_bytes_per_s();
-        assert_eq!([budget(100), budget(5)], [664_062, 100_000]);
+        assert_eq!([budget(100), budget(5)], [664_062, 89_450]);
     }
 }

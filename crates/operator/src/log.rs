@@ -1,5 +1,9 @@
 //! The certified log, for a command that must not wait for ever.
+//!
+//! Votes are most needed while signers are down, so this reads blocks that the members have not confirmed. What a command
+//! shows of them is [`Marked`].
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +11,38 @@ use anyhow::{Context, Result};
 use bulletin::Refused;
 use federation::{Event, Position, RULES, State};
 use follower::{Federation, Follower, Hash, Options, Update, snapshots::Snapshot};
+use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::scratch::{Scratch, needs_another_release};
 
 /// The longest silence. Reading a long log may take any time, so long as blocks keep coming.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
+
+/// How long a command waits for the members, before it calls what it has read unconfirmed.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a command has read from the log, and whether that is confirmed.
+#[derive(Serialize)]
+pub struct Marked<T> {
+    #[serde(flatten)]
+    shown: T,
+    confirmed: bool,
+}
+
+impl<T: fmt::Display> fmt::Display for Marked<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let shown = self.shown.to_string();
+        match self.confirmed {
+            true => f.write_str(&shown),
+            false => writeln!(f, "{}\n{UNCONFIRMED}", shown.trim_end()),
+        }
+    }
+}
+
+/// What is said of anything that was read from an unconfirmed block.
+pub const UNCONFIRMED: &str = "UNCONFIRMED: the log has this, but the members are not seen to have it yet. \
+     It counts once they do, which `custody status` shows.";
 
 /// A reader and writer of the log.
 pub struct Log {
@@ -51,7 +81,8 @@ impl Log {
 
     /// Finds a state to start from, and reads nothing yet.
     pub async fn start(federation: Federation) -> Result<Self> {
-        let follower = Follower::start(&federation, Options::default()).await?;
+        let follower =
+            Follower::start(&federation, Options { unconfirmed: true, ..Options::default() }).await?;
         let log = Self { state: follower.state(), federation, follower, hash: None };
         let advice =
             "after an upgrade, commands need the new release, and need a bookmark from after the change";
@@ -77,6 +108,20 @@ impl Log {
     /// The state after the last block that was read.
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// Whether the members confirm the last block that was read. It waits a moment for that.
+    pub async fn is_confirmed(&self) -> bool {
+        let (progress, position) = (self.follower.progress(), self.state.position());
+        progress.want_confirmed(position);
+        let mut confirmations = progress.confirmations();
+        let confirmed = confirmations.wait_for(|confirmed| *confirmed >= position);
+        timeout(CONFIRMATION_PATIENCE, confirmed).await.is_ok_and(|seen| seen.is_ok())
+    }
+
+    /// Adds to something that was read from this log whether it is confirmed.
+    pub async fn mark<T>(&self, shown: T) -> Marked<T> {
+        Marked { shown, confirmed: self.is_confirmed().await }
     }
 
     /// The federation that it reads.

@@ -46,10 +46,13 @@ impl Status {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { status, reserves, .. } = self;
-        let stale = match status.log_stalled_ms {
-            Some(ms) => format!("; STALLED: no replica has shown a new block for {} s", ms / 1_000),
-            None if status.caught_up => String::new(),
-            None => "; STALE: the gateway is not caught up".to_owned(),
+        let stale = match (status.log_stalled_ms, status.unconfirmed_ms) {
+            (Some(ms), _) => format!("; STALLED: no replica has shown a new block for {} s", ms / 1_000),
+            (_, Some(ms)) => {
+                format!("; UNCONFIRMED: the members have confirmed no later block for {} s", ms / 1_000)
+            }
+            _ if status.caught_up => String::new(),
+            _ => "; STALE: the gateway is not caught up".to_owned(),
         };
         writeln!(f, "Federation\t{}, rules {}", status.federation_id, status.rules)?;
         writeln!(

@@ -1,11 +1,12 @@
 //! What may be signed. With the state machine's vault, this keeps P1.
 //!
-//! A share signs only the messages of a [`Mandate`], and a mandate can only be had from the signer's own state.
+//! A share signs only the messages of a [`Mandate`], and a mandate can only be had from the signer's own state. Even
+//! if the log forks, a transaction gets its signatures only once a quorum has its block: see [`Mandate::signers`].
 
 use std::{ops::Range, sync::Arc};
 
 use federation::{
-    Planned, State,
+    Key, PlanNumber, Planned, State,
     ceremony::{Ceremony, Phase},
 };
 use threshold::keygen::GroupKey;
@@ -48,6 +49,15 @@ impl Mandate {
         let key = Arc::clone(ceremony.key().ok_or(Refusal::NoMandate)?);
         let part = 0..planned.as_ref().map_or(1, |planned| planned.inputs.len());
         Ok(Self { ceremony, key, planned, part })
+    }
+
+    /// Tells of a member whether it may sign now, given that the transactions below number `confirmed` lie in confirmed
+    /// blocks. For a later one, the signature must [itself confirm](State::confirms_by_signing) the block. A key's proof
+    /// moves no coin, and waits for nothing.
+    pub fn signers(&self, state: &State, confirmed: PlanNumber) -> impl Fn(&Key) -> bool {
+        let unconfirmed = self.planned.as_ref().filter(|planned| planned.number >= confirmed);
+        let confirms = unconfirmed.map(|planned| state.confirms_by_signing(planned.signer));
+        move |identity| confirms.as_ref().is_none_or(|confirms| confirms(identity))
     }
 
     /// The mandate for just these of its messages.

@@ -1,6 +1,7 @@
 //! Turns a [`View`](crate::view::View) into the API's answers.
 
 pub(crate) mod alarms;
+pub(crate) mod doubt;
 pub(crate) mod funds;
 pub(crate) mod members;
 pub(crate) mod replicas;

@@ -25,10 +25,13 @@ pub struct Status {
     pub time: Timestamp,
     /// This gateway knows what happened after this position: 0, or the bookmark that it started from.
     pub history_after: Position,
-    /// False if this gateway could not show that the answer is the present: it lags, or the log is out of reach.
+    /// False if this gateway could not show that the answer is the present: it lags, or the log or the members are out of reach.
     pub caught_up: bool,
     /// For how long no replica has shown this gateway a new block. Null unless that is 5 s or more.
     pub log_stalled_ms: Option<u64>,
+    /// For how long the members have confirmed none of the later blocks. Null unless that is 3 s or more.
+    #[serde(default)]
+    pub unconfirmed_ms: Option<u64>,
     /// The ledger's network.
     #[schema(value_type = String)]
     pub network: Network,
@@ -249,7 +252,7 @@ pub struct Replica {
 /// Something that an operator should look at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
-    /// A stable name: `log_stalled`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `dealer_cheated`, `reserve_low`,
+    /// A stable name: `log_stalled`, `unconfirmed`, `log_forked`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `dealer_cheated`, `reserve_low`,
     /// `payouts_behind`, `coins_orphaned`, `coins_frozen`, `liquidity_short`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
     /// `transaction_stuck`, `retirement_stalled`, `reserve_draining`,
     /// `members_absent`, `replicas_waiting`, `replicas_absent`, `false_complaint`, `keys_expiring` or `deposits_held`.

@@ -1,9 +1,8 @@
-//! Reading the index. These calls may wait for the disk. One that fails ends the process, because "not found"
+//! Reading the index. These calls may wait for the disk. One that fails never returns, because "not found"
 //! is an answer with consequences, and must never stand for "could not look".
 
 use std::{
     ops::{Bound, Range},
-    path::Path,
     sync::Arc,
 };
 
@@ -13,34 +12,26 @@ use fjall::{Keyspace, Readable, Slice};
 use serde_json::{Value, json};
 
 use super::{
+    Home,
     events::{Place, Stored},
-    note_failure,
     records::*,
 };
 
-fn unreadable(folder: &Path, error: fjall::Error) -> ! {
-    panic!(
-        "the index cannot be read; if it is damaged, the next start rebuilds it: {}",
-        note_failure(folder, error)
-    )
+fn unreadable(home: &Home, error: fjall::Error) -> ! {
+    panic!("the index cannot be read; if it is damaged, the next start rebuilds it: {}", home.fail(error))
 }
 
 /// The index at one position.
 pub(crate) struct Snapshot {
-    folder: Arc<Path>,
+    home: Home,
     store: fjall::Snapshot,
     keyspace: Keyspace,
     head: Arc<Head>,
 }
 
 impl Snapshot {
-    pub(super) fn new(
-        folder: Arc<Path>,
-        store: fjall::Snapshot,
-        keyspace: Keyspace,
-        head: Arc<Head>,
-    ) -> Self {
-        Self { folder, store, keyspace, head }
+    pub(super) fn new(home: Home, store: fjall::Snapshot, keyspace: Keyspace, head: Arc<Head>) -> Self {
+        Self { home, store, keyspace, head }
     }
 
     pub fn decision(&self, account: &Key, id: RequestId) -> Option<Decision> {
@@ -141,7 +132,7 @@ impl Snapshot {
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Option<Slice> {
-        self.store.get(&self.keyspace, key).unwrap_or_else(|error| unreadable(&self.folder, error))
+        self.store.get(&self.keyspace, key).unwrap_or_else(|error| unreadable(&self.home, error))
     }
 
     fn follow(&self, key: &[u8]) -> Slice {
@@ -160,8 +151,8 @@ impl Snapshot {
         let (low, high) =
             if backwards { (first, after.unwrap_or(last)) } else { (after.unwrap_or(first), last) };
         let mut entries = self.store.range(&self.keyspace, (Bound::Excluded(low), Bound::Excluded(high)));
-        let folder = Arc::clone(&self.folder);
+        let home = self.home.clone();
         std::iter::from_fn(move || if backwards { entries.next_back() } else { entries.next() })
-            .map(move |entry| entry.into_inner().unwrap_or_else(|error| unreadable(&folder, error)))
+            .map(move |entry| entry.into_inner().unwrap_or_else(|error| unreadable(&home, error)))
     }
 }

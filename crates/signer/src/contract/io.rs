@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use federation::{Key, State, Statement};
+use federation::{Key, Position, State, Statement};
 use threshold::Secret;
 
 use crate::{Call, Done, Job, Lane, LinkId, Reply, ledger};
@@ -12,6 +12,8 @@ use crate::{Call, Done, Job, Lane, LinkId, Reply, ledger};
 pub enum Input {
     /// The log has grown. P1: the position and hash of `state` must be durable by now. States may be skipped.
     Log { state: Arc<State>, caught_up: bool },
+    /// Our log is confirmed up to this block.
+    Confirmed(Position),
     /// The encryption keys in the key file.
     Keys(Vec<Arc<Secret>>),
     /// Our link to `peer` is open, and `peer` has proven its identity.
@@ -34,6 +36,8 @@ pub enum Input {
 pub enum Action {
     /// Seal this on the signer's [state](crate::Signer::state), and append it to the log. It is posted again if it does not show up.
     Post(Statement),
+    /// Poll the members until this block of our log is confirmed, and then give [`Input::Confirmed`].
+    Confirm(Position),
     /// Read the key file again, since a card names a key that we lack.
     ReadKeys,
     /// From now on, keep a link in each lane to these identities at these endpoints, and accept links from no others.

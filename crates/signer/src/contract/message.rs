@@ -81,7 +81,7 @@ pub enum Reply {
 pub enum Refusal {
     /// Its state has no such transaction in flight, or no such key being proven, or is disputed.
     NoMandate,
-    /// Its log did not get that far in time.
+    /// Its log did not get that far in time, or was not confirmed that far.
     Behind,
     /// It has no share of that key.
     NoShare,

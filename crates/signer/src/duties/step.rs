@@ -5,7 +5,7 @@ use std::time::Duration;
 use federation::{Key, State};
 use service::Retry;
 
-use crate::{Action, Time, timing::REPOST};
+use crate::{Action, Time, duties::confirmation::Confirmed, timing::REPOST};
 
 /// What a duty works with during one step.
 pub(crate) struct Step<'a> {
@@ -13,6 +13,7 @@ pub(crate) struct Step<'a> {
     pub me: Key,
     pub state: &'a State,
     pub caught_up: bool,
+    pub confirmed: &'a Confirmed,
     pub actions: &'a mut Vec<Action>,
 }
 

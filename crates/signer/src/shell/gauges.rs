@@ -30,7 +30,12 @@ const COUNTERS: &[Metric] = &[
     ("signer_liars_total", "Times that a member was caught sending a bad partial signature.", |s| s.liars),
 ];
 
+pub(super) fn flag_fork(is_forked: bool) {
+    gauge!("signer_log_forked").set(u8::from(is_forked));
+}
+
 pub(super) fn describe() {
+    describe_gauge!("signer_log_forked", "1 once it has been shown another branch of the log than its own.");
     GAUGES.iter().for_each(|(name, help, _)| describe_gauge!(*name, *help));
     COUNTERS.iter().for_each(|(name, help, _)| describe_counter!(*name, *help));
 }

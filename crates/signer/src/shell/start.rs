@@ -96,6 +96,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
         origin: Instant::now(),
         identity,
         writer,
+        progress: follower.progress(),
         network,
         relay_client,
         watch_client,

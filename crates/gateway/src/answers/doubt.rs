@@ -1,0 +1,48 @@
+//! Why a gateway's answers are old, for its operator.
+
+use std::time::Duration;
+
+use federation::{Card, State};
+
+/// What a gateway knows of its own hold on the log.
+#[derive(Clone, Debug)]
+pub(crate) struct Doubt {
+    /// It lacks recent blocks, or cannot tell.
+    pub lags: bool,
+    /// For how long the members have confirmed none of the blocks that it has.
+    pub unconfirmed_for: Option<Duration>,
+    /// What its follower has found.
+    pub cause: Option<follower::Doubt>,
+}
+
+impl Doubt {
+    /// `state` is the newest, whose reports show who has stopped.
+    pub fn unconfirmed(&self, state: &State) -> Option<String> {
+        let seconds = self.unconfirmed_for?.as_secs();
+        let mut text = format!(
+            "The members have confirmed no block for {seconds} s, so requests and reads get 503. The other alarms, and \
+             the members' health, are from unconfirmed blocks."
+        );
+        if let Some(cause) = &self.cause {
+            text += &format!(" The cause: {cause}.");
+        }
+        for committee in state.confirmers() {
+            let is_absent = |card: &&Card| !state.is_present(&card.identity);
+            let absent: Vec<_> = committee.members.iter().filter(is_absent).map(|card| &*card.name).collect();
+            let (threshold, size) = (committee.threshold, committee.members.len());
+            text += &format!(" It takes {threshold} of {size} signers.");
+            if !absent.is_empty() {
+                text += &format!(" Absent: {}.", absent.join(", "));
+            }
+        }
+        Some(text)
+    }
+
+    pub fn forked(&self) -> Option<String> {
+        let Some(follower::Doubt::Forked(fork)) = &self.cause else { return None };
+        let position = fork.height;
+        Some(format!(
+            "The replicas have certified two blocks at position {position}. Only what the members confirm is shown."
+        ))
+    }
+}

@@ -1,0 +1,77 @@
+//! Which planned transactions lie in confirmed blocks, and when that is worth a poll.
+//!
+//! Checking a poll takes t signature checks, and an ordinary payout needs none, since its signers are a quorum
+//! themselves. So a member asks only for a transaction that it [may not sign yet](crate::Mandate::signers), or whose
+//! signers it cannot choose freely.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use federation::{CeremonyId, PlanNumber, Position, State};
+
+use crate::{Action, duties::step::Step};
+
+/// How far the log is confirmed, in transactions.
+#[derive(Default)]
+pub(crate) struct Confirmed {
+    position: Position,
+    /// Every transaction below this number was planned in a confirmed block.
+    pub below: PlanNumber,
+    /// The unconfirmed states that have planned something, each with the next number.
+    pending: VecDeque<(Position, PlanNumber)>,
+}
+
+impl Confirmed {
+    pub fn follow(&mut self, state: &State) {
+        let next = state.vault().next_number();
+        if next > self.pending.back().map_or(self.below, |(_, number)| *number) {
+            self.pending.push_back((state.position(), next));
+        }
+        self.reach(self.position);
+    }
+
+    pub fn reach(&mut self, position: Position) {
+        self.position = self.position.max(position);
+        while let Some((_, next)) = self.pending.pop_front_if(|(planned, _)| *planned <= self.position) {
+            self.below = next;
+        }
+    }
+
+    /// The block whose confirmation would cover all that is planned, unless that has come.
+    pub fn awaited(&self) -> Option<Position> {
+        self.pending.back().map(|(position, _)| *position)
+    }
+}
+
+/// The duty to ask for polls.
+#[derive(Default)]
+pub(crate) struct Polls {
+    /// The keys with an unconfirmed transaction that some holder may not sign yet, each with whether we are such.
+    restricted: Vec<(CeremonyId, bool)>,
+    asked: Position,
+}
+
+impl Polls {
+    /// Once for each state, and for each confirmation.
+    pub fn follow(&mut self, step: &Step) {
+        let (state, vault) = (step.state, step.state.vault());
+        let unconfirmed = vault.flights_from(step.confirmed.below);
+        let epochs: BTreeSet<_> = unconfirmed.map(|flight| flight.planned.signer).collect();
+        self.restricted.clear();
+        for record in epochs.into_iter().filter_map(|epoch| state.epoch(epoch)) {
+            let (committee, may_sign) = (&record.committee, state.confirms_by_signing(record.epoch));
+            if !committee.members.iter().all(|card| may_sign(&card.identity)) {
+                let holds_us_up = committee.member(&step.me).is_some() && !may_sign(&step.me);
+                self.restricted.push((record.ceremony, holds_us_up));
+            }
+        }
+    }
+
+    pub fn reconcile(&mut self, step: &mut Step, is_coordinating: impl Fn(CeremonyId) -> bool) {
+        if let Some(position) = step.confirmed.awaited().filter(|position| *position > self.asked)
+            && self.restricted.iter().any(|(key, holds_us_up)| *holds_us_up || is_coordinating(*key))
+        {
+            self.asked = position;
+            step.act(Action::Confirm(position));
+        }
+    }
+}
