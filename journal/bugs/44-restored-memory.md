@@ -1,6 +1,6 @@
 # 44. Three copies of a signer's memory give its share away
 
-**Status:** partly fixed, and the rest given up
+**Status:** partly fixed, and the rest in the threat model
 
 **Found by:** our own list of known weaknesses. An independent tester of the signer reproduced it at `d894cfd`.
 
@@ -29,3 +29,5 @@ The original counts as one of the three copies.
 
 **Still open.** If a signer's memory is restored twice from one image, a member that keeps its link open across the restore can work out its share. Never snapshot or restore a running signer.
 `known_bug_44_copies_of_a_signer_reveal_nothing_on_a_link_that_outlives_the_restore`
+
+**Second reading, for [the threat model](../../SECURITY.md#what-lies-outside-this-model).** Two restored copies hold the same nonce and the same link, and nothing inside either tells it of the other. Syncing blocks does not help, since both copies can sign on one branch.

@@ -1,6 +1,6 @@
 # 52. Coins freeze, or a history is forged, when an assumption fails
 
-**Status:** partly fixed, and the rest given up
+**Status:** partly fixed, partly in the threat model, and partly open
 
 **Found by:** our own list of known weaknesses.
 
@@ -32,3 +32,5 @@ On real processes, a third found no wrong answer, and no stall from one wrong cl
 
 **Still open.** Three cases, and clocks that stay wrong or are wrong at a start: `known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost`,
 `known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth`, `known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right`, `known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history`.
+
+**Second reading, for [the threat model](../../SECURITY.md#what-lies-outside-this-model).** The forged history and the reorganisation beyond memory moved there: the forger holds every key, and a bounded state must forget. Lost replicas and clocks that stay ahead remain open, since a vote off the log could end both. Signers take no block that is stamped over an hour ahead, so such a block is never confirmed.

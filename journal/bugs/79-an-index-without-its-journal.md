@@ -1,6 +1,6 @@
 # 79. A gateway whose index had lost its journal called paid withdrawals expired
 
-**Status:** partly fixed, and the rest given up
+**Status:** fixed
 
 **Found by:** an independent tester of the clients and connectors.
 
@@ -26,4 +26,6 @@ The fix missed rot that a compaction meets before any read does. The gateway the
 A second tester flipped a bit in each keyspace's list of tables under a real gateway, which rebuilt its index and listed the same withdrawals as another; 12 quick restarts of a small sound index set nothing aside.
 A third tester flipped a bit in a table of a real gateway under load, until a compaction ended it with `Poisoned`. The next start rebuilt the index, which then listed the same 244,422 transfers as another gateway's; a sound index that was marked `suspect` was kept.
 
-**Still open.** Rot that a read or a compaction meets ends the gateway once, with no wrong answer: `known_bug_79_rot_in_a_table_does_not_end_the_gateway`. We leave that. A gateway cannot answer while it rebuilds its index, so to do that in the running process would give clients nothing that the unit's restart does not.
+**The rest.** Rot that a read or a compaction met still ended the gateway once, and one without a supervisor stayed down. It now executes itself anew, as at an upgrade, and that start rebuilds the index.
+It exits only if the index fails again within a minute, as on a full disk. Rebuilding inside the running process was not tried: release builds abort at a panic, so every read of the index would have had to carry an error.
+`rot_in_a_table_does_not_end_the_gateway` flips a bit under a real gateway, and replaces the expected failure, which looked only at the index.

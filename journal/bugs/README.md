@@ -31,7 +31,7 @@ The costs here are summaries, and most have not been measured.
 | 23 | [Margins count nodes that cannot sign or vote](23-margins-count-nodes-that-cannot-sign-or-vote.md) | fixed | A new field in reports. A signer is ready later. |
 | 24 | [The audit failed an honest log](24-audit-fails-an-honest-log.md) | fixed | New fields in the audit's report and progress. |
 | 25 | [The proof of reserves passed after a theft, and with a shortfall](25-audit-passes-after-a-theft.md) | fixed | An audit of an export may need `--as-of`. |
-| 26 | [The keys of a past or aborted committee forge proofs](26-old-keys-forge-proofs.md) | partly fixed, and the rest given up | A new format of sheets, and a file at the client. A silent gateway adds 5 s, and a forger can withhold an answer. |
+| 26 | [The keys of a past or aborted committee forge proofs](26-old-keys-forge-proofs.md) | partly fixed, and the rest in the threat model | A new format of sheets, and a file at the client. A silent gateway adds 5 s, and a forger can withhold an answer. |
 | 27 | [`motion check` passes what cannot work, and the cold machine signs what it does not show](27-motion-check-passes-what-cannot-work.md) | fixed | A new question on the peer port, and nodes run the next release's `--version`. |
 | 28 | [Small wrong answers](28-small-wrong-answers.md) | fixed | A new rule for payees. Checking an `abandon` takes a ledger node. |
 | 29 | [A carried amendment was reported as refused, and an eviction was not shown](29-a-carried-amendment-was-reported-as-refused.md) | fixed | A refusal at a change of volume can come 5 s later. An eviction stays shown while most members cannot look. |
@@ -49,15 +49,15 @@ The costs here are summaries, and most have not been measured.
 | 41 | [A solvent vault deferred requests when blocks slowed down](41-slow-blocks.md) | fixed | While a payout is stuck, batches close less often. |
 | 42 | [A node that could not start did not say why](42-a-node-that-cannot-start-does-not-say-why.md) | fixed | A predecessor that takes over two minutes to die fails the start. |
 | 43 | [One lying member has a later payout mined first](43-a-later-payout-first.md) | given up |  |
-| 44 | [Three copies of a signer's memory give its share away](44-restored-memory.md) | partly fixed, and the rest given up | A sweep makes its nonces as it goes. |
+| 44 | [Three copies of a signer's memory give its share away](44-restored-memory.md) | partly fixed, and the rest in the threat model | A sweep makes its nonces as it goes. |
 | 45 | [One owner of many accounts keeps larger withdrawals out](45-many-accounts-shut-out-a-larger-withdrawal.md) | given up |  |
-| 46 | [Whoever pays can keep requests out of the log, and a lying leader can overspend](46-filling-the-log.md) | partly fixed, and the rest given up | A request can lose its place in a full queue by lot. Accounts with few refusals are sure of a sixteenth of the log, where it was an eighth. |
-| 47 | [Former replicas' keys give a false past](47-former-replicas-keys.md) | partly fixed, and the rest given up | A part of a finished volume is not served. |
+| 46 | [Whoever pays can keep requests out of the log, and a lying leader can overspend](46-filling-the-log.md) | partly fixed, and the rest in the threat model | A request can lose its place in a full queue by lot. Accounts with few refusals are sure of a sixteenth of the log, where it was an eighth. |
+| 47 | [Former replicas' keys give a false past](47-former-replicas-keys.md) | partly fixed, and the rest in the threat model | A part of a finished volume is not served. |
 | 48 | [Our checkers excuse bugs](48-checkers-that-excuse-bugs.md) | partly fixed, and the rest given up | Nothing. |
 | 49 | [Tests fail now and then, or by their own fault](49-tests-that-fail-by-their-own-fault.md) | partly fixed, and the rest given up | Nothing. |
 | 50 | [A link to the release, and three smaller faults in operating](50-smaller-faults-in-operating.md) | fixed | Without `--ledger`, an audit can pass on a log that it says may be old. |
 | 51 | [A deposit to an old address after its operators have left](51-a-deposit-after-the-operators-left.md) | given up |  |
-| 52 | [Coins freeze, or a history is forged, when an assumption fails](52-when-an-assumption-fails.md) | partly fixed, and the rest given up | When more than f clocks rightly leap ahead, the log waits for a hundredth of the leap, or for a restart. |
+| 52 | [Coins freeze, or a history is forged, when an assumption fails](52-when-an-assumption-fails.md) | partly fixed, partly in the threat model, and partly open | When more than f clocks rightly leap ahead, the log waits for a hundredth of the leap, or for a restart. |
 | 53 | [A rebuilt replica is never ready once the others have forgotten their pruning](53-a-rebuilt-replica-is-never-ready.md) | fixed | Nothing. |
 | 54 | [Founders waited for a dead replica at an early amendment](54-founders-wait-at-an-early-amendment.md) | fixed | Nothing. |
 | 55 | [A request that an outage has held up is refused if coins are in flight](55-refused-after-an-outage.md) | fixed | A request for nearly the whole of a busy vault can get 503 until it expires. |
@@ -84,7 +84,7 @@ The costs here are summaries, and most have not been measured.
 | 76 | [The check passed an upgrade at which the nodes could not open their keys](76-an-upgrade-without-the-passphrase.md) | fixed | A node opens its key file once more after each change of it, if the next release is installed. |
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 | 78 | [An upgrade beside one dead replica could stop the log](78-an-upgrade-beside-a-dead-replica.md) | fixed | A stop takes one or two more syncs of the disk. |
-| 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | partly fixed, and the rest given up | We depend on the format of one more of the store's files. The start after a failed write reads the whole index. |
+| 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | fixed | We depend on the format of one more of the store's files. The start after a failed write reads the whole index. |
 | 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Reports have a new field. |
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
 | 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | A liar that names another address can delay or withhold the answer of `account deposit`. The rule needs the depositor's clock to be neither behind nor ahead. |

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use federation::{Position, RequestId, State};
+use federation::{Position, RULES, RequestId, State};
 
 use crate::{
     api::{List, Page, Problem},
@@ -10,17 +10,23 @@ use crate::{
     problem::Fault,
 };
 
-/// The federation at one position of the log, which is confirmed once `started`. Each answer is made from one view.
+/// The federation at one position of the log. Each answer is made from one view.
 pub(crate) struct View {
     pub state: Arc<State>,
     /// Never behind `state`, and level with it once `started`.
     pub index: Snapshot,
-    /// Whether the gateway has caught up since it started. Until then, a read could go back on an earlier answer, or
-    /// show what was indexed and never confirmed.
+    /// Whether the gateway has caught up since it started. Until then, a read could go back on an earlier answer.
     pub started: bool,
 }
 
 impl View {
+    /// False only just after a change of the rules. The release before indexes its last blocks unconfirmed, and any block
+    /// that follows them confirms them.
+    pub fn is_confirmed(&self) -> bool {
+        let first = self.state.volumes().find(|volume| volume.rules == RULES);
+        first.is_some_and(|volume| self.index.position() > volume.base)
+    }
+
     /// Does work that may wait for the disk, or take long, away from the threads that pass requests on.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,

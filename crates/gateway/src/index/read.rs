@@ -7,7 +7,7 @@ use std::{
 };
 
 use bitcoin::Txid;
-use federation::{Epoch, Height, Key, RequestId, Sequence, books::Tally, transaction::Payment};
+use federation::{Epoch, Height, Key, Position, RequestId, Sequence, books::Tally, transaction::Payment};
 use fjall::{Keyspace, Readable, Slice};
 use serde_json::{Value, json};
 
@@ -124,6 +124,11 @@ impl Snapshot {
     }
 
     /// The decision in the event with this number.
+    /// Every block up to this one is indexed.
+    pub fn position(&self) -> Position {
+        self.head.position
+    }
+
     fn decided_by(&self, number: &[u8]) -> Decision {
         match decode(&self.follow(&Table::Events.numbered(decode(number)))) {
             Stored::Decided(decision) => decision,

@@ -296,14 +296,6 @@ fn with_rot_in_a_table() -> tempfile::TempDir {
 }
 
 #[test]
-#[should_panic(expected = "a read has ended the gateway")]
-fn known_bug_79_rot_in_a_table_does_not_end_the_gateway() {
-    let folder = with_rot_in_a_table();
-    let read_all = || Index::open(folder.path()).unwrap().snapshot().scan(Vec::new(), None, false).count();
-    assert!(std::panic::catch_unwind(read_all).is_ok(), "a read has ended the gateway");
-}
-
-#[test]
 fn rot_that_a_compaction_finds_is_mended_by_the_next_start() {
     let folder = with_rot_in_a_table();
     let mut index = Index::open(folder.path()).unwrap();

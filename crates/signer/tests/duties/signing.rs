@@ -143,6 +143,23 @@ fn nothing_is_signed_without_a_mandate() {
 }
 
 #[test]
+fn a_member_that_leaves_answers_only_once_the_block_is_confirmed() {
+    let mut world = World::funded(4, 4, 100);
+    world.rotate(0..3);
+    (world.mining, world.polls_fail) = (false, true);
+    let first = world.planned.len();
+    world.waits_over(ms(200));
+    let payout = world.planned[first..].iter().find(|(_, planned)| planned.is_payout()).unwrap().1.clone();
+    let signer = world.net.nodes[3].signer.take().unwrap();
+    let mut node = Cornered { world, signer, payout: (*payout).clone() };
+    node.reconnect();
+    node.order(1);
+    assert_eq!(node.ask(node.planned(), 0), None);
+    let confirmed = Input::Confirmed(node.world.state.position());
+    assert!(matches!(node.give(confirmed), Some(Reply::Answer(_, Ok(_)))));
+}
+
+#[test]
 fn a_request_for_inputs_that_the_transaction_lacks_is_refused() {
     let mut node = Cornered::new();
     node.order(2);

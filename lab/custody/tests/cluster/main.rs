@@ -5,6 +5,7 @@
 mod bench;
 mod busy;
 mod checker;
+mod confirmation;
 mod demo;
 mod devnet;
 mod hardening;

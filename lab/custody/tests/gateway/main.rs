@@ -13,4 +13,5 @@ mod proofs;
 mod reads;
 mod reorganisation;
 mod reserves;
+mod rot;
 mod transfers;

@@ -1,0 +1,62 @@
+//! A transaction is signed only once its block is confirmed, or if its signers are themselves a quorum.
+
+use std::ops::Range;
+
+use federation::Epoch;
+
+use crate::world::{World, ms, worst};
+
+/// Just after an activation. No block is mined, so the old key pays, and no poll is answered.
+fn handing_over(founders: usize, successors: Range<usize>) -> World {
+    let mut world = World::funded(founders, successors.end, 400);
+    world.waits_over(ms(500));
+    world.rotate(successors);
+    (world.mining, world.polls_fail) = (false, true);
+    world
+}
+
+fn answers(world: &World, node: usize) -> u64 {
+    world.net.nodes[node].signer.as_ref().unwrap().status().answers
+}
+
+#[test]
+fn outside_a_handover_nobody_asks_for_a_poll() {
+    let mut world = World::funded(7, 7, 400);
+    world.polls_fail = true;
+    world.waits_over(ms(2_000));
+    assert_eq!(world.polls, []);
+}
+
+#[test]
+fn the_members_that_stay_sign_for_the_old_key_without_a_poll() {
+    let mut world = handing_over(7, 2..9);
+    let (first, before) = (world.planned.len(), [0, 1].map(|leaver| answers(&world, leaver)));
+    assert!(worst(&world.waits_over(ms(2_000))) < 500);
+    assert!(world.planned[first..].iter().all(|(_, planned)| planned.signer == Epoch(0)));
+    assert_eq!([0, 1].map(|leaver| answers(&world, leaver)), before);
+}
+
+#[test]
+fn otherwise_the_old_key_signs_nothing_until_a_poll_confirms_the_block() {
+    // Disjoint committees; too few that stay; a higher threshold.
+    for (founders, successors) in [(4, 4..8), (4, 2..6), (4, 0..7)] {
+        let mut world = handing_over(founders, successors);
+        let first = world.planned.len();
+        world.withdraw(1_000);
+        world.run_for(ms(8_000));
+        assert!(world.planned[first..].iter().any(|(_, planned)| planned.is_payout()));
+        assert!(world.planned[first..].iter().all(|(_, planned)| !world.offered.contains_key(&planned.txid)));
+
+        world.polls_fail = false;
+        world.waits_from(first);
+        world.run_for(ms(2_000));
+        assert!(worst(&world.waits_over(ms(1_000))) < 500);
+    }
+}
+
+#[test]
+fn the_old_committee_reports_an_activation_at_once() {
+    let mut world = handing_over(4, 4..8);
+    assert_eq!(world.state.confirmers().count(), 2);
+    assert!(world.run_until("the relief", |world| world.state.confirmers().count() == 1) <= ms(50));
+}

@@ -1,0 +1,110 @@
+//! What can befall all the replicas at once.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use anyhow::{Context, Result, ensure};
+use harness::{Devnet, Role};
+
+/// Copies of the replicas' folders, as they all were at one moment.
+pub struct Backup<'a> {
+    devnet: &'a Devnet,
+    names: Vec<String>,
+}
+
+impl<'a> Backup<'a> {
+    /// `meanwhile` runs while the replicas are frozen.
+    pub fn take(devnet: &'a Devnet, meanwhile: impl FnOnce() -> Result<()>) -> Result<Self> {
+        let names = devnet.names(Role::Bulletin);
+        names.iter().try_for_each(|name| devnet.pause(name))?;
+        meanwhile()?;
+        names.iter().try_for_each(|name| copy(&devnet.dir().join(name), &devnet.dir().join(twin(name))))?;
+        names.iter().try_for_each(|name| devnet.resume(name))?;
+        Ok(Self { devnet, names })
+    }
+
+    /// Kills all replicas, and starts them from the copies.
+    pub fn restore(self) -> Result<()> {
+        self.devnet.kill_together(&self.names)?;
+        for name in &self.names {
+            fs::remove_dir_all(self.devnet.data_dir(name))?;
+            fs::rename(self.devnet.data_dir(&twin(name)), self.devnet.data_dir(name))?;
+            fs::remove_dir_all(self.devnet.dir().join(twin(name)))?;
+        }
+        self.devnet.start_together(&self.names)
+    }
+
+    /// Starts the copies beside the originals, on a network of their own, so that the log forks.
+    pub fn run_too(self) -> Result<Twins> {
+        let ports = service::free_ports(3 * self.names.len())?;
+        let address =
+            |replica: usize, port: usize| toml::Value::from(ports.address(3 * replica + port).to_string());
+        let table = |port| -> toml::Table {
+            self.names
+                .iter()
+                .enumerate()
+                .map(|(replica, name)| (name.clone(), address(replica, port)))
+                .collect()
+        };
+        let (clients, mut processes) = (table(1), Vec::new());
+        for (replica, name) in self.names.iter().enumerate() {
+            self.devnet.configure(&twin(name), |config| {
+                for (port, key) in ["peer_listen", "client_listen", "metrics"].into_iter().enumerate() {
+                    config.insert(key.into(), address(replica, port));
+                }
+                config.insert("peers".into(), table(0).into());
+                set_replicas(config, &clients)
+            })?;
+            let command = self.devnet.node(name)?.command.iter().map(|word| word.replace(name, &twin(name)));
+            let log = fs::File::create(self.devnet.dir().join(twin(name)).join("log"))?;
+            let mut command = self.devnet.custody(&Vec::from_iter(command));
+            processes.push(Process(command.stdout(Stdio::null()).stderr(log).spawn()?));
+        }
+        Ok(Twins { _processes: processes, clients, _ports: ports })
+    }
+}
+
+/// A second run of every replica. They end when this is dropped.
+pub struct Twins {
+    _processes: Vec<Process>,
+    clients: toml::Table,
+    _ports: service::Ports,
+}
+
+impl Twins {
+    /// From its next start, this node reaches the twins and not the originals.
+    pub fn attract(&self, devnet: &Devnet, node: &str) -> Result<()> {
+        devnet.configure(node, |config| set_replicas(config, &self.clients))
+    }
+}
+
+/// From its next start, this node reaches the originals again.
+pub fn release(devnet: &Devnet, node: &str) -> Result<()> {
+    devnet.configure(node, |config| set_replicas(config, &toml::Table::new()))
+}
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _may_have_ended = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn set_replicas(config: &mut toml::Table, addresses: &toml::Table) -> Result<()> {
+    let follower = config["follower"].as_table_mut().context("the node follows the log")?;
+    follower.insert("replicas".into(), addresses.clone().into());
+    Ok(())
+}
+
+fn twin(name: &str) -> String {
+    format!("{name}-twin")
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success(), "cannot copy {from:?}");
+    Ok(())
+}
