@@ -14,6 +14,7 @@
 //! | `signers` | hosts, their disks, and the processes on them |
 //! | `links` | TCP between signers |
 //! | `log` | the bulletin, forks and all |
+//! | `confirmation` | polls, and what counts on a forked log |
 //! | `chain` | the ledger node and its miner |
 //! | `people` | depositors and custodians |
 //! | `outsiders` | those who make a ledger hostile |

@@ -22,6 +22,23 @@ fn a_seed_reproduces_its_run_exactly() {
 }
 
 #[test]
+fn nobody_is_paid_twice_wherever_the_log_forks_in_a_handover() {
+    let seeds = (0..Scenario::HANDOVER_FORKS).into_par_iter();
+    let outcomes: Vec<_> = seeds.map(|seed| run(Scenario::forked_handover(seed), Trace::Off)).collect();
+    for (seed, outcome) in outcomes.iter().enumerate() {
+        assert!(outcome.failures.is_empty(), "seed {seed}: {:#?}", outcome.failures);
+    }
+    // Seeds take the three handovers in turn.
+    for handover in 0..3 {
+        let stages = ["before an activation", "while two committees confirm", "after a relief"];
+        for reached in stages.into_iter().chain(["after which one branch counted"]) {
+            let mut runs = outcomes.iter().skip(handover).step_by(3);
+            assert!(runs.any(|it| it.counts.contains_key(&*format!("forks {reached}"))), "no fork {reached}");
+        }
+    }
+}
+
+#[test]
 fn a_deep_reorganisation_leaves_a_package_that_is_larger_than_a_block() {
     [10686, 14586, 15756, 16225].into_par_iter().map(Scenario::draw).for_each(passes);
 }

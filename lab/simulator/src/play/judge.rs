@@ -212,6 +212,7 @@ impl World {
             failures.push("a replay from genesis gives another state than going on from snapshots".into());
         }
         self.count_fork_near_amendment();
+        self.judge_branches();
         failures.append(&mut self.findings.failures);
         let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;

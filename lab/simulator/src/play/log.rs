@@ -119,6 +119,7 @@ impl World {
         if index == 0 {
             self.inspect(&block);
             self.follow_phase(&block.state);
+            self.fork_in_handover(&block.state);
         }
     }
 

@@ -5,6 +5,7 @@ mod amendments;
 mod brake;
 mod capacity;
 mod chain;
+mod confirmation;
 mod faults;
 mod greed;
 mod judge;
@@ -51,6 +52,7 @@ impl World {
             Due::Wake(pid) => self.wake(pid),
             Due::Run(pid, job) => self.run_job(pid, *job),
             Due::ReadLog(pid) => self.read_log(pid),
+            Due::Poll(pid, wanted) => self.count_answers(pid, wanted),
             Due::Dial(pid) => self.dial(pid),
             Due::Deliver(link, end) => self.deliver(link, end),
             Due::Append(branch, entry) => self.append(branch, entry),

@@ -130,6 +130,9 @@ impl World {
 
     fn send_request(&mut self, entry: Vec<u8>) {
         let branch = self.rng.gen_range(0..self.log.branches.len());
+        if self.scenario.fork_in_handover.is_some() && self.log.branches.len() > 1 {
+            self.post(Place::Client, 1 - branch, entry.clone());
+        }
         self.post(Place::Client, branch, entry);
     }
 

@@ -168,6 +168,7 @@ impl World {
                 let entry = statement.seal(state, &self.people.operators[member].identity);
                 self.post(Place::Member(member), branch, entry);
             }
+            Action::Confirm(position) => self.poll(pid, position),
             Action::ReadKeys => {
                 let keys = self.people.operators[member].encryption.clone();
                 let delay = self.up_to(ms(200));
@@ -248,6 +249,7 @@ impl World {
                 Ok(Step::Go) => signable = Some(block),
                 Ok(Step::Record(anchor)) => {
                     host.disk.push(anchor);
+                    self.findings.anchors.push((member, anchor));
                     signable = Some(block);
                 }
                 Err(fork) => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use federation::Amendment;
+use federation::{Amendment, Position};
 use harness::load::Order;
 use signer::{Input, LinkId, ledger::Question};
 
@@ -22,6 +22,8 @@ pub(crate) enum Due {
     Wake(Pid),
     Run(Pid, Box<signer::Job>),
     ReadLog(Pid),
+    /// The answers reach a signer that waits for this block to be confirmed.
+    Poll(Pid, Position),
     Dial(Pid),
     /// The oldest message to this end of a link arrives.
     Deliver(LinkId, End),

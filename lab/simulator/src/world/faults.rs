@@ -39,6 +39,8 @@ pub(crate) struct Faults {
     /// The epoch that was active when the last handover ended. A split lasts until the next one has.
     pub active: Option<Epoch>,
     pub log_skew: (Time, i64),
+    /// The block that carried the first rotation.
+    pub handover_began: Option<federation::Position>,
     pub forked_at: Option<Time>,
     /// When the last fault that has struck so far ends, of those that end at all.
     pub calm_from: Time,

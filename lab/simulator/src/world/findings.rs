@@ -2,6 +2,7 @@
 
 use bitcoin::Txid;
 use federation::Height;
+use follower::anchor::Anchor;
 use harness::history::{NonceUse, Sighting};
 use signer::{LinkId, misbehave::Lie};
 use std::collections::BTreeMap;
@@ -19,6 +20,8 @@ pub(crate) struct Findings {
     pub signed_without_mandate: bool,
     /// On a forked log: who last sent a signature over each link, its branch, and how far it had read that.
     pub signed_from: BTreeMap<LinkId, (Member, usize, usize)>,
+    /// Every anchor that a member has synced, on any host.
+    pub anchors: Vec<(Member, Anchor)>,
     pub sightings: Vec<Sighting>,
     /// When the ledger had which tip.
     pub tips: Vec<(u64, Height)>,
