@@ -57,3 +57,4 @@ The judge fails a run if both branches are confirmed or signed for, or a request
 | Test | Change | Why |
 |---|---|---|
 | `known_bug_79_rot_in_a_table_does_not_end_the_gateway` | replaced by `gateway/rot.rs` | The index alone still cannot return from such a read. The new test asks the same of a real process, and checks every answer after the rebuild. |
+| `passed_payouts_of_a_frozen_committee_hold_up_no_others` | freezes the old committee one block later, after its relief. Its limits are the same | A committee that freezes before it has reported the activation now stops everything, by design. |

@@ -50,6 +50,7 @@ pub fn run(Args { config: file, withdraw, handover, passphrase, format }: Args) 
         // The signer may have been down through the upgrade, and have no snapshot that the next release can read.
         if needs_another_release(&vote) {
             log.into_last_snapshot().await?.save_as_signer(scratch.create()?, &keys.identity)?;
+            return vote.map(drop);
         }
         format.print(&log.mark(vote?).await)
     });

@@ -169,6 +169,7 @@ fn a_lead_far_from_the_ledger_is_helped_and_a_lost_region_costs_little() {
 fn passed_payouts_of_a_frozen_committee_hold_up_no_others() {
     let mut world = World::funded(4, 8, 400);
     world.rotate(4..8);
+    world.run_until("the relief", |world| world.state.confirmers().count() == 1);
     world.net.nodes[..4].iter_mut().for_each(|node| node.paused = true);
     world.loaded = true;
     world.run_for(ms(5_000));

@@ -84,7 +84,7 @@ impl Cornered {
         let nonces =
             (1..4).map(|member| (MemberIndex(member), signing::nonces(1, &mut self.world.rng).1)).collect();
         let session =
-            Session::start(self.world.state.newest_ceremony().key().unwrap(), vec![[7; 32]], nonces);
+            Session::start(self.world.state.ceremonies().next().unwrap().key().unwrap(), vec![[7; 32]], nonces);
         let call = Call::Sign {
             session: SessionId(0),
             subject,
