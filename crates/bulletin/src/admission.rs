@@ -19,6 +19,11 @@ pub trait Admission: Send + Sync {
         false
     }
 
+    /// Whether this is the signature of a [member](crate::poll::Member) whose answers are worth relaying.
+    fn is_from_member(&self, _key: &[u8; 32], _message: &[u8], _signature: &[u8; 64]) -> bool {
+        false
+    }
+
     /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;

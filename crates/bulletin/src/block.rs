@@ -3,6 +3,8 @@
 use bytes::{Buf, BufMut, Bytes, TryGetError};
 use commonware_cryptography::{Hasher, Sha256};
 
+use crate::Certified;
+
 /// A SHA-256 hash.
 pub type Hash = [u8; 32];
 
@@ -187,25 +189,32 @@ impl RawBlock {
 
 /// A block with its certificate: the unit of the feed, of a replica's log file and of an export.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Record {
-    pub block: RawBlock,
+pub struct Record {
+    pub(crate) block: RawBlock,
     /// Always computed from `block`, never taken on trust.
-    pub header: Header,
-    pub hash: Hash,
+    pub(crate) header: Header,
+    pub(crate) hash: Hash,
     /// Absent when the block became final only as the ancestor of another.
-    pub certificate: Option<Bytes>,
+    pub(crate) certificate: Option<Bytes>,
 }
 
 impl Record {
-    pub fn new(block: RawBlock, certificate: Option<Bytes>) -> Self {
+    pub(crate) fn new(block: RawBlock, certificate: Option<Bytes>) -> Self {
         let header = block.header();
         Self { block, header, hash: header.hash(), certificate }
     }
 
+    /// The block and its certificate, if it has one of its own.
+    pub fn certified(&self) -> Option<Certified> {
+        Some(Certified { height: self.height(), hash: self.hash, certificate: self.certificate.clone()? })
+    }
+
+    /// The block's height in its own bulletin.
     pub fn height(&self) -> u64 {
         self.block.height
     }
 
+    /// The block.
     pub fn to_block(&self) -> Block {
         let RawBlock { height, timestamp_ms, parent, .. } = self.block;
         let entries = self.block.appends().map(|append| append.entry).filter(|entry| !entry.is_empty());

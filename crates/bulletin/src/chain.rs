@@ -6,16 +6,19 @@
 use std::collections::VecDeque;
 
 use crate::{
-    block::{Hash, Record},
+    Cluster,
+    block::{Hash, RawBlock, Record},
     certificate::Verifier,
 };
 
 /// The most that may wait for a certificate. Honest replicas stay within half of it.
 pub(crate) const MAX_UNCERTIFIED_BYTES: usize = 64 << 20;
+/// In history, one certificate is checked for about this much of the log.
+pub(crate) const BATCH_BYTES: usize = 128 << 10;
 /// How far back other replicas' certificates are compared with what was believed.
 const REMEMBERED_HASHES: usize = 4096;
 
-/// Two certified histories. More than `f` replicas are faulty, and whoever sees this must halt.
+/// Two certified histories. More than `f` replicas are faulty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the bulletin has forked: height {height} is both {} and {}", hex::encode(.ours), hex::encode(.theirs))]
 pub struct Fork {
@@ -35,6 +38,43 @@ pub(crate) enum Rejected {
     Invalid(&'static str),
     #[error(transparent)]
     Fork(#[from] Fork),
+}
+
+/// The records of a copy that nobody vouches for, as far as certificates prove that they extend a given block.
+pub struct Verified<I> {
+    chain: Chain,
+    records: Option<I>,
+    proven: std::vec::IntoIter<Record>,
+}
+
+impl<I> Verified<I> {
+    /// # Panics
+    /// If the cluster's keys fail [`Cluster::validate`].
+    pub fn new(cluster: &Cluster, (height, hash): (u64, Hash), records: I) -> Self {
+        let hash = if height == 0 { RawBlock::genesis_hash(&cluster.namespace) } else { hash };
+        let chain = Chain::new(Verifier::new(cluster).expect("the cluster was validated"), height, Some(hash));
+        Self { chain, records: Some(records), proven: Vec::new().into_iter() }
+    }
+}
+
+impl<I: Iterator<Item = Record>> Iterator for Verified<I> {
+    type Item = Record;
+
+    fn next(&mut self) -> Option<Record> {
+        if self.proven.len() == 0 {
+            let mut records = self.records.take()?;
+            for record in records.by_ref() {
+                let is_certified = record.certificate.is_some();
+                self.chain.push(record).ok()?;
+                if is_certified && self.chain.waiting_bytes >= BATCH_BYTES {
+                    break;
+                }
+            }
+            self.proven = self.chain.certify().ok()?.into_iter();
+            self.records = Some(records).filter(|_| self.proven.len() > 0);
+        }
+        self.proven.next()
+    }
 }
 
 pub(crate) struct Chain {

@@ -5,6 +5,7 @@
 //! - A [`Writer`] offers an entry to every replica until `f + 1` of them call it final.
 //! - A [`Reader`] takes blocks from one replica, believes only their certificates, and keeps asking
 //!   the others whether that replica is holding anything back.
+//! - [`poll`] relays the word of the application's members on how far they have the log on disk.
 //! - [`export`] saves a range of the log, and verifies it offline.
 //!
 //! `docs/bulletin.md` gives the formats.
@@ -20,21 +21,22 @@ pub mod fuzzing;
 mod head;
 mod health;
 mod possession;
-mod present;
+pub mod poll;
 mod reader;
-mod reminder;
 mod replica;
+mod resupply;
 mod survey;
+mod voter;
 mod wire;
 mod writer;
 
 pub use admission::{Admission, AdmitAll, Admitted, Class, Refusal};
-pub use block::{Block, Hash, MAX_ENTRY_BYTES};
-pub use chain::Fork;
+pub use block::{Block, Hash, MAX_ENTRY_BYTES, Record};
+pub use chain::{Fork, Verified};
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};
-pub use present::Voter;
-pub use reader::{Progress, Reader, block_at};
-pub use reminder::Certified;
+pub use voter::Voter;
+pub use reader::{AtFork, Progress, Reader, block_at};
+pub use resupply::Certified;
 pub use replica::{Config, Leaders, Limits, Preset, Replica, ReplicaError, Status, Timing, Volume};
 pub use survey::Sighting;
 pub use writer::{LINGER, Refused, Writer};

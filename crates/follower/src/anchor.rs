@@ -1,18 +1,12 @@
-//! The signer's anchor, which keeps P1 even if the bulletin forks.
+//! A signer's **anchor** is the last block whose record it has synced. It only ever moves to a descendant.
 //!
-//! Before it signs, a signer has made durable the position and hash that it acts on, and it never follows a log
-//! that does not extend them. Two branches then cannot both spend a coin, unless `2t - n` signers also lie or
-//! have lost their disks. [`Guard`] decides, and does no I/O; [`AnchorFile`] only stores.
+//! So a sound member vouches for one branch, whatever the replicas do, and two branches cannot both be
+//! [confirmed](crate::tally) or both spend a coin. [`Guard`] decides, and does no I/O.
 
-use std::{
-    fs::{File, OpenOptions},
-    io::{self, Read},
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-};
+use std::{fs, io, path::Path};
 
 use bulletin::{Fork, Hash};
-use federation::{Event, Position, State};
+use federation::Position;
 use sha2::{Digest, Sha256};
 
 use crate::Error;
@@ -37,133 +31,94 @@ impl Anchor {
     }
 }
 
-/// What a signer may do with a block's state.
+/// What a signer may do with a block that it has applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Sign nothing: this log has not yet been seen to reach the anchor.
     Wait,
-    /// Make this durable, then sign.
+    /// Sync its record, which makes it the anchor, and then act.
     Record(Anchor),
-    /// Sign: all that there is to sign lies at or before the durable anchor.
+    /// Act: it is the anchor.
     Go,
 }
 
-/// Decides when the anchor must move.
+/// Decides when the anchor moves.
 #[derive(Debug)]
 pub struct Guard {
     anchor: Option<Anchor>,
-    /// False until the first block at or past the anchor, as a snapshot may hold plans that came after it.
-    covered: bool,
 }
 
 impl Guard {
-    /// Starts from what the disk holds. It must be shown every block from the anchor's on, unless the caller has
-    /// seen for itself that the log extends the anchor.
+    /// Starts from what the disk holds. It must be shown every block of one chain from the anchor's on, unless the caller has
+    /// seen for itself that the chain extends the anchor.
     pub fn new(anchor: Option<Anchor>) -> Self {
-        Self { anchor, covered: false }
+        Self { anchor }
     }
 
-    /// Judges the next block, given its hash and what applying it gave.
-    pub fn observe(&mut self, state: &State, hash: Hash, events: &[Event]) -> Result<Step, Fork> {
-        let position = state.position();
-        // Moving at each snapshot too means that a restart from one never begins beyond the anchor.
-        let moves = !self.covered || state.is_snapshot_due() || events.iter().any(gives_work_to_sign);
-        let step = match self.anchor {
-            Some(anchor) if position < anchor.position => return Ok(Step::Wait),
-            Some(anchor) if position == anchor.position => anchor.check(hash).map(|()| Step::Go)?,
-            _ if moves => Step::Record(*self.anchor.insert(Anchor { position, hash })),
-            _ => Step::Go,
-        };
-        self.covered = true;
-        Ok(step)
-    }
-}
-
-fn gives_work_to_sign(event: &Event) -> bool {
-    matches!(event, Event::Planned { .. } | Event::ProvingOpened { .. })
-}
-
-/// Each slot has a disk block of its own, so that a torn write cannot reach the other.
-const SLOT_BYTES: usize = 4096;
-const RECORD_BYTES: usize = 8 + 32 + 32;
-
-/// Two checksummed slots, written in turn and in place: one `fdatasync`, and no change to any metadata.
-#[derive(Debug)]
-pub struct AnchorFile {
-    path: PathBuf,
-    file: File,
-    next_slot: usize,
-}
-
-impl AnchorFile {
-    /// Opens or creates the file, and gives the newest anchor that is whole.
-    pub fn open(path: &Path) -> Result<(Self, Option<Anchor>), Error> {
-        Self::try_open(path).map_err(|error| Error::file(path, error))
-    }
-
-    fn try_open(path: &Path) -> io::Result<(Self, Option<Anchor>)> {
-        let mut bytes = Vec::new();
-        if path.try_exists()? {
-            File::open(path)?.take(2 * SLOT_BYTES as u64).read_to_end(&mut bytes)?;
+    /// Judges the next block. After a fork, no later block of that chain may be shown.
+    pub fn observe(&mut self, block: Anchor) -> Result<Step, Fork> {
+        match self.anchor {
+            Some(anchor) if block.position < anchor.position => Ok(Step::Wait),
+            Some(anchor) if block.position == anchor.position => anchor.check(block.hash).map(|()| Step::Go),
+            _ => Ok(Step::Record(*self.anchor.insert(block))),
         }
-        let slots = bytes.chunks(SLOT_BYTES).enumerate();
-        let whole = slots.filter_map(|(slot, bytes)| Some((slot, decode(bytes)?)));
-        let (slot, anchor) = whole.max_by_key(|(_, anchor)| anchor.position).unzip();
-        if anchor.is_none() && bytes.iter().any(|byte| *byte != 0) {
-            tracing::warn!(path = %path.display(), "the anchor is damaged; carrying on as after a lost disk");
-        }
-        if bytes.len() < 2 * SLOT_BYTES {
-            bytes.resize(2 * SLOT_BYTES, 0);
-            service::write_atomically(path, bytes)?;
-        }
-        let file = OpenOptions::new().write(true).open(path)?;
-        // A process that was killed between its write and its sync leaves an anchor that is not durable yet.
-        file.sync_data()?;
-        Ok((Self { path: path.into(), file, next_slot: slot.map_or(0, |slot| 1 - slot) }, anchor))
-    }
-
-    /// Makes `anchor` durable. A failure is fatal, since a failed sync cannot be retried.
-    pub fn record(&mut self, anchor: Anchor) -> Result<(), Error> {
-        let written = self.file.write_all_at(&encode(anchor), (self.next_slot * SLOT_BYTES) as u64);
-        written.and_then(|()| self.file.sync_data()).map_err(|error| Error::file(&self.path, error))?;
-        self.next_slot = 1 - self.next_slot;
-        Ok(())
     }
 }
 
-fn encode(anchor: Anchor) -> Vec<u8> {
-    let mut record = [&anchor.position.0.to_be_bytes()[..], &anchor.hash].concat();
-    record.extend(Sha256::digest(&record));
-    record
+/// Where the release of version 2 of the rules keeps the anchor: in two slots, each a position, a hash and their SHA-256.
+const OLD_FILE: &str = "anchor";
+const OLD_SLOT_BYTES: usize = 4096;
+
+/// The anchor that such a release has left in this data folder.
+pub fn inherited(data_dir: &Path) -> Result<Option<Anchor>, Error> {
+    let path = data_dir.join(OLD_FILE);
+    let bytes = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        read => read.map_err(|error| Error::file(&path, error))?,
+    };
+    let anchor = bytes.chunks(OLD_SLOT_BYTES).filter_map(decode_old).max_by_key(|anchor| anchor.position);
+    if anchor.is_none() && bytes.iter().any(|byte| *byte != 0) {
+        tracing::warn!(path = %path.display(), "the anchor is damaged; carrying on as after a lost disk");
+    }
+    Ok(anchor)
 }
 
-fn decode(slot: &[u8]) -> Option<Anchor> {
-    let record = slot.get(..RECORD_BYTES)?;
-    let (position, rest) = record.split_first_chunk()?;
-    let anchor = Anchor { position: Position(u64::from_be_bytes(*position)), hash: *rest.first_chunk()? };
-    (encode(anchor) == record).then_some(anchor)
+fn decode_old(slot: &[u8]) -> Option<Anchor> {
+    let (fields, rest) = slot.split_first_chunk::<40>()?;
+    let position = Position(u64::from_be_bytes(*fields.first_chunk()?));
+    rest.starts_with(&Sha256::digest(fields)).then_some(Anchor { position, hash: *fields.last_chunk()? })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_torn_write_leaves_the_anchor_before_it() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("anchor");
-        let at = |position| Anchor { position: Position(position), hash: [position as u8; 32] };
-        let (mut file, found) = AnchorFile::open(&path).unwrap();
-        assert_eq!(found, None);
-        (1..=3).for_each(|position| file.record(at(position)).unwrap());
-        assert_eq!(AnchorFile::open(&path).unwrap().1, Some(at(3)));
+    fn at(position: u64) -> Anchor {
+        Anchor { position: Position(position), hash: [position as u8; 32] }
+    }
 
-        // Twice, since the write after a restart must again spare the last whole slot.
-        for _ in 0..2 {
-            let (torn, found) = AnchorFile::open(&path).unwrap();
-            assert_eq!(found, Some(at(3)));
-            torn.file.write_all_at(&encode(at(4))[..50], (torn.next_slot * SLOT_BYTES) as u64).unwrap();
+    #[test]
+    fn the_anchor_moves_only_once_the_log_has_reached_it() {
+        let mut guard = Guard::new(Some(at(2)));
+        assert_eq!([1, 2, 3].map(|it| guard.observe(at(it)).unwrap()), [Step::Wait, Step::Go, Step::Record(at(3))]);
+        assert!(Guard::new(Some(at(2))).observe(Anchor { hash: [9; 32], ..at(2) }).is_err());
+    }
+
+    #[test]
+    fn the_last_releases_newest_whole_slot_is_inherited() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(inherited(folder.path()).unwrap(), None);
+        let slot = |anchor: Anchor| {
+            let mut slot = [&anchor.position.0.to_be_bytes()[..], &anchor.hash].concat();
+            slot.extend(Sha256::digest(&slot));
+            slot.resize(OLD_SLOT_BYTES, 0);
+            slot
+        };
+        let mut bytes = [slot(at(4)), slot(at(3))].concat();
+        for expected in [4, 3] {
+            fs::write(folder.path().join(OLD_FILE), &bytes).unwrap();
+            assert_eq!(inherited(folder.path()).unwrap(), Some(at(expected)));
+            bytes[50] ^= 1;
         }
-        assert_eq!(AnchorFile::open(&path).unwrap().1, Some(at(3)));
     }
 }

@@ -5,6 +5,8 @@ use std::{fmt::Display, io, path::PathBuf};
 use bulletin::Fork;
 use federation::{Checkpoint, Digest, Position, rules::OtherRules, state::BadSnapshot};
 
+use crate::Doubt;
+
 /// Every one of these ends the node.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -21,6 +23,8 @@ pub enum Error {
     Moved(String),
     #[error(transparent)]
     Fork(#[from] Fork),
+    #[error("nothing can be confirmed: {0}")]
+    Unconfirmed(Doubt),
     #[error("the bulletin does not answer, or its log stands still")]
     Unreachable,
     #[error(

@@ -1,18 +1,18 @@
 //! The bulletin's log, applied to the state machine. Signers, gateways and replicas each run a [`Follower`].
 //!
 //! ```text
-//! replicas ─► reader ─► open ─► apply ─► anchor, certificate ─► Update ─► the node's duties
-//!                                          └─► snapshots ─► disk, and a checkpoint on the log
+//!                                     ┌─► a signer syncs its record, and tells the replicas ─┐
+//! replicas ─► reader ─► open ─► apply ┤                                                      ├─► Update ─► the node
+//!                                     └─► others hold it until t members have done so ───────┘      └─► snapshots
 //! ```
 //!
 //! A node starts from its own newest sound snapshot; else from one that it fetches; else from its operator's
-//! bookmark, or from genesis. It replays the rest. A fork or a failed write is fatal.
+//! bookmark, or from genesis. It replays the rest. A failed write is fatal, and a fork is not.
 //! `docs/recovery.md` says why this is safe.
 
 pub mod anchor;
 mod archive;
 pub mod audit;
-mod certificates;
 mod config;
 mod dissent;
 mod drafts;
@@ -21,17 +21,23 @@ mod error;
 mod export;
 mod follower;
 mod genesis;
+mod held;
 mod machine;
+mod member;
 mod moved;
 mod open;
-mod present;
+mod poller;
+mod progress;
 mod reader;
+pub mod records;
 mod release;
 mod reopening;
 pub mod replica;
 pub mod snapshots;
+pub mod tally;
 mod update;
 mod volumes;
+mod votes;
 mod writer;
 
 pub use bulletin::{Cluster, Fork, Hash, LINGER, Refused, ReplicaInfo, Voter};
@@ -41,12 +47,14 @@ pub use crate::{
     epoch_view::EpochView,
     error::Error,
     export::Exported,
-    follower::{Follower, Options, Progress},
+    follower::{Follower, Options},
     genesis::{Federation, MIRRORS},
-    present::Present,
+    poller::poll_bytes_per_s,
+    progress::{Doubt, Progress},
     reader::Reader,
     release::{next_release, release_stamps},
     reopening::{note_files, note_identity},
     update::Update,
+    votes::Present,
     writer::Writer,
 };

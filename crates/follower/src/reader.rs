@@ -2,40 +2,64 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulletin::{Block, Fork, Hash};
+use bulletin::{AtFork, Block, Fork, Hash, Record};
 use federation::{Position, State, Volume};
 use tokio::{runtime::Handle, sync::watch};
 
-use crate::{Error, Federation, archive::Archived, certificates::Kept};
+use crate::{Error, Federation, archive::Archived, snapshots::Snapshot};
 
 /// Reads one volume at a time. It cannot tell where one ends, so its caller must say after each block, with
 /// [`Self::turn_to`], which volume its state is in.
 pub struct Reader {
     federation: Federation,
     volume: Arc<Volume>,
+    /// That of the last block given.
+    position: Position,
     blocks: bulletin::Reader,
     /// It takes the place of `blocks`, if the archive has this volume.
     archived: Option<Archived>,
     sight: watch::Sender<Sight>,
-    is_beside_a_replica: bool,
+    manner: Manner,
     runtime: Handle,
+}
+
+/// How a [`Reader`] treats its sources.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Manner {
+    /// Whether it stays on its branch at a fork, and does not fail.
+    pub stays: bool,
+    /// Whether this is a replica's own machine, where it has more patience.
+    pub is_beside_a_replica: bool,
 }
 
 /// What a [`Reader`] has seen of the log's head.
 #[derive(Clone, Debug)]
 pub(crate) struct Sight {
+    base: Position,
     current: bulletin::Progress,
     /// It vouches for two more seconds, so a change of volume does not make a node turn requests away.
     previous: Option<bulletin::Progress>,
 }
 
 impl Sight {
-    pub fn is_caught_up(&self) -> bool {
+    /// Whether a log that has come this far has all that the replicas had a moment ago. That proves nothing.
+    pub fn has_the_heads(&self, position: Position) -> bool {
+        position >= self.base && self.current.has_the_heads(position.since(self.base))
+            || self.previous.iter().any(|previous| previous.is_caught_up())
+    }
+
+    /// Whether the reader has them, and the replicas say that the log grows.
+    pub fn is_live(&self) -> bool {
         self.previous.iter().chain([&self.current]).any(bulletin::Progress::is_caught_up)
     }
 
     pub fn stalled_for(&self) -> Option<Duration> {
         self.current.stalled_for()
+    }
+
+    /// A fork, by position, and the place of a replica on its other branch.
+    pub fn fork(&self) -> Option<(Fork, usize)> {
+        self.current.fork().map(|(fork, rival)| (Fork { height: self.base.0 + fork.height, ..fork }, rival))
     }
 }
 
@@ -45,50 +69,68 @@ impl Reader {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn new(federation: &Federation) -> Self {
-        Self::start(federation, &federation.volumes()[0], (Position(0), Hash::default()), false)
+        Self::start(federation, &federation.volumes()[0], (Position(0), Hash::default()), Manner::default())
     }
 
     /// Reads on after a trusted state, whose last block has this hash.
     pub fn after(federation: &Federation, state: &State, hash: Hash) -> Self {
-        Self::after_on(federation, state, hash, false)
+        Self::after_in(federation, state, hash, Manner::default())
     }
 
-    /// The same, with more patience if this is a replica's own machine.
-    pub(crate) fn after_on(federation: &Federation, state: &State, hash: Hash, is_replica: bool) -> Self {
+    pub(crate) fn after_in(federation: &Federation, state: &State, hash: Hash, manner: Manner) -> Self {
         state.volumes().for_each(|volume| federation.learn(volume));
-        Self::start(federation, state.volume(), (state.position(), hash), is_replica)
+        Self::start(federation, state.volume(), (state.position(), hash), manner)
     }
 
     /// Reads on after this position and hash, which lie in `volume`.
-    pub(crate) fn start(
-        federation: &Federation,
-        volume: &Arc<Volume>,
-        after: (Position, Hash),
-        is_beside_a_replica: bool,
-    ) -> Self {
+    pub(crate) fn start(federation: &Federation, volume: &Arc<Volume>, after: (Position, Hash), manner: Manner) -> Self {
         let volume = Arc::clone(volume);
-        let blocks = open(federation, &volume, after, is_beside_a_replica);
-        let sight = watch::Sender::new(Sight { current: blocks.progress(), previous: None });
+        let blocks = open(federation, &volume, after, manner, None);
+        let sight = watch::Sender::new(Sight { base: volume.base, current: blocks.progress(), previous: None });
         let (federation, runtime) = (federation.clone(), Handle::current());
         let archived = federation.read_archived(&volume, after.0, Some(after.1));
-        Self { federation, volume, blocks, archived, sight, is_beside_a_replica, runtime }
+        Self { federation, volume, position: after.0, blocks, archived, sight, manner, runtime }
+    }
+
+    /// A second reader like this one.
+    pub(crate) fn another(&self, after: &Snapshot) -> Self {
+        let _inside = self.runtime.enter();
+        Self::after_in(&self.federation, &after.state, after.hash, self.manner)
+    }
+
+    /// Goes on after this block instead, and tries the `favoured` replica first.
+    pub(crate) fn go_to(&mut self, Snapshot { state, hash }: &Snapshot, favoured: Option<usize>) {
+        let _inside = self.runtime.enter();
+        (self.volume, self.position) = (Arc::clone(state.volume()), state.position());
+        self.blocks = open(&self.federation, &self.volume, (self.position, *hash), self.manner, favoured);
+        self.archived = self.federation.read_archived(&self.volume, self.position, Some(*hash));
+        self.sight.send_replace(Sight { base: self.volume.base, current: self.blocks.progress(), previous: None });
     }
 
     /// The next block, however long that takes, with its position for its height. It fails at a fork, and in a volume
     /// whose rules this build does not know. Cancel-safe.
     pub async fn next(&mut self) -> Result<Block, Error> {
+        Ok(self.next_with_record().await?.0)
+    }
+
+    /// The same, with its record unless it comes from the archive.
+    pub(crate) async fn next_with_record(&mut self) -> Result<(Block, Option<Record>), Error> {
         self.volume.rules.check()?;
         self.next_under_any_rules().await
     }
 
     /// The same, for a caller that applies nothing.
-    pub(crate) async fn next_under_any_rules(&mut self) -> Result<Block, Error> {
+    pub(crate) async fn next_under_any_rules(&mut self) -> Result<(Block, Option<Record>), Error> {
         let base = self.volume.base.0;
-        let block = match &mut self.archived {
-            Some(archived) => archived.next().await?,
-            None => self.blocks.next().await.map_err(|fork| Fork { height: base + fork.height, ..fork })?,
+        let (block, record) = match &mut self.archived {
+            Some(archived) => (archived.next().await?, None),
+            None => {
+                let record = self.blocks.next_record().await.map_err(|fork| Fork { height: base + fork.height, ..fork })?;
+                (record.to_block(), Some(record))
+            }
         };
-        Ok(Block { height: base + block.height, ..block })
+        self.position = Position(base + block.height);
+        Ok((Block { height: self.position.0, ..block }, record))
     }
 
     /// Goes on in this volume, and says whether it is a new one. If so, any blocks that the caller has read ahead are void.
@@ -100,25 +142,19 @@ impl Reader {
         self.federation.learn(volume);
         let _inside = self.runtime.enter();
         self.blocks =
-            open(&self.federation, volume, (volume.base, volume.parent.0), self.is_beside_a_replica);
+            open(&self.federation, volume, (volume.base, volume.parent.0), self.manner, None);
         self.archived = self.federation.read_archived(volume, volume.base, None);
-        self.volume = Arc::clone(volume);
+        (self.volume, self.position) = (Arc::clone(volume), volume.base);
         self.sight.send_modify(|sight| {
+            sight.base = volume.base;
             sight.previous = Some(std::mem::replace(&mut sight.current, self.blocks.progress()));
         });
         true
     }
 
-    /// See [`bulletin::Progress::is_caught_up`].
+    /// See [`bulletin::Progress::has_the_heads`].
     pub fn is_caught_up(&self) -> bool {
-        self.sight.borrow().is_caught_up()
-    }
-
-    /// A certificate that covers every block of this volume that the replicas have delivered. An archived volume needs none,
-    /// and what its former replicas send may be of another past.
-    pub(crate) fn proof(&self) -> Option<Kept> {
-        let block = self.blocks.progress().proof().filter(|_| self.archived.is_none())?;
-        Some(Kept { volume: self.volume.number, block })
+        self.sight.borrow().has_the_heads(self.position)
     }
 
     pub(crate) fn sight(&self) -> watch::Receiver<Sight> {
@@ -131,12 +167,10 @@ fn open(
     federation: &Federation,
     volume: &Volume,
     (position, hash): (Position, Hash),
-    is_beside_a_replica: bool,
+    manner: Manner,
+    favoured: Option<usize>,
 ) -> bulletin::Reader {
     let (cluster, after) = (federation.cluster_of(volume), (position.since(volume.base), hash));
-    if is_beside_a_replica {
-        bulletin::Reader::beside_a_replica(cluster, after)
-    } else {
-        bulletin::Reader::new(cluster, Some(after))
-    }
+    let at_fork = if manner.stays { AtFork::Stay { favoured } } else { AtFork::Halt };
+    bulletin::Reader::after(cluster, after, at_fork, manner.is_beside_a_replica)
 }

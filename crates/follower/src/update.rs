@@ -16,6 +16,9 @@ pub struct Update {
     pub events: Vec<Event>,
     /// Whether this is the present, and not history. Until it is, a node must not vote, report or answer.
     pub caught_up: bool,
-    /// Whether a durable anchor covers all that this state has to sign. Never true without an anchor.
+    /// Whether the block is on this signer's disk, and no older than the anchor that it started with. Never true for other nodes.
     pub may_sign: bool,
+    /// Whether it is known to be confirmed. Unless [asked for](crate::Options::unconfirmed), no others come but the last
+    /// before a change of rules, which a node must store and not show.
+    pub confirmed: bool,
 }

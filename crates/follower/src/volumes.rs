@@ -99,6 +99,11 @@ impl Federation {
         }
     }
 
+    /// Drops the later volumes, which were of a losing branch.
+    pub(crate) fn forget_after(&self, volume: &Volume) {
+        self.volumes.send_modify(|known| known.truncate(volume.number as usize + 1));
+    }
+
     /// The hash of the block at a position in a known volume, once it is final.
     pub(crate) async fn hash_at(&self, position: Position) -> Result<Hash, Error> {
         let volumes = self.volumes();
@@ -126,7 +131,7 @@ impl Federation {
             // A node that recovers waits for the log for ever.
             let mut federation = self.clone();
             federation.recovery = None;
-            federation.current_state().await
+            federation.unconfirmed_state().await
         };
         tokio::select! {
             position = ask => Ok(position),

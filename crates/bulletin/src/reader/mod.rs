@@ -36,6 +36,18 @@ pub(crate) enum Scrutiny {
     EveryCertificate,
 }
 
+/// What a reader does when a replica proves another history than its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AtFork {
+    /// It delivers nothing more.
+    Halt,
+    /// It [tells](Progress::fork) of it, and reads on from the replicas that share its history, if any.
+    Stay {
+        /// The source to try first, by its place, for a caller that wants that one's branch.
+        favoured: Option<usize>,
+    },
+}
+
 /// Delivers every final block, in order, whatever up to `f` replicas do.
 pub struct Reader {
     batches: mpsc::Receiver<Result<Vec<Record>, Fork>>,
@@ -56,14 +68,20 @@ impl Reader {
         Self::start(cluster, height.unwrap_or(0), hash, Scrutiny::EveryBlock)
     }
 
-    /// The same, on a replica's own machine. It bears with that replica for longer, since any other source would send it
-    /// a second copy of the log, over the link that is probably why the replica is late.
-    pub fn beside_a_replica(cluster: Cluster, (height, hash): (u64, Hash)) -> Self {
-        Self::start_with(cluster, height, Some(hash), Scrutiny::EveryBlock, PATIENCE_BESIDE_A_REPLICA)
+    /// The same, with a choice of what to do at a fork. On a replica's own machine it bears with that replica for longer, since
+    /// any other source would send it a second copy of the log, over the link that is probably why the replica is late.
+    pub fn after(cluster: Cluster, (height, hash): (u64, Hash), at_fork: AtFork, is_beside_a_replica: bool) -> Self {
+        let patience = if is_beside_a_replica { PATIENCE_BESIDE_A_REPLICA } else { PATIENCE };
+        Self::start_with(cluster, height, Some(hash), Scrutiny::EveryBlock, patience, at_fork)
+    }
+
+    /// Follows the log from this height on, whatever came before.
+    pub fn from_height(cluster: Cluster, first: u64) -> Self {
+        Self::start(cluster, first.saturating_sub(1), None, Scrutiny::EveryBlock)
     }
 
     pub(crate) fn start(cluster: Cluster, after: u64, hash: Option<Hash>, scrutiny: Scrutiny) -> Self {
-        Self::start_with(cluster, after, hash, scrutiny, PATIENCE)
+        Self::start_with(cluster, after, hash, scrutiny, PATIENCE, AtFork::Halt)
     }
 
     pub(crate) fn start_with(
@@ -72,16 +90,18 @@ impl Reader {
         hash: Option<Hash>,
         scrutiny: Scrutiny,
         patience: Duration,
+        at_fork: AtFork,
     ) -> Self {
         metrics::describe_counter!("bulletin_reader_switches_total", "Times a reader left a replica.");
         metrics::describe_counter!("bulletin_reader_forgeries_total", "Blocks or heads that did not verify.");
+        metrics::describe_counter!("bulletin_reader_forks_total", "Times a replica proved another history.");
         metrics::counter!("bulletin_reader_forgeries_total").increment(0);
         let verifier = Verifier::new(&cluster).expect("the cluster was validated");
         let hash = if after == 0 { Some(RawBlock::genesis_hash(&cluster.namespace)) } else { hash };
         let chain = Chain::new(verifier.clone(), after, hash);
         let (output, batches) = mpsc::channel(QUEUED_BATCHES);
         let progress = Progress::new(after);
-        let task = task::Task::new(cluster, verifier, chain, scrutiny, patience, progress.clone(), output);
+        let task = task::Task::new(cluster, verifier, chain, scrutiny, patience, progress.clone(), output).at_fork(at_fork);
         let _task = AbortOnDropHandle::new(tokio::spawn(task.run()));
         Self { batches, batch: Vec::new().into_iter(), fork: None, progress, _task }
     }
@@ -91,7 +111,8 @@ impl Reader {
         Ok(self.next_record().await?.to_block())
     }
 
-    pub(crate) async fn next_record(&mut self) -> Result<Record, Fork> {
+    /// The same, as a record. Any certificate on it has been checked, and one that covers it comes with no further wait.
+    pub async fn next_record(&mut self) -> Result<Record, Fork> {
         loop {
             if let Some(fork) = self.fork {
                 return Err(fork);

@@ -31,6 +31,8 @@ const ANSWER_LIFETIME: Duration = Duration::from_secs(2);
 struct Standing {
     /// When it was last asked for an answer that it gave. Cleared when it is left.
     heard_at: Option<Instant>,
+    /// The same, if it signed that answer.
+    signed_at: Option<Instant>,
     /// The same, for an answer which said that its log is growing.
     live_at: Option<Instant>,
     height: u64,
@@ -116,7 +118,25 @@ impl Sources {
 
     /// The latest time since which `count` replicas have answered that their logs are growing.
     pub fn live_since(&self, count: usize) -> Option<Instant> {
-        let mut times: Vec<_> = self.replicas.iter().filter_map(|standing| standing.live_at).collect();
+        self.since(count, |standing| standing.live_at)
+    }
+
+    pub fn signed(&mut self, replica: usize, asked_at: Option<Instant>) {
+        self.replicas[replica].signed_at = asked_at;
+    }
+
+    /// The latest time since which `count` replicas have signed their heads, growing or not.
+    pub fn signed_since(&self, count: usize) -> Option<Instant> {
+        self.since(count, |standing| standing.signed_at)
+    }
+
+    /// Drops all that this replica has said, as it was of another history.
+    pub fn forget(&mut self, replica: usize) {
+        (self.replicas[replica], self.debt) = (Standing::default(), None);
+    }
+
+    fn since(&self, count: usize, time: impl Fn(&Standing) -> Option<Instant>) -> Option<Instant> {
+        let mut times: Vec<_> = self.replicas.iter().filter_map(time).collect();
         times.sort_unstable_by_key(|&time| Reverse(time));
         times.get(count - 1).copied()
     }

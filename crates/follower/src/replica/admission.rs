@@ -3,11 +3,12 @@
 use std::{collections::HashSet, net::IpAddr, sync::Arc};
 
 use bulletin::{Admission, Admitted, Class, Cluster, Refusal, ReplicaInfo};
-use federation::{Body, Entry, Position, Request, Rules, State, Statement};
+use federation::{Body, Entry, Key, Position, Request, Rules, State, Statement};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::copies::{Holdings, Stock};
+use crate::member;
 
 /// What a replica says of itself. It guides operators and readiness, and no vote or signature.
 #[derive(Serialize, Deserialize)]
@@ -54,6 +55,13 @@ impl Admission for Hook {
 
     fn knows(&self, address: IpAddr) -> bool {
         self.known.borrow().contains(&service::network(address))
+    }
+
+    fn is_from_member(&self, key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
+        let (state, key) = (self.state.borrow().clone(), Key(*key));
+        state.is_some_and(|state| {
+            state.is_serving(&key) && !member::who_signed(state.id(), message, &[(key, *signature)]).is_empty()
+        })
     }
 
     fn urgent(&self) -> bool {

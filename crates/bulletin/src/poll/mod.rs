@@ -1,0 +1,70 @@
+//! Polls: the application's **members** sign how far they have the log on disk, and replicas relay that to whoever asks.
+//!
+//! ```text
+//! member ── an answer after each sync ──►         ◄── await a position, or poll with a challenge ──
+//!                                          replica                                                   asker
+//!        ◄─ one question for all challenges ─      ── the answers ──►
+//! ```
+//!
+//! Askers check every signature, so a relay can withhold answers and do nothing worse. What the answers prove, and how they
+//! are signed, is the application's business.
+
+mod asker;
+mod member;
+pub(crate) mod question;
+
+use std::time::Duration;
+
+pub use asker::{Asker, Heard};
+pub use member::Member;
+
+use crate::{Hash, head::Signature};
+
+/// A replica asks its members at most this often, however many challenges wait.
+pub const ROUND_INTERVAL: Duration = Duration::from_millis(25);
+/// What one member's answer adds to a frame.
+pub const ANSWER_BYTES: usize = size_of::<(KeyPrefix, Signature)>();
+/// A replica relays the answers to a request for this long.
+pub(crate) const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
+/// A replica speaks to each member this often, so that both ends notice a dead link.
+pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A link that owes a frame for this long is dead.
+const LINK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most members that a replica relays for.
+pub(crate) const MAX_MEMBERS: usize = 1024;
+/// Stands for the question of an answer that nobody has asked for.
+pub(crate) const UNPROMPTED: Hash = [0; 32];
+
+/// The start of a member's key. It only tells an asker which keys to try.
+pub type KeyPrefix = [u8; 4];
+
+/// What a member signs: "this block is my newest on disk, now that I have seen this question".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Claim {
+    pub(crate) question: Hash,
+    /// The block's place, as the application counts.
+    pub position: u64,
+    /// The block's hash.
+    pub hash: Hash,
+}
+
+impl Claim {
+    /// The bytes that are signed.
+    pub fn message(&self) -> Vec<u8> {
+        [&[1], &self.question[..], &self.position.to_be_bytes(), &self.hash].concat()
+    }
+}
+
+/// One claim, and the signatures of members who are said to have made it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answers {
+    /// What they signed.
+    pub claim: Claim,
+    /// Unchecked.
+    pub signatures: Vec<(KeyPrefix, [u8; 64])>,
+}
+
+/// What a member signs to open its link. It names the replica, so that a liar cannot pass it on to another.
+pub(crate) fn greeting(replica: &[u8], nonce: &[u8; 16]) -> Vec<u8> {
+    [&[0], replica, nonce].concat()
+}

@@ -1,0 +1,82 @@
+//! Giving final blocks back to the replicas, in case all that had them have come back with old or empty disks.
+
+use std::{convert::Infallible, io, time::Duration};
+
+use bytes::Bytes;
+use futures::future::{join_all, pending};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Cluster, Hash, Record,
+    survey::PATIENCE,
+    wire::{self, Request, Response},
+};
+
+/// A replica that has started votes no sooner than three view timeouts later, which is 900 ms at least.
+const SHOW_EVERY: Duration = Duration::from_millis(250);
+/// Records are offered to a replica whose head has not moved in this many looks. Till then its peers may be serving it.
+const STUCK_LOOKS: u32 = 3;
+/// A replica takes records from one holder at a time.
+const TURN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A final block, and the certificate that proves it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certified {
+    /// The block's height.
+    pub height: u64,
+    /// Its hash.
+    pub hash: Hash,
+    /// As on the wire.
+    pub certificate: Bytes,
+}
+
+impl Cluster {
+    /// Keeps showing the `newest` block to every replica, so that one which has yet to vote votes only beyond it. A replica that
+    /// is stuck short of it gets the `records`, which are asked for from a height on.
+    pub async fn resupply(
+        &self,
+        newest: &Certified,
+        records: impl Fn(u64) -> mpsc::Receiver<Record>,
+    ) -> Infallible {
+        let stuck = |address| async move {
+            let (mut link, mut last) = (wire::connect(address, self.namespace).await?, (0, 0));
+            loop {
+                timeout(PATIENCE, link.1.write_all(&Request::Show(newest.certificate.clone()).frame())).await??;
+                // Only an answer shows that the link is alive. A host that has lost power closes nothing.
+                let (head, _) = timeout(PATIENCE, self.ask_head(None, &mut link)).await??;
+                let height = head.certified.map_or(0, |(header, _)| header.height);
+                last = (height, if last.0 == height { last.1 + 1 } else { 1 });
+                if height < newest.height && last.1 >= STUCK_LOOKS {
+                    return io::Result::Ok(link);
+                }
+                sleep(SHOW_EVERY).await;
+            }
+        };
+        let offer = async |address| {
+            let (mut frames, mut write) = stuck(address).await?;
+            timeout(PATIENCE, write.write_all(&Request::Offer(newest.certificate.clone()).frame())).await??;
+            let mut records = match timeout(TURN_TIMEOUT, wire::receive(&mut frames)).await?? {
+                Response::Lacks { from } => records(from),
+                other => return Err(other.unexpected()),
+            };
+            while let Some(record) = records.recv().await {
+                timeout(TURN_TIMEOUT, write.write_all(&record.frame())).await??;
+            }
+            Ok(())
+        };
+        let keep_offering = async |address| {
+            loop {
+                if let Err(error) = offer(address).await {
+                    tracing::debug!(%address, %error, "cannot resupply a replica");
+                }
+                sleep(SHOW_EVERY).await;
+            }
+        };
+        join_all(self.replicas.iter().map(|replica| keep_offering(&replica.client_address))).await;
+        pending().await
+    }
+}

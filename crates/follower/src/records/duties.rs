@@ -1,0 +1,175 @@
+//! What a signer does for its records in the background: it fills their gaps, drops old volumes, and gives replicas what they have lost.
+
+use std::{convert::Infallible, fs, io::Write, thread, time::Duration};
+
+use bulletin::{Hash, Record};
+use federation::{RULES, Volume};
+use futures::future::{join, join_all, pending};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{sleep, timeout},
+};
+
+use super::{Batch, Records, create_file};
+use crate::{Error, Federation, Progress, anchor::Anchor, reader::Sight, snapshots::blocking};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A replay stores many certificates, and to show a newer one opens new connections.
+const SHOW_ONE_FOR: Duration = Duration::from_secs(1);
+const QUEUED_RECORDS: usize = 4;
+/// A gap is filled from its end, so that each piece can be checked against the block after it.
+const PIECE_BLOCKS: u64 = 4_096;
+/// A piece is written this much at a time.
+const WRITE_BYTES: usize = 256 << 10;
+const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// Between tries to fetch what no replica has delivered. Its volume may have been pruned.
+const RETRY_AFTER: Duration = Duration::from_secs(60);
+
+/// Whenever the log is not seen to grow, shows the replicas of both volumes what this signer has, and hands over what they lack.
+pub(crate) async fn resupply(federation: Federation, records: Records, sight: watch::Receiver<Sight>) -> Infallible {
+    let until_live_is = async |wanted| {
+        while sight.borrow().is_live() != wanted {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let records = &records;
+    loop {
+        until_live_is(false).await;
+        let (newest, volumes) = (records.newest.lock().clone(), federation.volumes());
+        let show = |(&number, newest)| {
+            let cluster = federation.cluster_of(volumes.get(number as usize)?);
+            Some(async move { cluster.resupply(newest, |from| stream(records.clone(), number, from)).await })
+        };
+        let has_news = async {
+            sleep(SHOW_ONE_FOR).await;
+            while *records.newest.lock() == newest && federation.volumes().len() == volumes.len() {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            _ = join(join_all(newest.iter().rev().take(2).filter_map(show)), pending::<()>()) => {}
+            () = has_news => {}
+            () = until_live_is(true) => {}
+        }
+    }
+}
+
+fn stream(records: Records, volume: u64, from: u64) -> mpsc::Receiver<Record> {
+    let (sender, receiver) = mpsc::channel(QUEUED_RECORDS);
+    thread::spawn(move || records.read(volume, from).try_for_each(|record| sender.blocking_send(record).ok()));
+    receiver
+}
+
+/// Keeps all of the last two volumes and nothing older. Nothing waits for this, so a failure only warns.
+pub(crate) async fn keep_whole(federation: Federation, records: Records, progress: Progress) -> Infallible {
+    loop {
+        let volume = federation.volume();
+        let tend = async {
+            loop {
+                match tend(&federation, &records, &progress, &volume).await {
+                    Ok(()) => return pending().await,
+                    Err(error) => tracing::warn!(%error, "this signer's records of the last two volumes are not whole"),
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        tokio::select! {
+            never = tend => return never,
+            _ = federation.volume_after(&volume) => {}
+        }
+    }
+}
+
+async fn tend(federation: &Federation, records: &Records, progress: &Progress, newest: &Volume) -> Result<(), Error> {
+    // Till then the anchor may lie in an old volume, and the live log needs the link.
+    while !progress.is_caught_up() || !records.newest.lock().contains_key(&newest.number) {
+        sleep(10 * LOOK_EVERY).await;
+    }
+    let first_kept = newest.number.saturating_sub(1);
+    records.newest.lock().retain(|number, _| *number >= first_kept);
+    for old in records.volumes()?.into_iter().filter(|number| *number < first_kept) {
+        let folder = records.volume_folder(old);
+        blocking(move || fs::remove_dir_all(&folder).map_err(|error| Error::file(folder, error))).await?;
+    }
+    let volumes = federation.volumes();
+    // What came before these rules, or lies in the operator's archive, is kept there.
+    let is_kept = |volume: &&Volume| volume.rules == RULES && federation.archived(volume).is_none();
+    for volume in volumes[first_kept as usize..=newest.number as usize].iter().rev().map(|it| &**it).filter(is_kept) {
+        let end = volumes.get(volume.number as usize + 1).map(|next| (next.base.since(volume.base), next.parent.0));
+        loop {
+            let (own, number) = (records.clone(), volume.number);
+            let Some(gap) = blocking(move || last_gap(&own, number, end)).await? else { break };
+            fetch(federation, records, volume, gap).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Blocks that are missing.
+struct Gap {
+    first: u64,
+    last: u64,
+    last_hash: Hash,
+    /// Whether they end their volume, so that no later record brings their certificate.
+    is_the_end: bool,
+}
+
+/// `end` is the last height and hash of a volume that has ended.
+fn last_gap(records: &Records, volume: u64, end: Option<(u64, Hash)>) -> Result<Option<Gap>, Error> {
+    let segments = records.segments(volume)?;
+    let after = |count: usize| segments[..count].last().map_or(Some(0), |it| it.last).map(|last| last + 1);
+    if let (Some(first), Some((last, last_hash))) = (after(segments.len()), end)
+        && first <= last
+    {
+        return Ok(Some(Gap { first, last, last_hash, is_the_end: true }));
+    }
+    let mut places = segments.iter().enumerate().rev();
+    let gap = places.find_map(|(place, next)| Some((after(place).filter(|first| *first < next.first)?, next)));
+    let Some((first, next)) = gap else { return Ok(None) };
+    let child = records.read(volume, next.first).next().ok_or_else(|| Error::file(&next.path, "it is damaged"))?;
+    Ok(Some(Gap { first, last: next.first - 1, last_hash: child.to_block().parent, is_the_end: false }))
+}
+
+/// Fetches the last piece of a gap, no faster than the log may grow, so that the live feed keeps its part of the replica's ration.
+async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap: Gap) -> Result<(), Error> {
+    let (cluster, first) = (federation.cluster_of(volume), gap.first.max(gap.last.saturating_sub(PIECE_BLOCKS - 1)));
+    let (bytes_per_s, draft) = (cluster.bytes_per_s.get(), records.volume_folder(volume.number).join("draft"));
+    let (sender, mut batches) = mpsc::channel::<Vec<u8>>(1);
+    let path = draft.clone();
+    let write = blocking(move || {
+        let mut write = || {
+            let mut file = create_file(&path)?;
+            std::iter::from_fn(|| batches.blocking_recv()).try_for_each(|batch| file.write_all(&batch))?;
+            file.sync_data()
+        };
+        write().map_err(|error| Error::file(&path, error))
+    });
+    let read = async move {
+        let (mut reader, mut unwritten, mut bytes) = (bulletin::Reader::from_height(cluster, first), Vec::new(), 0);
+        loop {
+            let next = timeout(FETCH_TIMEOUT, reader.next_record()).await;
+            let record = next.map_err(|_| Error::Withheld(volume.number, reader.progress().height() + 1))??;
+            if record.height() == gap.last {
+                Anchor { position: volume.base + gap.last, hash: gap.last_hash }.check(record.to_block().hash)?;
+            }
+            let is_done = record.height() >= gap.last && (!gap.is_the_end || record.certified().is_some());
+            bytes += record.frame().len();
+            unwritten.push(record.clone());
+            if is_done || bytes >= WRITE_BYTES {
+                let _ = sender.send(Batch::encode(&std::mem::take(&mut unwritten), None)).await;
+                sleep(Duration::from_secs(std::mem::take(&mut bytes) as u64) / bytes_per_s).await;
+            }
+            if is_done {
+                return Ok::<_, Error>(record);
+            }
+        }
+    };
+    let (written, last) = join(write, read).await;
+    let last = written.and(last)?;
+    let path = records.closed_path(volume.number, first, last.height());
+    fs::rename(&draft, path).map_err(|error| Error::file(draft, error))?;
+    if gap.is_the_end {
+        records.note(volume.number, &last);
+    }
+    Ok(())
+}

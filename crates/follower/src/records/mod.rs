@@ -1,0 +1,204 @@
+//! A signer's copy of the last two volumes, with their certificates. Syncing a block here is what makes it the
+//! [anchor](crate::anchor).
+//!
+//! `records/VOLUME/` holds **segments**, each a run of consecutive blocks. One that is closed is named `FIRST-LAST`, by their heights,
+//! and the one that grows is named `FIRST`.
+
+mod batch;
+mod duties;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bulletin::{Certified, Record};
+use parking_lot::Mutex;
+
+pub use self::batch::Batch;
+pub(crate) use self::duties::{keep_whole, resupply};
+use crate::{Error, anchor::Anchor};
+
+const FOLDER: &str = "records";
+/// A segment is read whole, at a start too, so it is closed at about this size.
+const SEGMENT_BYTES: usize = 16 << 20;
+
+/// For reading. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Records {
+    folder: PathBuf,
+    /// The newest certificate in each volume.
+    newest: Arc<Mutex<BTreeMap<u64, Certified>>>,
+}
+
+struct Segment {
+    first: u64,
+    /// `None` while it grows.
+    last: Option<u64>,
+    path: PathBuf,
+}
+
+/// The one writer of new blocks.
+pub(crate) struct Appender {
+    records: Records,
+    open: Option<Open>,
+}
+
+struct Open {
+    volume: u64,
+    segment: Segment,
+    file: File,
+    bytes: usize,
+    last: u64,
+}
+
+/// What a segment's whole batches hold.
+#[derive(Default)]
+struct Contents {
+    bytes: usize,
+    anchor: Option<Anchor>,
+    last: Option<Record>,
+}
+
+impl Records {
+    fn volume_folder(&self, volume: u64) -> PathBuf {
+        self.folder.join(volume.to_string())
+    }
+
+    fn closed_path(&self, volume: u64, first: u64, last: u64) -> PathBuf {
+        self.volume_folder(volume).join(format!("{first}-{last}"))
+    }
+
+    /// Oldest first.
+    fn volumes(&self) -> Result<Vec<u64>, Error> {
+        let mut numbers: Vec<_> = names(&self.folder)?.iter().filter_map(|name| name.parse().ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Oldest first.
+    fn segments(&self, volume: u64) -> Result<Vec<Segment>, Error> {
+        let folder = self.volume_folder(volume);
+        let parse = |name: &String| {
+            let (first, last) = name.split_once('-').map_or((&**name, None), |(first, last)| (first, Some(last)));
+            Some(Segment { first: first.parse().ok()?, last: last.map(str::parse).transpose().ok()?, path: folder.join(name) })
+        };
+        let mut segments: Vec<_> = names(&folder)?.iter().filter_map(parse).collect();
+        segments.sort_unstable_by_key(|segment| segment.first);
+        Ok(segments)
+    }
+
+    /// A volume's records from this height on, up to the first that is missing or cannot be read. It blocks.
+    pub fn read(&self, volume: u64, from: u64) -> impl Iterator<Item = Record> + use<> {
+        let segments = self.segments(volume).unwrap_or_default().into_iter();
+        let records = segments.filter(move |it| it.last.is_none_or(|last| last >= from)).flat_map(|segment| {
+            let bytes = fs::read(segment.path).unwrap_or_default();
+            Batch::all(&bytes).flat_map(|batch| batch.records()).collect::<Vec<_>>()
+        });
+        let numbered = records.filter(move |record| record.height() >= from).zip(from..);
+        numbered.map_while(|(record, height)| (record.height() == height).then_some(record))
+    }
+
+    fn note(&self, volume: u64, last: &Record) {
+        self.newest.lock().extend(last.certified().map(|certified| (volume, certified)));
+    }
+}
+
+impl Appender {
+    /// Opens or creates the folder, cuts off a write that was torn, and gives the anchor. It blocks.
+    pub fn open(data_dir: &Path) -> Result<(Self, Option<Anchor>), Error> {
+        let records = Records { folder: data_dir.join(FOLDER), newest: Arc::default() };
+        create_folder(&records.folder).map_err(|error| Error::file(&records.folder, error))?;
+        let (mut appender, mut anchor) = (Self { records: records.clone(), open: None }, None);
+        for volume in records.volumes()? {
+            for segment in records.segments(volume)?.into_iter().rev() {
+                let path = segment.path.clone();
+                let Contents { bytes, anchor: found, last } = salvage(&path).map_err(|error| Error::file(&path, error))?;
+                let Some(last) = last else { continue };
+                records.note(volume, &last);
+                anchor = found.or(anchor);
+                if segment.last.is_none() {
+                    appender.close()?;
+                    let file = File::options().append(true).open(&path).map_err(|error| Error::file(&path, error))?;
+                    appender.open = Some(Open { volume, segment, file, bytes, last: last.height() });
+                }
+                break;
+            }
+        }
+        Ok((appender, anchor))
+    }
+
+    pub fn store(&self) -> &Records {
+        &self.records
+    }
+
+    /// Makes these consecutive records durable, with the anchor among them. A failure is fatal, since a failed sync cannot be retried.
+    pub fn append(&mut self, volume: u64, records: &[Record], anchor: Anchor) -> Result<(), Error> {
+        let (first, last) = (records[0].height(), &records[records.len() - 1]);
+        let goes_on = |open: &Open| (open.volume, open.last + 1) == (volume, first) && open.bytes < SEGMENT_BYTES;
+        if !self.open.as_ref().is_some_and(goes_on) {
+            self.close()?;
+            let path = self.records.volume_folder(volume).join(first.to_string());
+            let file = create_file(&path).map_err(|error| Error::file(&path, error))?;
+            self.open = Some(Open { volume, segment: Segment { first, last: None, path }, file, bytes: 0, last: 0 });
+        }
+        let (open, batch) = (self.open.as_mut().expect("one is open"), Batch::encode(records, Some(anchor)));
+        let written = open.file.write_all(&batch).and_then(|()| open.file.sync_data());
+        written.map_err(|error| Error::file(&open.segment.path, error))?;
+        (open.bytes, open.last) = (open.bytes + batch.len(), last.height());
+        self.records.note(volume, last);
+        Ok(())
+    }
+
+    fn close(&mut self) -> Result<(), Error> {
+        let Some(Open { volume, segment, last, .. }) = self.open.take() else { return Ok(()) };
+        let renamed = fs::rename(&segment.path, self.records.closed_path(volume, segment.first, last));
+        let synced = renamed.and_then(|()| service::sync_folder(&self.records.volume_folder(volume)));
+        synced.map_err(|error| Error::file(segment.path, error))
+    }
+}
+
+/// Cuts a segment off after its last whole batch, or deletes it if it has none.
+fn salvage(path: &Path) -> io::Result<Contents> {
+    let bytes = fs::read(path)?;
+    let contents = Batch::all(&bytes).last().map(|it| Contents { bytes: it.end, anchor: it.anchor, last: it.records().pop() });
+    let contents = contents.unwrap_or_default();
+    if contents.bytes < bytes.len() {
+        let lost_bytes = bytes.len() - contents.bytes;
+        tracing::warn!(path = %path.display(), lost_bytes, "the last records are torn or damaged; carrying on from those before");
+    }
+    if contents.last.is_none() {
+        fs::remove_file(path)?;
+    } else {
+        let file = File::options().write(true).open(path)?;
+        file.set_len(contents.bytes as u64)?;
+        // A process that was killed between its write and its sync leaves an anchor that is not durable yet.
+        file.sync_data()?;
+    }
+    Ok(contents)
+}
+
+/// A folder that is missing has none.
+fn names(folder: &Path) -> Result<Vec<String>, Error> {
+    match fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+        Ok(files) => Ok(files.iter().filter_map(|file| file.file_name().into_string().ok()).collect()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(Error::file(folder, error)),
+    }
+}
+
+fn create_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    service::sync_folder(service::folder_of(folder))
+}
+
+/// An empty file whose name outlasts a power cut.
+fn create_file(path: &Path) -> io::Result<File> {
+    create_folder(service::folder_of(path))?;
+    let file = File::create(path)?;
+    service::sync_folder(service::folder_of(path))?;
+    Ok(file)
+}
