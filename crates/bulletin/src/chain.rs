@@ -52,7 +52,8 @@ impl<I> Verified<I> {
     /// If the cluster's keys fail [`Cluster::validate`].
     pub fn new(cluster: &Cluster, (height, hash): (u64, Hash), records: I) -> Self {
         let hash = if height == 0 { RawBlock::genesis_hash(&cluster.namespace) } else { hash };
-        let chain = Chain::new(Verifier::new(cluster).expect("the cluster was validated"), height, Some(hash));
+        let chain =
+            Chain::new(Verifier::new(cluster).expect("the cluster was validated"), height, Some(hash));
         Self { chain, records: Some(records), proven: Vec::new().into_iter() }
     }
 }

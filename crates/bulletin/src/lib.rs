@@ -20,8 +20,8 @@ pub mod export;
 pub mod fuzzing;
 mod head;
 mod health;
-mod possession;
 pub mod poll;
+mod possession;
 mod reader;
 mod replica;
 mod resupply;
@@ -34,11 +34,11 @@ pub use admission::{Admission, AdmitAll, Admitted, Class, Refusal};
 pub use block::{Block, Hash, MAX_ENTRY_BYTES, Record};
 pub use chain::{Fork, Verified};
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};
-pub use voter::Voter;
 pub use reader::{AtFork, Progress, Reader, block_at};
-pub use resupply::Certified;
 pub use replica::{Config, Leaders, Limits, Preset, Replica, ReplicaError, Status, Timing, Volume};
+pub use resupply::Certified;
 pub use survey::Sighting;
+pub use voter::Voter;
 pub use writer::{LINGER, Refused, Writer};
 
 /// Locks a mutex. A panic elsewhere is a broken invariant, so it spreads.

@@ -45,7 +45,8 @@ impl Cluster {
         let stuck = |address| async move {
             let (mut link, mut last) = (wire::connect(address, self.namespace).await?, (0, 0));
             loop {
-                timeout(PATIENCE, link.1.write_all(&Request::Show(newest.certificate.clone()).frame())).await??;
+                timeout(PATIENCE, link.1.write_all(&Request::Show(newest.certificate.clone()).frame()))
+                    .await??;
                 // Only an answer shows that the link is alive. A host that has lost power closes nothing.
                 let (head, _) = timeout(PATIENCE, self.ask_head(None, &mut link)).await??;
                 let height = head.certified.map_or(0, |(header, _)| header.height);

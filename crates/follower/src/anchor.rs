@@ -100,7 +100,10 @@ mod tests {
     #[test]
     fn the_anchor_moves_only_once_the_log_has_reached_it() {
         let mut guard = Guard::new(Some(at(2)));
-        assert_eq!([1, 2, 3].map(|it| guard.observe(at(it)).unwrap()), [Step::Wait, Step::Go, Step::Record(at(3))]);
+        assert_eq!(
+            [1, 2, 3].map(|it| guard.observe(at(it)).unwrap()),
+            [Step::Wait, Step::Go, Step::Record(at(3))]
+        );
         assert!(Guard::new(Some(at(2))).observe(Anchor { hash: [9; 32], ..at(2) }).is_err());
     }
 

@@ -26,7 +26,12 @@ pub(crate) fn new(federation: Digest, identity: Arc<Secret>) -> Member {
 pub(crate) fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key, [u8; 64])]) -> Vec<Key> {
     let message = digest(federation, message);
     let claim = |(key, signature): &(Key, [u8; 64])| {
-        Some(Claim { key: key.0, message, signature: Signature::from_slice(signature).ok()?, hints: Hints::NONE })
+        Some(Claim {
+            key: key.0,
+            message,
+            signature: Signature::from_slice(signature).ok()?,
+            hints: Hints::NONE,
+        })
     };
     let claims: Vec<_> = candidates.iter().filter_map(claim).collect();
     let verdicts = claims.iter().zip(threshold::verify_each(&claims));
@@ -34,7 +39,12 @@ pub(crate) fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key
 }
 
 /// Keeps links to the newest volume's replicas, for as long as this identity serves.
-pub(crate) async fn attend(federation: Federation, progress: Progress, member: Arc<Member>, me: Key) -> Infallible {
+pub(crate) async fn attend(
+    federation: Federation,
+    progress: Progress,
+    member: Arc<Member>,
+    me: Key,
+) -> Infallible {
     let until_serving_is = async |wanted| {
         while progress.newest().is_serving(&me) != wanted {
             sleep(LOOK_EVERY).await;

@@ -129,7 +129,9 @@ impl Poller {
 
     /// The moment for which a proof of the present is wanted.
     fn unproven_moment(&self, known: &Known) -> Option<Moment> {
-        let wanted = (known.calls > 0).then_some(known.wanted_moment).max(known.floor.is_none().then_some(self.start.0));
+        let wanted = (known.calls > 0)
+            .then_some(known.wanted_moment)
+            .max(known.floor.is_none().then_some(self.start.0));
         wanted.filter(|wanted| *wanted > self.shared.proven.borrow().0)
     }
 
@@ -138,7 +140,11 @@ impl Poller {
     fn prove(&self, known: &mut Known) {
         let tip = known.tally.state().position();
         let voted = self.votes.proven(tip);
-        let proven = if self.shared.is_confirming { voted.min(known.fresh).max(known.tally.unanimous()) } else { voted };
+        let proven = if self.shared.is_confirming {
+            voted.min(known.fresh).max(known.tally.unanimous())
+        } else {
+            voted
+        };
         // A member's anchor may lie before the snapshot that it started from.
         let is_stored = self.member.is_none() || tip > self.start.1;
         if is_stored && proven > self.shared.proven.borrow().0 {
@@ -165,7 +171,9 @@ impl Poller {
         self.unconfirmed.retain(|(position, _)| (confirmed + 1..=tip).contains(position));
         let is_late = |since: &Moment| age(*since) > LATE_AFTER;
         // Only the oldest matter once they are late.
-        if goal > self.unconfirmed.back().map_or(confirmed, |it| it.0) && !self.unconfirmed.front().is_some_and(|it| is_late(&it.1)) {
+        if goal > self.unconfirmed.back().map_or(confirmed, |it| it.0)
+            && !self.unconfirmed.front().is_some_and(|it| is_late(&it.1))
+        {
             self.unconfirmed.push_back((goal, now()));
         }
         self.open_since.retain(|poll| is_near && *poll > known.fresh);
@@ -176,17 +184,27 @@ impl Poller {
         }
 
         let enough = least_quorum(known.tally.state());
-        let is_late = self.unconfirmed.front().map(|it| &it.1).into_iter().chain(self.open_since.front()).any(is_late);
+        let is_late =
+            self.unconfirmed.front().map(|it| &it.1).into_iter().chain(self.open_since.front()).any(is_late);
         if std::mem::take(&mut self.has_lost_its_relay) || is_late && age(self.asked_all) > ASK_ALL_INTERVAL {
             (self.asked_all, self.relay) = (now(), (self.relay + 1) % self.askers.len());
             self.polled = self.asked_all;
             for asker in &self.askers {
                 asker.poll(self.polled, enough);
-                self.unconfirmed.front().into_iter().for_each(|(oldest, _)| asker.await_position(oldest.0, enough));
+                self.unconfirmed
+                    .front()
+                    .into_iter()
+                    .for_each(|(oldest, _)| asker.await_position(oldest.0, enough));
             }
         }
         // To ask for a block before it comes saves a round trip.
-        let awaited = if is_eager && (confirmed == tip || self.awaited.0 >= tip && age(self.awaited.1) < ASK_AGAIN_AFTER) { tip + 1 } else { goal };
+        let awaited = if is_eager
+            && (confirmed == tip || self.awaited.0 >= tip && age(self.awaited.1) < ASK_AGAIN_AFTER)
+        {
+            tip + 1
+        } else {
+            goal
+        };
         if awaited > confirmed && (awaited > self.awaited.0 || age(self.awaited.1) > ASK_AGAIN_AFTER) {
             self.awaited = (awaited, now());
             self.askers[self.relay].await_position(awaited.0, enough);
@@ -198,7 +216,10 @@ impl Poller {
             self.polled = now();
             self.askers[self.relay].poll(self.polled, enough);
         }
-        if self.shared.is_confirming && !is_late && self.polled > self.open_since.back().copied().unwrap_or(known.fresh) {
+        if self.shared.is_confirming
+            && !is_late
+            && self.polled > self.open_since.back().copied().unwrap_or(known.fresh)
+        {
             self.open_since.push_back(self.polled);
         }
     }
@@ -214,7 +235,8 @@ impl Poller {
             let known = self.shared.known.lock();
             let needs_all = self.shared.is_confirming && self.unproven_moment(&known).is_some();
             let is_wanted = self.shared.is_confirming || !self.unconfirmed.is_empty();
-            let is_useful = anchor.position > known.tally.confirmed() || poll > known.fresh || poll > 0 && needs_all;
+            let is_useful =
+                anchor.position > known.tally.confirmed() || poll > known.fresh || poll > 0 && needs_all;
             if !is_wanted || !is_useful {
                 return;
             }

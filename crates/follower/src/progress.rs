@@ -29,7 +29,9 @@ const POLL_LIFETIME: Duration = Duration::from_secs(3);
 pub enum Doubt {
     #[error("{0}. More than f replicas are faulty, and only a branch that t members are on can go on")]
     Forked(Fork),
-    #[error("block {position} is stamped over an hour ahead of this node's clock, and waits; check both clocks")]
+    #[error(
+        "block {position} is stamped over an hour ahead of this node's clock, and waits; check both clocks"
+    )]
     FromTheFuture { position: Position },
     #[error("a block counts once {needed} members have it on disk, and only {answered} answer")]
     TooFew { answered: usize, needed: usize },
@@ -105,7 +107,11 @@ impl Shared {
         known.grew = now();
         self.announce(&known.tally);
         // A signer's poller has nothing to do on the ordinary path.
-        if self.is_confirming || known.floor.is_none() || known.calls > 0 || known.wanted_position > known.tally.confirmed() {
+        if self.is_confirming
+            || known.floor.is_none()
+            || known.calls > 0
+            || known.wanted_position > known.tally.confirmed()
+        {
             self.news.notify_one();
         }
     }

@@ -83,10 +83,16 @@ impl Reader {
     }
 
     /// Reads on after this position and hash, which lie in `volume`.
-    pub(crate) fn start(federation: &Federation, volume: &Arc<Volume>, after: (Position, Hash), manner: Manner) -> Self {
+    pub(crate) fn start(
+        federation: &Federation,
+        volume: &Arc<Volume>,
+        after: (Position, Hash),
+        manner: Manner,
+    ) -> Self {
         let volume = Arc::clone(volume);
         let blocks = open(federation, &volume, after, manner, None);
-        let sight = watch::Sender::new(Sight { base: volume.base, current: blocks.progress(), previous: None });
+        let sight =
+            watch::Sender::new(Sight { base: volume.base, current: blocks.progress(), previous: None });
         let (federation, runtime) = (federation.clone(), Handle::current());
         let archived = federation.read_archived(&volume, after.0, Some(after.1));
         Self { federation, volume, position: after.0, blocks, archived, sight, manner, runtime }
@@ -104,7 +110,11 @@ impl Reader {
         (self.volume, self.position) = (Arc::clone(state.volume()), state.position());
         self.blocks = open(&self.federation, &self.volume, (self.position, *hash), self.manner, favoured);
         self.archived = self.federation.read_archived(&self.volume, self.position, Some(*hash));
-        self.sight.send_replace(Sight { base: self.volume.base, current: self.blocks.progress(), previous: None });
+        self.sight.send_replace(Sight {
+            base: self.volume.base,
+            current: self.blocks.progress(),
+            previous: None,
+        });
     }
 
     /// The next block, however long that takes, with its position for its height. It fails at a fork, and in a volume
@@ -125,7 +135,11 @@ impl Reader {
         let (block, record) = match &mut self.archived {
             Some(archived) => (archived.next().await?, None),
             None => {
-                let record = self.blocks.next_record().await.map_err(|fork| Fork { height: base + fork.height, ..fork })?;
+                let record = self
+                    .blocks
+                    .next_record()
+                    .await
+                    .map_err(|fork| Fork { height: base + fork.height, ..fork })?;
                 (record.to_block(), Some(record))
             }
         };
@@ -141,8 +155,7 @@ impl Reader {
         tracing::info!(volume = volume.number, base = %volume.base, "the log goes on in a new volume");
         self.federation.learn(volume);
         let _inside = self.runtime.enter();
-        self.blocks =
-            open(&self.federation, volume, (volume.base, volume.parent.0), self.manner, None);
+        self.blocks = open(&self.federation, volume, (volume.base, volume.parent.0), self.manner, None);
         self.archived = self.federation.read_archived(volume, volume.base, None);
         (self.volume, self.position) = (Arc::clone(volume), volume.base);
         self.sight.send_modify(|sight| {

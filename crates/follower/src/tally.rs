@@ -165,6 +165,7 @@ impl Tally {
 
     fn count(&mut self) {
         let anchored = self.state.reached_by_quorum(|card| self.members.get(&card.identity)?.reached);
-        self.confirmed = self.confirmed.max(anchored.unwrap_or_default()).max(self.state.confirmed_by_reports());
+        self.confirmed =
+            self.confirmed.max(anchored.unwrap_or_default()).max(self.state.confirmed_by_reports());
     }
 }

@@ -31,8 +31,7 @@ const REMEMBERED_VOTES: usize = 256;
 pub(crate) type Moment = u64;
 
 pub(crate) fn now() -> Moment {
-    static LAST: LazyLock<(Instant, Mutex<Moment>)> =
-        LazyLock::new(|| (Instant::now(), Mutex::new(0)));
+    static LAST: LazyLock<(Instant, Mutex<Moment>)> = LazyLock::new(|| (Instant::now(), Mutex::new(0)));
     let mut last = LAST.1.lock();
     *last = (LAST.0.elapsed().as_nanos() as u64).max(*last + 1);
     *last
@@ -90,7 +89,13 @@ impl Votes {
     }
 }
 
-async fn ask(cluster: Cluster, replica: usize, mut wanted: watch::Receiver<Moment>, said: Arc<Said>, news: Arc<Notify>) {
+async fn ask(
+    cluster: Cluster,
+    replica: usize,
+    mut wanted: watch::Receiver<Moment>,
+    said: Arc<Said>,
+    news: Arc<Notify>,
+) {
     let (mut voter, mut answered) = (Voter::new(&cluster, &cluster.replicas[replica]), 0);
     while wanted.wait_for(|since| *since > answered).await.is_ok() {
         let asked = now();

@@ -111,7 +111,8 @@ impl Link {
                     let left = allowance.checked_sub(answers.signatures.len().max(1));
                     allowance = left.ok_or(Malformed("more answers than were asked for"))?;
                     let poll = polls.number_of(&answers.claim.question);
-                    let _ = self.output.send(Heard { replica: self.replica, poll, answers: Some(answers) }).await;
+                    let _ =
+                        self.output.send(Heard { replica: self.replica, poll, answers: Some(answers) }).await;
                 }
                 other => return Err(other.unexpected()),
             }

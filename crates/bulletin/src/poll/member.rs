@@ -74,13 +74,15 @@ impl Member {
 
     async fn converse(&self, cluster: &Cluster, replica: &ReplicaInfo) -> io::Result<Infallible> {
         let (mut frames, mut write) = wire::connect(&replica.client_address, cluster.namespace).await?;
-        let mut send = async |request: Request| timeout(LINK_TIMEOUT, write.write_all(&request.frame())).await?;
+        let mut send =
+            async |request: Request| timeout(LINK_TIMEOUT, write.write_all(&request.frame())).await?;
         send(Request::Attend).await?;
         let nonce = match timeout(LINK_TIMEOUT, wire::receive(&mut frames)).await?? {
             Response::Greeting { nonce } => nonce,
             other => return Err(other.unexpected()),
         };
-        send(Request::Identity { key: self.key, signature: (self.sign)(&greeting(&replica.key, &nonce)) }).await?;
+        send(Request::Identity { key: self.key, signature: (self.sign)(&greeting(&replica.key, &nonce)) })
+            .await?;
 
         let (mut newest, mut questions) = (self.newest.subscribe(), VecDeque::new());
         newest.mark_changed();

@@ -70,7 +70,12 @@ impl Reader {
 
     /// The same, with a choice of what to do at a fork. On a replica's own machine it bears with that replica for longer, since
     /// any other source would send it a second copy of the log, over the link that is probably why the replica is late.
-    pub fn after(cluster: Cluster, (height, hash): (u64, Hash), at_fork: AtFork, is_beside_a_replica: bool) -> Self {
+    pub fn after(
+        cluster: Cluster,
+        (height, hash): (u64, Hash),
+        at_fork: AtFork,
+        is_beside_a_replica: bool,
+    ) -> Self {
         let patience = if is_beside_a_replica { PATIENCE_BESIDE_A_REPLICA } else { PATIENCE };
         Self::start_with(cluster, height, Some(hash), Scrutiny::EveryBlock, patience, at_fork)
     }
@@ -101,7 +106,8 @@ impl Reader {
         let chain = Chain::new(verifier.clone(), after, hash);
         let (output, batches) = mpsc::channel(QUEUED_BATCHES);
         let progress = Progress::new(after);
-        let task = task::Task::new(cluster, verifier, chain, scrutiny, patience, progress.clone(), output).at_fork(at_fork);
+        let task = task::Task::new(cluster, verifier, chain, scrutiny, patience, progress.clone(), output)
+            .at_fork(at_fork);
         let _task = AbortOnDropHandle::new(tokio::spawn(task.run()));
         Self { batches, batch: Vec::new().into_iter(), fork: None, progress, _task }
     }

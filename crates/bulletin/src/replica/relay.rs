@@ -20,8 +20,8 @@ use crate::{
     head::{Challenge, Signature},
     lock,
     poll::{
-        ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, PING_INTERVAL, REQUEST_LIFETIME, ROUND_INTERVAL, UNPROMPTED,
-        question,
+        ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, PING_INTERVAL, REQUEST_LIFETIME, ROUND_INTERVAL,
+        UNPROMPTED, question,
     },
     wire::Response,
 };
@@ -79,7 +79,8 @@ enum Wanted {
 
 impl Open {
     fn new(wanted: Wanted, enough: u16) -> Self {
-        let (answered, unsent, expires) = (HashSet::new(), BTreeMap::new(), Instant::now() + REQUEST_LIFETIME);
+        let (answered, unsent, expires) =
+            (HashSet::new(), BTreeMap::new(), Instant::now() + REQUEST_LIFETIME);
         Self { wanted, enough: enough.into(), answered, unsent, expires }
     }
 
@@ -238,7 +239,11 @@ mod tests {
     use super::*;
 
     fn answer(relay: &Relay, member: u8, question: Hash, position: u64) {
-        relay.on_answer(&[member; 32], Claim { question, position, hash: [position as u8; 32] }, [member; 64]);
+        relay.on_answer(
+            &[member; 32],
+            Claim { question, position, hash: [position as u8; 32] },
+            [member; 64],
+        );
     }
 
     /// The members whose answers have been sent since the last look.

@@ -25,9 +25,11 @@ impl Batch<'_> {
     /// A batch's bytes.
     pub fn encode(records: &[Record], anchor: Option<Anchor>) -> Vec<u8> {
         let frames: Vec<_> = records.iter().map(Record::frame).collect();
-        let length = u32::try_from(frames.iter().map(|frame| frame.len()).sum::<usize>()).expect("a run is bounded");
+        let length =
+            u32::try_from(frames.iter().map(|frame| frame.len()).sum::<usize>()).expect("a run is bounded");
         let (position, hash) = anchor.map_or((0, [0; 32]), |anchor| (anchor.position.0, anchor.hash));
-        let mut bytes = [&[0; CHECKSUM_BYTES][..], &length.to_be_bytes(), &position.to_be_bytes(), &hash].concat();
+        let mut bytes =
+            [&[0; CHECKSUM_BYTES][..], &length.to_be_bytes(), &position.to_be_bytes(), &hash].concat();
         frames.iter().for_each(|frame| bytes.extend_from_slice(frame));
         let checksum = Sha256::digest(&bytes[CHECKSUM_BYTES..]);
         bytes[..CHECKSUM_BYTES].copy_from_slice(&checksum);
@@ -43,7 +45,8 @@ impl Batch<'_> {
             let covered = rest.get(..FIELD_BYTES + u32::from_be_bytes(*fields.first_chunk()?) as usize)?;
             end += CHECKSUM_BYTES + covered.len();
             let position = Position(u64::from_be_bytes(*fields[4..].first_chunk()?));
-            let anchor = Some(Anchor { position, hash: *fields.last_chunk()? }).filter(|_| position > Position(0));
+            let anchor =
+                Some(Anchor { position, hash: *fields.last_chunk()? }).filter(|_| position > Position(0));
             let batch = Batch { anchor, end, frames: &covered[FIELD_BYTES..] };
             Some((Sha256::digest(covered)[..] == *checksum).then_some(batch))
         };

@@ -26,7 +26,11 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_AFTER: Duration = Duration::from_secs(60);
 
 /// Whenever the log is not seen to grow, shows the replicas of both volumes what this signer has, and hands over what they lack.
-pub(crate) async fn resupply(federation: Federation, records: Records, sight: watch::Receiver<Sight>) -> Infallible {
+pub(crate) async fn resupply(
+    federation: Federation,
+    records: Records,
+    sight: watch::Receiver<Sight>,
+) -> Infallible {
     let until_live_is = async |wanted| {
         while sight.borrow().is_live() != wanted {
             sleep(LOOK_EVERY).await;
@@ -56,7 +60,9 @@ pub(crate) async fn resupply(federation: Federation, records: Records, sight: wa
 
 fn stream(records: Records, volume: u64, from: u64) -> mpsc::Receiver<Record> {
     let (sender, receiver) = mpsc::channel(QUEUED_RECORDS);
-    thread::spawn(move || records.read(volume, from).try_for_each(|record| sender.blocking_send(record).ok()));
+    thread::spawn(move || {
+        records.read(volume, from).try_for_each(|record| sender.blocking_send(record).ok())
+    });
     receiver
 }
 
@@ -68,7 +74,9 @@ pub(crate) async fn keep_whole(federation: Federation, records: Records, progres
             loop {
                 match tend(&federation, &records, &progress, &volume).await {
                     Ok(()) => return pending().await,
-                    Err(error) => tracing::warn!(%error, "this signer's records of the last two volumes are not whole"),
+                    Err(error) => {
+                        tracing::warn!(%error, "this signer's records of the last two volumes are not whole")
+                    }
                 }
                 sleep(RETRY_AFTER).await;
             }
@@ -80,7 +88,12 @@ pub(crate) async fn keep_whole(federation: Federation, records: Records, progres
     }
 }
 
-async fn tend(federation: &Federation, records: &Records, progress: &Progress, newest: &Volume) -> Result<(), Error> {
+async fn tend(
+    federation: &Federation,
+    records: &Records,
+    progress: &Progress,
+    newest: &Volume,
+) -> Result<(), Error> {
     // Till then the anchor may lie in an old volume, and the live log needs the link.
     while !progress.is_caught_up() || !records.newest.lock().contains_key(&newest.number) {
         sleep(10 * LOOK_EVERY).await;
@@ -94,8 +107,11 @@ async fn tend(federation: &Federation, records: &Records, progress: &Progress, n
     let volumes = federation.volumes();
     // What came before these rules, or lies in the operator's archive, is kept there.
     let is_kept = |volume: &&Volume| volume.rules == RULES && federation.archived(volume).is_none();
-    for volume in volumes[first_kept as usize..=newest.number as usize].iter().rev().map(|it| &**it).filter(is_kept) {
-        let end = volumes.get(volume.number as usize + 1).map(|next| (next.base.since(volume.base), next.parent.0));
+    for volume in
+        volumes[first_kept as usize..=newest.number as usize].iter().rev().map(|it| &**it).filter(is_kept)
+    {
+        let end =
+            volumes.get(volume.number as usize + 1).map(|next| (next.base.since(volume.base), next.parent.0));
         loop {
             let (own, number) = (records.clone(), volume.number);
             let Some(gap) = blocking(move || last_gap(&own, number, end)).await? else { break };
@@ -124,16 +140,20 @@ fn last_gap(records: &Records, volume: u64, end: Option<(u64, Hash)>) -> Result<
         return Ok(Some(Gap { first, last, last_hash, is_the_end: true }));
     }
     let mut places = segments.iter().enumerate().rev();
-    let gap = places.find_map(|(place, next)| Some((after(place).filter(|first| *first < next.first)?, next)));
+    let gap =
+        places.find_map(|(place, next)| Some((after(place).filter(|first| *first < next.first)?, next)));
     let Some((first, next)) = gap else { return Ok(None) };
-    let child = records.read(volume, next.first).next().ok_or_else(|| Error::file(&next.path, "it is damaged"))?;
+    let child =
+        records.read(volume, next.first).next().ok_or_else(|| Error::file(&next.path, "it is damaged"))?;
     Ok(Some(Gap { first, last: next.first - 1, last_hash: child.to_block().parent, is_the_end: false }))
 }
 
 /// Fetches the last piece of a gap, no faster than the log may grow, so that the live feed keeps its part of the replica's ration.
 async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap: Gap) -> Result<(), Error> {
-    let (cluster, first) = (federation.cluster_of(volume), gap.first.max(gap.last.saturating_sub(PIECE_BLOCKS - 1)));
-    let (bytes_per_s, draft) = (cluster.bytes_per_s.get(), records.volume_folder(volume.number).join("draft"));
+    let (cluster, first) =
+        (federation.cluster_of(volume), gap.first.max(gap.last.saturating_sub(PIECE_BLOCKS - 1)));
+    let (bytes_per_s, draft) =
+        (cluster.bytes_per_s.get(), records.volume_folder(volume.number).join("draft"));
     let (sender, mut batches) = mpsc::channel::<Vec<u8>>(1);
     let path = draft.clone();
     let write = blocking(move || {
@@ -145,12 +165,15 @@ async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap:
         write().map_err(|error| Error::file(&path, error))
     });
     let read = async move {
-        let (mut reader, mut unwritten, mut bytes) = (bulletin::Reader::from_height(cluster, first), Vec::new(), 0);
+        let (mut reader, mut unwritten, mut bytes) =
+            (bulletin::Reader::from_height(cluster, first), Vec::new(), 0);
         loop {
             let next = timeout(FETCH_TIMEOUT, reader.next_record()).await;
-            let record = next.map_err(|_| Error::Withheld(volume.number, reader.progress().height() + 1))??;
+            let record =
+                next.map_err(|_| Error::Withheld(volume.number, reader.progress().height() + 1))??;
             if record.height() == gap.last {
-                Anchor { position: volume.base + gap.last, hash: gap.last_hash }.check(record.to_block().hash)?;
+                Anchor { position: volume.base + gap.last, hash: gap.last_hash }
+                    .check(record.to_block().hash)?;
             }
             let is_done = record.height() >= gap.last && (!gap.is_the_end || record.certified().is_some());
             bytes += record.frame().len();

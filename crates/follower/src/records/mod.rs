@@ -83,8 +83,13 @@ impl Records {
     fn segments(&self, volume: u64) -> Result<Vec<Segment>, Error> {
         let folder = self.volume_folder(volume);
         let parse = |name: &String| {
-            let (first, last) = name.split_once('-').map_or((&**name, None), |(first, last)| (first, Some(last)));
-            Some(Segment { first: first.parse().ok()?, last: last.map(str::parse).transpose().ok()?, path: folder.join(name) })
+            let (first, last) =
+                name.split_once('-').map_or((&**name, None), |(first, last)| (first, Some(last)));
+            Some(Segment {
+                first: first.parse().ok()?,
+                last: last.map(str::parse).transpose().ok()?,
+                path: folder.join(name),
+            })
         };
         let mut segments: Vec<_> = names(&folder)?.iter().filter_map(parse).collect();
         segments.sort_unstable_by_key(|segment| segment.first);
@@ -94,10 +99,11 @@ impl Records {
     /// A volume's records from this height on, up to the first that is missing or cannot be read. It blocks.
     pub fn read(&self, volume: u64, from: u64) -> impl Iterator<Item = Record> + use<> {
         let segments = self.segments(volume).unwrap_or_default().into_iter();
-        let records = segments.filter(move |it| it.last.is_none_or(|last| last >= from)).flat_map(|segment| {
-            let bytes = fs::read(segment.path).unwrap_or_default();
-            Batch::all(&bytes).flat_map(|batch| batch.records()).collect::<Vec<_>>()
-        });
+        let records =
+            segments.filter(move |it| it.last.is_none_or(|last| last >= from)).flat_map(|segment| {
+                let bytes = fs::read(segment.path).unwrap_or_default();
+                Batch::all(&bytes).flat_map(|batch| batch.records()).collect::<Vec<_>>()
+            });
         let numbered = records.filter(move |record| record.height() >= from).zip(from..);
         numbered.map_while(|(record, height)| (record.height() == height).then_some(record))
     }
@@ -116,13 +122,17 @@ impl Appender {
         for volume in records.volumes()? {
             for segment in records.segments(volume)?.into_iter().rev() {
                 let path = segment.path.clone();
-                let Contents { bytes, anchor: found, last } = salvage(&path).map_err(|error| Error::file(&path, error))?;
+                let Contents { bytes, anchor: found, last } =
+                    salvage(&path).map_err(|error| Error::file(&path, error))?;
                 let Some(last) = last else { continue };
                 records.note(volume, &last);
                 anchor = found.or(anchor);
                 if segment.last.is_none() {
                     appender.close()?;
-                    let file = File::options().append(true).open(&path).map_err(|error| Error::file(&path, error))?;
+                    let file = File::options()
+                        .append(true)
+                        .open(&path)
+                        .map_err(|error| Error::file(&path, error))?;
                     appender.open = Some(Open { volume, segment, file, bytes, last: last.height() });
                 }
                 break;
@@ -138,12 +148,14 @@ impl Appender {
     /// Makes these consecutive records durable, with the anchor among them. A failure is fatal, since a failed sync cannot be retried.
     pub fn append(&mut self, volume: u64, records: &[Record], anchor: Anchor) -> Result<(), Error> {
         let (first, last) = (records[0].height(), &records[records.len() - 1]);
-        let goes_on = |open: &Open| (open.volume, open.last + 1) == (volume, first) && open.bytes < SEGMENT_BYTES;
+        let goes_on =
+            |open: &Open| (open.volume, open.last + 1) == (volume, first) && open.bytes < SEGMENT_BYTES;
         if !self.open.as_ref().is_some_and(goes_on) {
             self.close()?;
             let path = self.records.volume_folder(volume).join(first.to_string());
             let file = create_file(&path).map_err(|error| Error::file(&path, error))?;
-            self.open = Some(Open { volume, segment: Segment { first, last: None, path }, file, bytes: 0, last: 0 });
+            self.open =
+                Some(Open { volume, segment: Segment { first, last: None, path }, file, bytes: 0, last: 0 });
         }
         let (open, batch) = (self.open.as_mut().expect("one is open"), Batch::encode(records, Some(anchor)));
         let written = open.file.write_all(&batch).and_then(|()| open.file.sync_data());
@@ -164,7 +176,11 @@ impl Appender {
 /// Cuts a segment off after its last whole batch, or deletes it if it has none.
 fn salvage(path: &Path) -> io::Result<Contents> {
     let bytes = fs::read(path)?;
-    let contents = Batch::all(&bytes).last().map(|it| Contents { bytes: it.end, anchor: it.anchor, last: it.records().pop() });
+    let contents = Batch::all(&bytes).last().map(|it| Contents {
+        bytes: it.end,
+        anchor: it.anchor,
+        last: it.records().pop(),
+    });
     let contents = contents.unwrap_or_default();
     if contents.bytes < bytes.len() {
         let lost_bytes = bytes.len() - contents.bytes;

@@ -60,7 +60,8 @@ impl Admission for Hook {
     fn is_from_member(&self, key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
         let (state, key) = (self.state.borrow().clone(), Key(*key));
         state.is_some_and(|state| {
-            state.is_serving(&key) && !member::who_signed(state.id(), message, &[(key, *signature)]).is_empty()
+            state.is_serving(&key)
+                && !member::who_signed(state.id(), message, &[(key, *signature)]).is_empty()
         })
     }
 
