@@ -83,8 +83,11 @@ impl Cornered {
     ) -> Option<Result<(), Refusal>> {
         let nonces =
             (1..4).map(|member| (MemberIndex(member), signing::nonces(1, &mut self.world.rng).1)).collect();
-        let session =
-            Session::start(self.world.state.ceremonies().next().unwrap().key().unwrap(), vec![[7; 32]], nonces);
+        let session = Session::start(
+            self.world.state.ceremonies().next().unwrap().key().unwrap(),
+            vec![[7; 32]],
+            nonces,
+        );
         let call = Call::Sign {
             session: SessionId(0),
             subject,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use federation::{Event, Key};
-use follower::anchor::{Guard, Step};
+use follower::anchor::{Anchor, Guard, Step};
 use harness::history::NonceUse;
 use signer::{
     Action, Input, Job, Lane, Reply, Signer, Subject,
@@ -244,7 +244,7 @@ impl World {
         let (member, mut bytes) = (host.member, 0);
         for block in blocks.iter().skip(process.position + 1).take(RUN_BLOCKS) {
             bytes += block.bytes;
-            match process.guard.observe(&block.state, block.hash, &block.record.events) {
+            match process.guard.observe(Anchor { position: block.record.position, hash: block.hash }) {
                 Ok(Step::Wait) => {}
                 Ok(Step::Go) => signable = Some(block),
                 Ok(Step::Record(anchor)) => {

@@ -192,3 +192,21 @@ async fn with_too_few_signers_nothing_is_acknowledged_until_they_return() -> Res
     assert_eq!(vote(&format!("pause --withdraw --config {config}"))["confirmed"], true);
     clients.finish(&devnet).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_go_on_while_blocks_are_twenty_seconds_apart() -> Result<()> {
+    let (devnet, clients) = under_load(0).await?;
+    let (gateway, account) = (devnet.gateway(0), devnet.depositors()?.account(0));
+    ["b3", "b4"].into_iter().try_for_each(|replica| devnet.pause(replica))?;
+    let is_far_apart =
+        async || Ok(gateway.status().await.ok().filter(|it| it.log_stalled_ms >= Some(20_000)));
+    let position = eventually("the log to stand still", is_far_apart).await?.position;
+    for gateway in [devnet.gateway(0), devnet.gateway(1)] {
+        let read = eventually("a balance", async || Ok(gateway.account(&account).await.ok())).await?;
+        assert_eq!(read.position, position);
+    }
+    assert!(position >= clients.acknowledged_up_to(0).max(clients.acknowledged_up_to(1)));
+    ["b3", "b4"].into_iter().try_for_each(|replica| devnet.resume(replica))?;
+    clients.are_served_by(0).await?;
+    clients.finish(&devnet).await
+}
