@@ -3,6 +3,8 @@
 //! That is two seconds, unless the log is so slow that its blocks are older than that whenever they become final. So the
 //! replica times each final view by its steady clock, from the end of the view before, and allows a few times the quickest of
 //! the last `2f + 1`. No timestamp enters this. A leader can drag out its own views, but an honest one's is among those.
+//!
+//! A replica that is cut off cannot tell that from a slow log. So this guides readiness and the choice of sources, and no answer.
 
 use std::{
     collections::VecDeque,
@@ -10,8 +12,6 @@ use std::{
 };
 
 const LEAST_LIMIT: Duration = Duration::from_secs(2);
-/// A replica that is cut off cannot tell that from a slow log, so it passes the past for the present for this long at worst.
-const GREATEST_LIMIT: Duration = Duration::from_secs(16);
 /// A block is the newest from its own view until the next is final, and a dead leader's view may lie between.
 const LIMIT_IN_VIEWS: u32 = 4;
 /// A view becomes final within a few more, or never.
@@ -57,7 +57,7 @@ impl Pulse {
 
     /// A log whose newest block is this old is standing still, or the replica is behind.
     pub fn limit(&self) -> Duration {
-        (self.quickest * LIMIT_IN_VIEWS).clamp(LEAST_LIMIT, GREATEST_LIMIT)
+        (self.quickest * LIMIT_IN_VIEWS).max(LEAST_LIMIT)
     }
 
     /// Whether the engine has seen a block become final within the limit. If not, it is cut off, or its disk hangs, or the
@@ -140,18 +140,10 @@ mod tests {
     }
 
     #[test]
-    fn no_slowness_lets_a_silent_engine_count_for_over_sixteen_seconds() {
-        let mut bench = Bench::new();
-        bench.limits_ms([60_000; 10]);
-        assert!(bench.beats_after(15_999) && !bench.beats_after(16_000));
-    }
-
-    /// The test above forbids it. One of the two must give way, and a wrong answer is worse than a stall.
-    #[test]
-    #[should_panic(expected = "the log grows, but its replica is not live")]
-    fn known_bug_84_a_replica_stays_live_between_blocks_that_are_twenty_seconds_apart() {
+    fn a_replica_stays_live_between_blocks_that_are_twenty_seconds_apart_and_for_four_views_at_most() {
         let mut bench = Bench::new();
         bench.limits_ms([20_000; 10]);
         assert!(bench.beats_after(19_999), "the log grows, but its replica is not live");
+        assert!(bench.beats_after(79_999) && !bench.beats_after(80_000));
     }
 }
