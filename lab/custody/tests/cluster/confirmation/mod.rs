@@ -40,7 +40,8 @@ async fn await_alarm(devnet: &Devnet, gateway: usize, code: &str, words: &str) -
 }
 
 async fn await_metric(devnet: &Devnet, node: &str, name: &str, least: f64) -> Result<f64> {
-    let read = async || Ok(Metrics::of(devnet.node(node)?).await.ok().and_then(|all| all.value(name)));
+    let read =
+        async || anyhow::Ok(Metrics::of(devnet.node(node)?).await.ok().and_then(|all| all.value(name)));
     eventually(&format!("{name} of {node}"), async || Ok(read().await?.filter(|it: &f64| *it >= least))).await
 }
 
